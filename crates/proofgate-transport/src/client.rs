@@ -1,0 +1,216 @@
+//! The connection pool and the calls of a client.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, Stream, TryFutureExt,
+    future::{BoxFuture, Shared},
+};
+use h2::{SendStream, client::ResponseFuture};
+use http::{HeaderMap, Request, Response, Uri, header};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+use tonic::{Code, Status};
+
+use crate::{
+    Endpoint, Identity, Rpc,
+    connector::{BoxError, Connection, find_root_cause, open_connection},
+    profile::{Profile, get_profile},
+    upload::send_chunks,
+    wire::{self, Message, MessageLimit, MessageReader},
+};
+
+/// A connection or the attempt to open it. The error is the root cause of the failure.
+type SharedConnection = Shared<BoxFuture<'static, Result<Arc<Connection>, String>>>;
+
+/// A client with one connection for each endpoint, opened on demand. Clones share connections.
+///
+/// A call is never retried. After `Unavailable` or `DeadlineExceeded` it may have taken effect.
+#[derive(Clone)]
+pub struct Client {
+    identity: Identity,
+    proxy: Option<Arc<str>>,
+    connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
+}
+
+impl Client {
+    /// Creates a client. `proxy` is the `host:port` of an HTTP CONNECT proxy.
+    pub fn new(identity: &Identity, proxy: Option<&str>) -> Self {
+        Self {
+            identity: identity.clone(),
+            proxy: proxy.map(Arc::from),
+            connections: Arc::default(),
+        }
+    }
+
+    /// Calls a procedure. `timeout` includes the time to connect.
+    pub async fn call<R: Rpc>(
+        &self,
+        endpoint: &Endpoint,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Response, Status> {
+        let exchange = |connection: Arc<Connection>| async move {
+            let (response, _) = send_request(&connection, endpoint, request, true)?;
+            read_response::<R>(endpoint, response.await).await
+        };
+        self.run_call(endpoint, R::PATH, timeout, exchange).await
+    }
+
+    /// Sends `request` and then `chunks`. An early response ends the upload.
+    pub async fn upload<R: Rpc>(
+        &self,
+        endpoint: &Endpoint,
+        request: R,
+        chunks: impl Stream<Item = Bytes> + Send + 'static,
+        timeout: Duration,
+    ) -> Result<R::Response, Status> {
+        let profile = self.get_profile();
+        let exchange = |connection: Arc<Connection>| async move {
+            let (response, stream) = send_request(&connection, endpoint, request, false)?;
+            let permit = connection.prefetch_permits.try_acquire();
+            let prefetch_bytes = permit.as_ref().map_or(0, |_| profile.prefetch_bytes);
+            let (start_sender, start_receiver) = oneshot::channel();
+            let receive = async {
+                let response = response.await;
+                drop(permit);
+                let _ = start_sender.send(());
+                read_response::<R>(endpoint, response).await
+            };
+            tokio::select! {
+                biased;
+                response = receive => response,
+                Err(status) = send_chunks(stream, R::PATH, chunks, prefetch_bytes, start_receiver) => Err(status),
+            }
+        };
+        self.run_call(endpoint, R::PATH, timeout, exchange).await
+    }
+
+    /// Opens the connection to `endpoint` before the first call needs it.
+    pub async fn connect(&self, endpoint: &Endpoint, timeout: Duration) -> Result<(), Status> {
+        self.wait_for_connection(endpoint, timeout).await.map(drop)
+    }
+
+    /// Closes every open connection. Their calls fail, and later calls reconnect.
+    pub fn disconnect(&self) {
+        for (_, connection) in self.connections.lock().drain() {
+            if let Some(Ok(connection)) = connection.peek() {
+                connection.task.abort();
+            }
+        }
+    }
+
+    fn get_profile(&self) -> &'static Profile {
+        get_profile(self.identity.principal().role)
+    }
+
+    async fn run_call<T, Fut: Future<Output = Result<T, Status>>>(
+        &self,
+        endpoint: &Endpoint,
+        path: &str,
+        timeout: Duration,
+        exchange: impl FnOnce(Arc<Connection>) -> Fut,
+    ) -> Result<T, Status> {
+        let start = Instant::now();
+        let connection = self.wait_for_connection(endpoint, timeout).await?;
+        let call = connection.activity.start_call();
+        let remainder = timeout.saturating_sub(start.elapsed());
+        let result = tokio::time::timeout(remainder, exchange(connection)).await;
+        result.unwrap_or_else(|_| {
+            if !self.get_profile().client_keepalive.while_idle {
+                call.retire_if_silent();
+            }
+            let message = format!("{endpoint} did not respond to {path} within {timeout:?}");
+            Err(Status::deadline_exceeded(message))
+        })
+    }
+
+    async fn wait_for_connection(
+        &self,
+        endpoint: &Endpoint,
+        timeout: Duration,
+    ) -> Result<Arc<Connection>, Status> {
+        tokio::time::timeout(timeout, self.get_or_open_connection(endpoint))
+            .await
+            .unwrap_or_else(|_| Err(format!("no response within {timeout:?}")))
+            .map_err(|cause| Status::unavailable(format!("cannot connect to {endpoint}: {cause}")))
+    }
+
+    fn get_or_open_connection(&self, endpoint: &Endpoint) -> SharedConnection {
+        let mut connections = self.connections.lock();
+        if let Some(shared) = connections.get(endpoint) {
+            match shared.peek() {
+                None => return shared.clone(),
+                Some(Ok(connection)) if !connection.activity.is_retired() => return shared.clone(),
+                Some(_) => {}
+            }
+        }
+        let (identity, proxy, target) =
+            (self.identity.clone(), self.proxy.clone(), endpoint.clone());
+        let attempt = async move {
+            let connection = open_connection(&identity, proxy.as_deref(), &target);
+            let describe = |error: BoxError| find_root_cause(&*error).to_string();
+            connection.map_ok(Arc::new).await.map_err(describe)
+        };
+        // The attempt completes even if every caller times out first.
+        let shared = attempt.boxed().shared();
+        tokio::spawn(shared.clone());
+        connections.insert(endpoint.clone(), shared.clone());
+        shared
+    }
+}
+
+fn send_request<R: Rpc>(
+    connection: &Connection,
+    endpoint: &Endpoint,
+    request: R,
+    is_end_of_stream: bool,
+) -> Result<(ResponseFuture, SendStream<Message>), Status> {
+    let message = wire::encode_message(request, MessageLimit::for_request::<R>())?;
+    let uri = Uri::builder()
+        .scheme("https")
+        .authority(connection.authority.clone())
+        .path_and_query(R::PATH);
+    let headers = uri.build().and_then(|uri| {
+        Request::post(uri)
+            .header(header::CONTENT_TYPE, wire::CONTENT_TYPE)
+            .header(header::TE, "trailers")
+            .body(())
+    });
+    let headers = headers.expect("Rpc::PATH is a valid path");
+    let (response, mut stream) =
+        (connection.sender.clone().send_request(headers, false)).map_err(|error| {
+            connection.activity.retire();
+            name_endpoint(endpoint, wire::convert_stream_error(error))
+        })?;
+    // If the server has already refused the call, the response holds the reason.
+    let _ = stream.send_data(message, is_end_of_stream);
+    Ok((response, stream))
+}
+
+async fn read_response<R: Rpc>(
+    endpoint: &Endpoint,
+    response: Result<Response<h2::RecvStream>, h2::Error>,
+) -> Result<R::Response, Status> {
+    let name_endpoint = |status| name_endpoint(endpoint, status);
+    let response = response.map_err(|error| name_endpoint(wire::convert_stream_error(error)))?;
+    check_status(response.headers())?;
+    let limit = MessageLimit::for_response::<R>();
+    let mut reader = MessageReader::new(response.into_body());
+    let payload = reader.read_payload(limit).await.map_err(name_endpoint)?;
+    let trailers = reader.read_trailers().await.map_err(name_endpoint)?;
+    check_status(&trailers.unwrap_or_default())?;
+    wire::decode_payload(payload, limit).map_err(name_endpoint)
+}
+
+fn check_status(headers: &HeaderMap) -> Result<(), Status> {
+    match Status::from_header_map(headers) {
+        Some(status) if status.code() != Code::Ok => Err(status),
+        _ => Ok(()),
+    }
+}
+
+fn name_endpoint(endpoint: &Endpoint, status: Status) -> Status {
+    Status::new(status.code(), format!("{endpoint}: {}", status.message()))
+}

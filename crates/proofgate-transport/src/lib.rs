@@ -1,0 +1,68 @@
+//! Typed gRPC over mutual TLS 1.3, and the certificate authority that issues its identities.
+//!
+//! A request type implements [`Rpc`]. A [`Router`] maps it to a handler, [`serve`] accepts
+//! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::encoding`].
+
+mod client;
+mod connector;
+mod identity;
+mod keepalive;
+mod limits;
+pub mod pki;
+mod profile;
+mod router;
+mod server;
+mod socket;
+mod upload;
+mod wire;
+
+use proofgate_core::{Principal, PublicKey, Role};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use client::Client;
+pub use identity::Identity;
+pub use limits::BankLimits;
+pub use pki::PkiError;
+pub use router::Router;
+pub use server::{Authorizer, serve};
+pub use socket::{bind, raise_open_file_limit};
+pub use tonic::{Code, Status};
+pub use upload::{CHUNK_BYTES, ChunkReader, MAX_CHUNK_BYTES, split_into_chunks};
+
+/// A remote procedure, implemented by its request type.
+pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The gRPC path, such as `/proofgate.v1.Ingest/Submit`.
+    const PATH: &'static str;
+    /// The roles that may call the procedure.
+    const ROLES: &'static [Role];
+    /// The size limit of the encoded request. The chunks of an upload do not count.
+    const MAX_REQUEST_BYTES: usize;
+    /// The size limit of the encoded response.
+    const MAX_RESPONSE_BYTES: usize;
+    /// The response type.
+    type Response: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+/// A server and the address at which it is reachable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// The principal that the certificate of the server must name.
+    pub principal: Principal,
+    /// The address, as `host:port`.
+    pub address: String,
+}
+
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} at {}", self.principal, self.address)
+    }
+}
+
+/// The subject of a certificate or of a signing request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Peer {
+    /// The role and the id.
+    pub principal: Principal,
+    /// The Ed25519 key, which serves both TLS and message signatures.
+    pub public_key: PublicKey,
+}

@@ -1,0 +1,138 @@
+//! The certificate authority.
+
+use std::{io, path::Path, time::Duration};
+
+use proofgate_core::{Principal, PublicKey, Role};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PublicKeyData, SerialNumber,
+};
+use time::OffsetDateTime;
+
+use super::{
+    CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PkiError,
+    files::{self, Durability, access_file},
+    subject::{build_params, verify_request},
+};
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+/// A certificate is valid from this long before it is signed, to tolerate clock skew.
+const BACKDATING: Duration = Duration::from_secs(60 * 60);
+
+/// The key that signs every certificate of a consortium.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate_pem: String,
+}
+
+impl Authority {
+    /// Generates `ca.key` and `ca.crt` in `directory`. Fails if either exists.
+    pub fn create(directory: &Path) -> Result<Self, PkiError> {
+        let path = directory.join(CA_CERTIFICATE_FILE);
+        if path.exists() {
+            return Err(PkiError::Io(io::ErrorKind::AlreadyExists.into()).name_file(&path));
+        }
+        let key = files::create_key(&directory.join(CA_KEY_FILE), Durability::Synchronized)?;
+        let public_key = PublicKey(key.verifying_key().to_bytes());
+        let mut params = CertificateParams::default();
+        // The name is unique, so that a bundle can hold an authority and its successor.
+        let name = format!("proofgate authority {public_key:.16}");
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        set_validity(&mut params, 20 * YEAR)?;
+        let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
+        let pem = params.self_signed(&key_pair)?.pem();
+        let create = || files::create_file(&path, &pem, 0o644, Durability::Synchronized);
+        access_file(&path, || Ok(create()?))?;
+        Self::load(directory)
+    }
+
+    /// Loads `ca.key` and `ca.crt` from `directory`. `ca.crt` may be a bundle.
+    pub fn load(directory: &Path) -> Result<Self, PkiError> {
+        let key = files::read_key(&directory.join(CA_KEY_FILE))?;
+        let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
+        let public_key_info = key_pair.subject_public_key_info();
+        let path = directory.join(CA_CERTIFICATE_FILE);
+        let certificate_pem = files::read_text(&path)?;
+        let issuer = access_file(&path, || {
+            let certificates = files::decode_certificates(&certificate_pem)?;
+            let certificate = certificates.iter().find(|der| {
+                x509_parser::parse_x509_certificate(der)
+                    .is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key_info)
+            });
+            let certificate = certificate.ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
+            Ok(Issuer::from_ca_cert_der(certificate, key_pair)?)
+        })?;
+        Ok(Self {
+            issuer,
+            certificate_pem,
+        })
+    }
+
+    /// Returns the contents of `ca.crt`.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Returns a PEM certificate for `request_pem`, which must name the principal `expected`.
+    pub fn sign_request(
+        &self,
+        request_pem: &str,
+        expected: Principal,
+        validity: Duration,
+    ) -> Result<String, PkiError> {
+        let request = verify_request(request_pem)?;
+        PkiError::check_principal(expected, request.peer.principal)?;
+        self.sign_certificate(request.params, &request.public_key, expected.role, validity)
+    }
+
+    fn sign_certificate(
+        &self,
+        mut params: CertificateParams,
+        public_key: &impl PublicKeyData,
+        role: Role,
+        validity: Duration,
+    ) -> Result<String, PkiError> {
+        set_validity(&mut params, validity)?;
+        params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.insert_extended_key_usage(ExtendedKeyUsagePurpose::ClientAuth);
+        if matches!(role, Role::Coordinator | Role::Ingest) {
+            params.insert_extended_key_usage(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        Ok(params.signed_by(public_key, &self.issuer)?.pem())
+    }
+}
+
+fn set_validity(params: &mut CertificateParams, validity: Duration) -> Result<(), PkiError> {
+    let now = OffsetDateTime::now_utc();
+    let duration = validity.try_into().ok().filter(|_| !validity.is_zero());
+    let expiry = duration.and_then(|duration| now.checked_add(duration));
+    params.not_after = expiry.ok_or(PkiError::InvalidValidity(validity))?;
+    params.not_before = now - BACKDATING;
+    Ok(())
+}
+
+/// Writes the three files of an identity, valid for one year, and reuses an existing key.
+///
+/// For local clusters only: the machine of the authority sees the private key, and the files are
+/// not synchronized to disk.
+pub fn issue_identity(
+    authority: &Authority,
+    directory: &Path,
+    principal: Principal,
+) -> Result<PublicKey, PkiError> {
+    let key = files::read_or_create_key(&directory.join(KEY_FILE), Durability::Buffered)?;
+    let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
+    let params = build_params(principal, &[])?;
+    let certificate = authority.sign_certificate(params, &key_pair, principal.role, YEAR)?;
+    files::write_text(&directory.join(CERTIFICATE_FILE), &certificate)?;
+    files::write_text(
+        &directory.join(CA_CERTIFICATE_FILE),
+        authority.certificate_pem(),
+    )?;
+    Ok(PublicKey(key.verifying_key().to_bytes()))
+}

@@ -1,0 +1,141 @@
+//! The names and the key in a signing request or a certificate.
+
+use std::{path::Path, time::SystemTime};
+
+use ed25519_dalek::{VerifyingKey, pkcs8::DecodePublicKey};
+use proofgate_core::{Principal, PublicKey};
+use rcgen::{
+    CertificateParams, CertificateSigningRequestParams, DnType, IsCa, KeyPair, PublicKeyData,
+    SanType,
+};
+use rustls::pki_types::ServerName;
+use x509_parser::extensions::GeneralName;
+
+use super::{
+    KEY_FILE, PkiError,
+    files::{Durability, decode_certificates, decode_pem, encode_key, read_or_create_key},
+};
+use crate::Peer;
+
+/// No resolver answers for `.invalid`, so a principal's name cannot collide with a host's.
+const PRINCIPAL_SUFFIX: &str = ".proofgate.invalid";
+
+pub(crate) fn format_dns_name(principal: Principal) -> String {
+    format!("{principal}{PRINCIPAL_SUFFIX}")
+}
+
+/// Returns whether a TLS client could match `name` with the name of a principal.
+fn is_reserved_name(name: &str) -> bool {
+    let name = name.trim_end_matches('.').to_ascii_lowercase();
+    name.ends_with(PRINCIPAL_SUFFIX)
+}
+
+/// Returns the subject that `names` and the DER `public_key_info` describe.
+fn parse_subject<'a>(
+    names: impl Iterator<Item = &'a str>,
+    public_key_info: &[u8],
+) -> Result<Peer, PkiError> {
+    let public_key = match VerifyingKey::from_public_key_der(public_key_info) {
+        Ok(key) if !key.is_weak() => PublicKey(key.to_bytes()),
+        _ => return Err(PkiError::UnacceptableKey),
+    };
+    let names: Vec<_> = names.filter(|name| is_reserved_name(name)).collect();
+    if let [name] = names[..]
+        && let Some(Ok(principal)) = name.strip_suffix(PRINCIPAL_SUFFIX).map(str::parse)
+        && format_dns_name(principal) == name
+    {
+        return Ok(Peer {
+            principal,
+            public_key,
+        });
+    }
+    let names = names.into_iter().map(String::from).collect();
+    Err(PkiError::AmbiguousPrincipal(names))
+}
+
+/// Returns the subject and the expiry of a DER certificate, without verifying its signature.
+pub(crate) fn parse_certificate(der: &[u8]) -> Result<(Peer, SystemTime), PkiError> {
+    const EXPECTED: &str = "an X.509 certificate";
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)
+        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+    let extension = (certificate.subject_alternative_name())
+        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+    let names = extension.iter().flat_map(|san| &san.value.general_names);
+    let dns_names = names.filter_map(|name| match name {
+        GeneralName::DNSName(name) => Some(*name),
+        _ => None,
+    });
+    let peer = parse_subject(dns_names, certificate.public_key().raw)?;
+    Ok((peer, certificate.validity().not_after.to_datetime().into()))
+}
+
+/// Returns the subject of a PEM certificate, without verifying its issuer or validity.
+pub fn inspect_certificate(pem: &str) -> Result<Peer, PkiError> {
+    Ok(parse_certificate(&decode_certificates(pem)?[0])?.0)
+}
+
+/// Returns parameters that hold only the names of `principal` and `extra_names`.
+pub(super) fn build_params(
+    principal: Principal,
+    extra_names: &[String],
+) -> Result<CertificateParams, PkiError> {
+    let is_invalid =
+        |name: &&String| is_reserved_name(name) || ServerName::try_from(name.as_str()).is_err();
+    if let Some(name) = extra_names.iter().find(is_invalid) {
+        return Err(PkiError::InvalidName(name.clone()));
+    }
+    let mut params = CertificateParams::new([&[format_dns_name(principal)], extra_names].concat())?;
+    (params.distinguished_name).push(DnType::CommonName, principal.to_string());
+    Ok(params)
+}
+
+/// Returns a PEM signing request for `principal` and the DNS names or IP addresses `extra_names`.
+///
+/// Generates `identity.key` in `directory` if it is absent. A renewal reuses the existing key.
+pub fn create_request(
+    directory: &Path,
+    principal: Principal,
+    extra_names: &[String],
+) -> Result<String, PkiError> {
+    let params = build_params(principal, extra_names)?;
+    let key = read_or_create_key(&directory.join(KEY_FILE), Durability::Synchronized)?;
+    let key_pair = KeyPair::try_from(&encode_key(&key))?;
+    Ok(params.serialize_request(&key_pair)?.pem()?)
+}
+
+/// A signing request with a valid signature.
+pub(super) struct VerifiedRequest {
+    pub peer: Peer,
+    /// Rebuilt from the requested names. No other requested field reaches a certificate.
+    pub params: CertificateParams,
+    pub public_key: rcgen::PublicKey,
+}
+
+pub(super) fn verify_request(pem: &str) -> Result<VerifiedRequest, PkiError> {
+    const EXPECTED: &str = "a PEM certificate signing request";
+    let request = CertificateSigningRequestParams::from_der(&decode_pem(pem, EXPECTED)?[0])
+        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+    if matches!(request.params.is_ca, IsCa::Ca(_)) {
+        return Err(PkiError::AuthorityRequested);
+    }
+    let names = request.params.subject_alt_names.iter();
+    let names = names.map(|name| match name {
+        SanType::DnsName(name) => Ok(name.to_string()),
+        SanType::IpAddress(address) => Ok(address.to_string()),
+        other => Err(PkiError::InvalidName(format!("{other:?}"))),
+    });
+    let mut names = names.collect::<Result<Vec<_>, _>>()?;
+    let public_key_info = request.public_key.subject_public_key_info();
+    let peer = parse_subject(names.iter().map(String::as_str), &public_key_info)?;
+    names.retain(|name| !is_reserved_name(name));
+    Ok(VerifiedRequest {
+        peer,
+        params: build_params(peer.principal, &names)?,
+        public_key: request.public_key,
+    })
+}
+
+/// Verifies a PEM signing request and returns its subject.
+pub fn inspect_request(pem: &str) -> Result<Peer, PkiError> {
+    Ok(verify_request(pem)?.peer)
+}

@@ -1,0 +1,80 @@
+//! The connection parameters, which depend on the role of the client.
+
+use std::time::Duration;
+
+use proofgate_core::Role;
+
+use crate::keepalive::KeepalivePolicy;
+
+const KIB: u32 = 1024;
+const MIB: u32 = 1024 * KIB;
+
+/// The parameters that both ends of a connection use.
+pub(crate) struct Profile {
+    /// The HTTP/2 receive window of a stream.
+    pub stream_window: u32,
+    /// The HTTP/2 receive window of the connection.
+    pub connection_window: u32,
+    /// The HTTP/2 frame size. An idle connection retains a read buffer of about this size.
+    pub max_frame_bytes: u32,
+    /// The bytes that an upload may send before its handler reads.
+    pub prefetch_bytes: usize,
+    /// The number of unread uploads on a connection that may use `prefetch_bytes`.
+    pub prefetch_upload_count: usize,
+    /// The time after which the client abandons a TLS handshake.
+    pub handshake_timeout: Duration,
+    pub client_keepalive: KeepalivePolicy,
+    pub server_keepalive: KeepalivePolicy,
+}
+
+/// Banks and operators: tens of thousands of mostly idle connections, some on slow links.
+const EXTERNAL: Profile = Profile {
+    stream_window: 4 * MIB,
+    connection_window: 16 * MIB,
+    max_frame_bytes: 16 * KIB,
+    prefetch_bytes: 128 * KIB as usize,
+    prefetch_upload_count: 1,
+    handshake_timeout: Duration::from_secs(15),
+    client_keepalive: KeepalivePolicy {
+        interval: Duration::from_secs(2),
+        retire_after: 3,
+        close_after: 8,
+        while_idle: false,
+    },
+    server_keepalive: KeepalivePolicy {
+        interval: Duration::from_secs(10),
+        retire_after: 3,
+        close_after: 3,
+        while_idle: false,
+    },
+};
+
+/// Service nodes: few connections, each with thousands of concurrent calls.
+const INTERNAL: Profile = Profile {
+    stream_window: 8 * MIB,
+    connection_window: 256 * MIB,
+    max_frame_bytes: 64 * KIB,
+    prefetch_bytes: MIB as usize,
+    prefetch_upload_count: 64,
+    handshake_timeout: Duration::from_secs(3),
+    client_keepalive: KeepalivePolicy {
+        interval: Duration::from_millis(500),
+        retire_after: 4,
+        close_after: 8,
+        while_idle: true,
+    },
+    server_keepalive: KeepalivePolicy {
+        interval: Duration::from_secs(2),
+        retire_after: 4,
+        close_after: 4,
+        while_idle: true,
+    },
+};
+
+/// Returns the profile of the connections that a client with `role` opens.
+pub(crate) fn get_profile(role: Role) -> &'static Profile {
+    match role {
+        Role::Bank | Role::Operator => &EXTERNAL,
+        Role::Coordinator | Role::Ingest | Role::Verifier => &INTERNAL,
+    }
+}

@@ -1,0 +1,173 @@
+//! Dispatch of requests to typed handlers.
+
+use std::{collections::HashMap, future::poll_fn, panic::AssertUnwindSafe, pin::pin, sync::Arc};
+
+use bytes::Buf;
+use futures::{FutureExt, future::BoxFuture};
+use h2::{SendStream, server::SendResponse};
+use http::{HeaderMap, HeaderValue, Response, header};
+use proofgate_core::Role;
+use tonic::Status;
+
+use crate::{
+    ChunkReader, Peer, Rpc,
+    profile::get_profile,
+    wire::{self, Message, MessageLimit, MessageReader},
+};
+
+/// Percent-encoding can triple this, and the result must fit `wire::MAX_HEADER_BYTES`.
+const MAX_STATUS_MESSAGE_BYTES: usize = 4096;
+/// A larger response counts against the limits of its caller until it is sent.
+const MAX_UNTRACKED_RESPONSE_BYTES: usize = 16 * 1024;
+
+type Handler = dyn Fn(Peer, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;
+
+pub(crate) struct Route {
+    pub path: &'static str,
+    pub roles: &'static [Role],
+    pub handler: Box<Handler>,
+}
+
+/// The procedures of a server.
+///
+/// The future of a handler is dropped when its caller cancels, times out or disconnects. Work
+/// that must complete belongs in a spawned task.
+#[derive(Default)]
+pub struct Router {
+    pub(crate) routes: HashMap<&'static str, Route>,
+}
+
+impl Router {
+    /// Creates a router without procedures.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds the `handler` of a procedure that [`Client::call`](crate::Client::call) invokes.
+    pub fn route<R: Rpc, S: Send + Sync + 'static, F, Fut>(self, state: &Arc<S>, handler: F) -> Self
+    where
+        F: Fn(Arc<S>, Peer, R) -> Fut + Send + Sync + 'static,
+        Fut: Future<Output = Result<R::Response, Status>> + Send + 'static,
+    {
+        self.route_upload(state, move |state, peer, request, _| {
+            handler(state, peer, request)
+        })
+    }
+
+    /// Adds the `handler` of a procedure that [`Client::upload`](crate::Client::upload) invokes.
+    pub fn route_upload<R: Rpc, S: Send + Sync + 'static, F, Fut>(
+        mut self,
+        state: &Arc<S>,
+        handler: F,
+    ) -> Self
+    where
+        F: Fn(Arc<S>, Peer, R, ChunkReader) -> Fut + Send + Sync + 'static,
+        Fut: Future<Output = Result<R::Response, Status>> + Send + 'static,
+    {
+        let (state, handler) = (state.clone(), Arc::new(handler));
+        let route = Route {
+            path: R::PATH,
+            roles: R::ROLES,
+            handler: Box::new(move |peer, reader, mut responder| {
+                let (state, handler) = (state.clone(), handler.clone());
+                Box::pin(async move {
+                    let handler = |request, chunks| handler(state, peer, request, chunks);
+                    let call = run_handler(handler, peer, reader, &mut responder);
+                    match AssertUnwindSafe(call).catch_unwind().await {
+                        Ok(Ok(message)) => responder.send_message(message).await,
+                        Ok(Err(status)) => responder.send_error(status),
+                        Err(_) => responder.send_error(Status::internal("the handler panicked")),
+                    }
+                })
+            }),
+        };
+        let is_new = self.routes.insert(R::PATH, route).is_none();
+        assert!(is_new, "{} has two handlers", R::PATH);
+        self
+    }
+}
+
+async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
+    handler: impl FnOnce(R, ChunkReader) -> Fut,
+    peer: Peer,
+    mut reader: MessageReader,
+    responder: &mut Responder,
+) -> Result<Message, Status> {
+    let limit = MessageLimit::for_request::<R>();
+    let request = wire::decode_payload(reader.read_payload(limit).await?, limit)?;
+    let (chunks, upload) = ChunkReader::new(R::PATH);
+    let mut response = pin!(handler(request, chunks));
+    let encode = |response| wire::encode_message(response, MessageLimit::for_response::<R>());
+    tokio::select! {
+        biased;
+        response = &mut response => return encode(response?),
+        Ok(()) = upload.start_receiver => {}
+        status = reader.prefetch(get_profile(peer.principal.role).prefetch_bytes) => return Err(status),
+        status = responder.wait_for_reset() => return Err(status),
+    }
+    responder.open_body().map_err(wire::convert_stream_error)?;
+    let _ = upload.reader_sender.send(reader);
+    tokio::select! {
+        biased;
+        response = response => encode(response?),
+        status = responder.wait_for_reset() => Err(status),
+    }
+}
+
+/// The response side of a stream. A send fails only if the caller is gone, so errors are ignored.
+pub(crate) struct Responder {
+    headers: SendResponse<Message>,
+    body: Option<SendStream<Message>>,
+}
+
+impl Responder {
+    pub fn new(headers: SendResponse<Message>) -> Self {
+        let body = None;
+        Self { headers, body }
+    }
+
+    fn open_body(&mut self) -> Result<&mut SendStream<Message>, h2::Error> {
+        let body = match self.body.take() {
+            Some(body) => body,
+            None => {
+                let mut response = Response::new(());
+                let headers = response.headers_mut();
+                headers.insert(header::CONTENT_TYPE, wire::CONTENT_TYPE);
+                self.headers.send_response(response, false)?
+            }
+        };
+        Ok(self.body.insert(body))
+    }
+
+    async fn wait_for_reset(&mut self) -> Status {
+        let _ = poll_fn(|context| match &mut self.body {
+            Some(body) => body.poll_reset(context),
+            None => self.headers.poll_reset(context),
+        })
+        .await;
+        Status::cancelled("the caller cancelled the call")
+    }
+
+    async fn send_message(mut self, message: Message) {
+        let Ok(body) = self.open_body() else { return };
+        let is_large = message.remaining() > MAX_UNTRACKED_RESPONSE_BYTES;
+        if body.send_data(message, false).is_ok() && is_large {
+            let _ = wire::wait_for_capacity(body).await;
+        }
+        let mut trailers = HeaderMap::new();
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+        let _ = body.send_trailers(trailers);
+    }
+
+    pub fn send_error(mut self, status: Status) {
+        let message = status.message();
+        let message = &message[..message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES)];
+        let (details, metadata) = (status.details().to_vec().into(), status.metadata().clone());
+        let status = Status::with_details_and_metadata(status.code(), message, details, metadata);
+        let response = status.into_http::<()>();
+        let _ = match &mut self.body {
+            Some(body) => body.send_trailers(response.into_parts().0.headers),
+            None => self.headers.send_response(response, true).map(drop),
+        };
+    }
+}

@@ -1,0 +1,222 @@
+//! The accept loop, and the access checks of each request.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use futures::future::OptionFuture;
+use proofgate_core::Role;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tonic::Status;
+
+use crate::{
+    BankLimits, Identity, Peer, Router,
+    connector::BoxError,
+    keepalive::{Activity, MonitoredStream},
+    limits::{BankTable, BankUsage},
+    pki::parse_certificate,
+    profile::get_profile,
+    router::{Responder, Route},
+    socket::configure_socket,
+    wire::{MAX_HEADER_BYTES, Message, MessageReader},
+};
+
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout that applies while `MAX_PENDING_HANDSHAKES` are pending.
+const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause of a bank's connection after a refusal, which bounds the cost of a resend loop.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(5);
+const MAX_NODE_STREAMS: u32 = 65_536;
+
+/// Decides whether a peer may call the procedure at a path. It runs for every request.
+pub type Authorizer = Arc<dyn Fn(&Peer, &'static str) -> Result<(), Status> + Send + Sync>;
+
+struct Server {
+    identity: Identity,
+    router: Router,
+    banks: BankTable,
+    authorizer: Authorizer,
+    handshakes_saturated: Notify,
+}
+
+struct Session {
+    connection: h2::server::Connection<TlsStream<MonitoredStream>, Message>,
+    peer: Peer,
+    certificate_expiry: SystemTime,
+    bank: Option<Arc<BankUsage>>,
+    activity: Arc<Activity>,
+}
+
+/// Serves `router` on `listener`. Never returns; dropping the future closes every connection.
+pub async fn serve(
+    listener: TcpListener,
+    identity: Identity,
+    router: Router,
+    limits: BankLimits,
+    authorizer: Authorizer,
+) {
+    let server = Arc::new(Server {
+        identity,
+        router,
+        banks: BankTable::new(limits),
+        authorizer,
+        handshakes_saturated: Notify::new(),
+    });
+    let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
+        let Ok(Ok(permit)) = permit else {
+            server.handshakes_saturated.notify_waiters();
+            continue;
+        };
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                connections.spawn(server.clone().serve_socket(socket, address, permit));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                server.handshakes_saturated.notify_waiters();
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl Server {
+    async fn serve_socket(
+        self: Arc<Self>,
+        socket: TcpStream,
+        address: SocketAddr,
+        handshake_permit: OwnedSemaphorePermit,
+    ) {
+        let expired = async {
+            sleep(SATURATED_HANDSHAKE_TIMEOUT).await;
+            let remainder = HANDSHAKE_TIMEOUT - SATURATED_HANDSHAKE_TIMEOUT;
+            let _ = timeout(remainder, self.handshakes_saturated.notified()).await;
+        };
+        // Boxed, so that an established connection does not retain the state of its handshake.
+        let session = tokio::select! {
+            biased;
+            session = Box::pin(self.open_session(socket)) => session,
+            () = expired => Err("the handshake timed out".into()),
+        };
+        drop(handshake_permit);
+        match session {
+            Ok(mut session) => {
+                let reason = self.serve_session(&mut session).await;
+                tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
+            }
+            Err(error) => tracing::debug!(%address, %error, "connection refused"),
+        }
+    }
+
+    async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
+        let stream = configure_socket(socket)?;
+        let activity = stream.activity.clone();
+        let acceptor = TlsAcceptor::from(self.identity.refresh_credentials().server_config);
+        let stream = acceptor.accept(stream).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let (peer, certificate_expiry) = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
+
+        let profile = get_profile(peer.principal.role);
+        let mut builder = h2::server::Builder::new();
+        builder
+            .initial_window_size(profile.stream_window)
+            .initial_connection_window_size(profile.connection_window)
+            .max_frame_size(profile.max_frame_bytes)
+            .max_header_list_size(MAX_HEADER_BYTES);
+        match &bank {
+            Some(bank) => builder
+                .max_concurrent_streams(bank.get_stream_limit())
+                .max_pending_accept_reset_streams(4 * bank.get_stream_limit() as usize),
+            // Nodes cancel calls in bulk, which h2's default limits treat as an attack.
+            None => builder
+                .max_concurrent_streams(MAX_NODE_STREAMS)
+                .max_pending_accept_reset_streams(MAX_NODE_STREAMS as usize)
+                .max_local_error_reset_streams(None),
+        };
+        Ok(Box::new(Session {
+            connection: builder.handshake(stream).await?,
+            peer,
+            certificate_expiry,
+            bank,
+            activity,
+        }))
+    }
+
+    /// Serves requests, and returns the reason to close the connection.
+    async fn serve_session(&self, session: &mut Session) -> BoxError {
+        let displaced = OptionFuture::from(session.bank.as_ref().map(|bank| bank.add_connection()));
+        let validity = session.certificate_expiry.duration_since(SystemTime::now());
+        let ping_pong = session.connection.ping_pong().expect("taken once");
+        let keepalive = &get_profile(session.peer.principal.role).server_keepalive;
+        let activity = session.activity.clone();
+        tokio::select! {
+            biased;
+            Some(_) = displaced => "the bank exceeds max_connections".into(),
+            () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
+            () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
+            reason = self.accept_requests(session) => reason,
+        }
+    }
+
+    async fn accept_requests(&self, session: &mut Session) -> BoxError {
+        loop {
+            let (request, responder) = match session.connection.accept().await {
+                Some(Ok((request, headers))) => (request, Responder::new(headers)),
+                Some(Err(error)) => return error.into(),
+                None => return "closed by the peer".into(),
+            };
+            match self.admit_request(session, request.uri().path()) {
+                Ok((route, permit)) => {
+                    let reader = MessageReader::new(request.into_body());
+                    let call = (route.handler)(session.peer, reader, responder);
+                    let guards = (permit, session.activity.start_call());
+                    tokio::spawn(async move {
+                        call.await;
+                        drop(guards);
+                    });
+                }
+                Err(status) => {
+                    responder.send_error(status);
+                    drop(request);
+                    if session.bank.is_some() {
+                        sleep(REFUSAL_PAUSE).await;
+                    }
+                }
+            }
+        }
+    }
+
+    fn admit_request(
+        &self,
+        session: &Session,
+        path: &str,
+    ) -> Result<(&Route, Option<OwnedSemaphorePermit>), Status> {
+        let Some(route) = self.router.routes.get(path) else {
+            let server = self.identity.principal();
+            return Err(Status::unimplemented(format!("{server} has no RPC {path}")));
+        };
+        let role = session.peer.principal.role;
+        if !route.roles.contains(&role) {
+            let message = format!("the role {} may not call {path}", role.as_str());
+            return Err(Status::permission_denied(message));
+        }
+        (self.authorizer)(&session.peer, route.path)?;
+        let permit = session.bank.as_ref().map(|bank| bank.admit_request());
+        Ok((route, permit.transpose()?))
+    }
+}

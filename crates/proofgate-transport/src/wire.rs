@@ -1,0 +1,192 @@
+//! gRPC messages on an HTTP/2 stream: a compression flag, a 32-bit length and the payload.
+
+use std::future::poll_fn;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut, buf::Chain};
+use h2::{RecvStream, SendStream};
+use http::{HeaderMap, HeaderValue};
+use proofgate_core::encoding;
+use serde::{Serialize, de::DeserializeOwned};
+use tonic::Status;
+
+pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+postcard");
+pub(crate) const MAX_HEADER_BYTES: u32 = 16 * 1024;
+const PREFIX_BYTES: usize = 5;
+
+/// A prefix and a payload, chained so that the payload is not copied.
+pub(crate) type Message = Chain<Bytes, Bytes>;
+
+/// The size limit of a message, and its name in error messages.
+#[derive(Clone, Copy)]
+pub(crate) struct MessageLimit {
+    pub kind: &'static str,
+    pub path: &'static str,
+    pub max_bytes: usize,
+}
+
+impl MessageLimit {
+    pub fn for_request<R: crate::Rpc>() -> Self {
+        Self {
+            kind: "request",
+            path: R::PATH,
+            max_bytes: R::MAX_REQUEST_BYTES,
+        }
+    }
+
+    pub fn for_response<R: crate::Rpc>() -> Self {
+        Self {
+            kind: "response",
+            path: R::PATH,
+            max_bytes: R::MAX_RESPONSE_BYTES,
+        }
+    }
+
+    fn check_length(self, length: usize) -> Result<u32, Status> {
+        match u32::try_from(length) {
+            Ok(checked_length) if length <= self.max_bytes => Ok(checked_length),
+            _ => Err(Status::out_of_range(format!(
+                "the {} of {} has {length} bytes; the limit is {} bytes",
+                self.kind, self.path, self.max_bytes
+            ))),
+        }
+    }
+
+    fn describe_defect(self, defect: impl std::fmt::Display) -> Status {
+        Status::invalid_argument(format!("the {} of {} is {defect}", self.kind, self.path))
+    }
+}
+
+pub(crate) fn frame_payload(payload: Bytes, limit: MessageLimit) -> Result<Message, Status> {
+    let mut prefix = BytesMut::with_capacity(PREFIX_BYTES);
+    prefix.put_u8(0);
+    prefix.put_u32(limit.check_length(payload.len())?);
+    Ok(prefix.freeze().chain(payload))
+}
+
+pub(crate) fn encode_message(
+    value: impl Serialize,
+    limit: MessageLimit,
+) -> Result<Message, Status> {
+    frame_payload(encoding::encode(&value).into(), limit)
+}
+
+pub(crate) fn convert_stream_error(error: h2::Error) -> Status {
+    Status::unavailable(format!("the stream was interrupted: {error}"))
+}
+
+/// Waits until the peer's window covers the data queued on `stream` and little of it is unsent.
+pub(crate) async fn wait_for_capacity(stream: &mut SendStream<Message>) -> Result<(), h2::Error> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
+        capacity.ok_or(h2::Reason::STREAM_CLOSED)??;
+    }
+    Ok(())
+}
+
+/// Reads the messages of one stream. Every method is cancellation safe.
+pub(crate) struct MessageReader {
+    stream: RecvStream,
+    /// Received bytes that are not yet part of `partial`.
+    unread: Bytes,
+    /// The received part of the current prefix or payload.
+    partial: Vec<u8>,
+    /// The length of the current payload, once its prefix is complete.
+    payload_length: Option<usize>,
+}
+
+impl MessageReader {
+    pub fn new(stream: RecvStream) -> Self {
+        Self {
+            stream,
+            unread: Bytes::new(),
+            partial: Vec::new(),
+            payload_length: None,
+        }
+    }
+
+    async fn receive_frame(&mut self) -> Result<Option<Bytes>, Status> {
+        let frame = self.stream.data().await;
+        let frame = frame.transpose().map_err(convert_stream_error)?;
+        let length = frame.as_ref().map_or(0, Bytes::len);
+        let released = self.stream.flow_control().release_capacity(length);
+        released.map_err(convert_stream_error)?;
+        Ok(frame)
+    }
+
+    /// Returns the next `length` bytes, or `None` if the stream ends first.
+    async fn read_exact(&mut self, length: usize) -> Result<Option<Bytes>, Status> {
+        loop {
+            if self.partial.is_empty() && self.unread.len() >= length {
+                return Ok(Some(self.unread.split_to(length)));
+            }
+            if !self.unread.is_empty() {
+                let missing_count = length - self.partial.len();
+                self.partial.reserve_exact(missing_count);
+                self.partial.put((&mut self.unread).take(missing_count));
+            }
+            if self.partial.len() == length {
+                return Ok(Some(std::mem::take(&mut self.partial).into()));
+            }
+            match self.receive_frame().await? {
+                Some(frame) => self.unread = frame,
+                None => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns the next payload, or `None` if the sender ended the stream between two messages.
+    pub async fn read_payload(&mut self, limit: MessageLimit) -> Result<Option<Bytes>, Status> {
+        if self.payload_length.is_none() {
+            match self.read_exact(PREFIX_BYTES).await? {
+                Some(mut prefix) if prefix[0] == 0 => {
+                    prefix.advance(1);
+                    self.payload_length = Some(prefix.get_u32() as usize);
+                }
+                Some(_) => return Err(limit.describe_defect("compressed, which is unsupported")),
+                None if self.partial.is_empty() => return Ok(None),
+                None => return Err(limit.describe_defect("truncated in its length prefix")),
+            }
+        }
+        let length = self.payload_length.expect("the prefix is complete");
+        limit.check_length(length)?;
+        let Some(payload) = self.read_exact(length).await? else {
+            let count = self.partial.len();
+            return Err(limit.describe_defect(format!("truncated at {count} of {length} bytes")));
+        };
+        self.payload_length = None;
+        Ok(Some(payload))
+    }
+
+    pub async fn read_trailers(&mut self) -> Result<Option<HeaderMap>, Status> {
+        self.stream.trailers().await.map_err(convert_stream_error)
+    }
+
+    /// Buffers incoming bytes. Returns only if the stream fails or exceeds `max_bytes`.
+    pub async fn prefetch(&mut self, max_bytes: usize) -> Status {
+        while self.unread.len() <= max_bytes {
+            match self.receive_frame().await {
+                Ok(Some(frame)) => {
+                    let mut buffer = Vec::from(std::mem::take(&mut self.unread));
+                    buffer.reserve_exact(frame.len());
+                    buffer.put(frame);
+                    self.unread = buffer.into();
+                }
+                Ok(None) => std::future::pending().await,
+                Err(status) => return status,
+            }
+        }
+        Status::resource_exhausted(format!(
+            "an upload may send at most {max_bytes} bytes before the response headers"
+        ))
+    }
+}
+
+/// Decodes the `payload` of a message that the stream must contain.
+pub(crate) fn decode_payload<T: DeserializeOwned>(
+    payload: Option<Bytes>,
+    limit: MessageLimit,
+) -> Result<T, Status> {
+    let payload = payload.ok_or_else(|| limit.describe_defect("missing"))?;
+    encoding::decode(&payload).map_err(|error| limit.describe_defect(format!("malformed: {error}")))
+}
