@@ -1,0 +1,91 @@
+//! Error types. Tensor names are printed quoted and escaped, because they are user input.
+
+use crate::Dtype;
+
+/// An invalid model, update, aggregate or optimizer state.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "each error message documents its variant")]
+pub enum ModelError {
+    #[error("invalid safetensors file: {0}")]
+    InvalidSafetensors(String),
+    #[error("not a canonical proofgate model: {0}")]
+    NotCanonical(String),
+    #[error("invalid optimizer state: {0}")]
+    InvalidOptimizerState(String),
+    #[error("exclusion pattern {pattern:?} matches no tensor")]
+    UnmatchedPattern { pattern: String },
+    #[error("tensor name {name:?} is reserved by the safetensors format")]
+    ReservedName { name: String },
+    #[error("tensor {name:?} occurs more than once")]
+    DuplicateTensor { name: String },
+    #[error("tensor {name:?} is missing")]
+    MissingTensor { name: String },
+    #[error("tensor {name:?} is not in the model")]
+    UnknownTensor { name: String },
+    #[error("tensor {name:?} has shape {actual:?}, expected {expected:?}")]
+    ShapeMismatch {
+        name: String,
+        expected: Vec<usize>,
+        actual: Vec<usize>,
+    },
+    #[error(
+        "tensor {name:?} has {byte_count} bytes, which does not match dtype {dtype} and shape {shape:?}"
+    )]
+    DataLengthMismatch {
+        name: String,
+        dtype: Dtype,
+        shape: Vec<usize>,
+        byte_count: usize,
+    },
+    #[error("trained tensor {name:?} has dtype {dtype}, expected F64, F32, F16 or BF16")]
+    UnsupportedDtype { name: String, dtype: Dtype },
+    #[error(
+        "tensor {name:?} has the value {value:?} at flat index {index}, expected a finite value in the F32 range"
+    )]
+    NonFiniteTensor {
+        name: String,
+        index: usize,
+        value: f64,
+    },
+    #[error("update has the value {value} at index {index}, expected a finite value")]
+    NonFiniteUpdate { index: usize, value: f32 },
+    #[error("{subject} has {actual} coordinates, but the plan has dimension {expected}")]
+    DimensionMismatch {
+        subject: &'static str,
+        expected: usize,
+        actual: usize,
+    },
+    #[error("participant_count is 0, expected at least 1")]
+    NoParticipants,
+    #[error(
+        "sum has the value {value} at index {index}, which exceeds participant_count * coordinate_bound = {limit}"
+    )]
+    SumOutOfRange {
+        index: usize,
+        value: i32,
+        limit: u64,
+    },
+    #[error(transparent)]
+    Settings(#[from] SettingsError),
+}
+
+/// Invalid training settings, or an invalid training plan.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "each error message documents its variant")]
+pub enum SettingsError {
+    #[error("{parameter} is {value:?}, expected {expected}")]
+    OutOfRange {
+        parameter: &'static str,
+        value: f64,
+        expected: &'static str,
+    },
+    #[error("the model has {0} trained coordinates, expected 1 to {max}", max = crate::MAX_DIMENSION)]
+    InvalidDimension(usize),
+    #[error("bits and scale are both set, expected at most one of them")]
+    BitsAndScale,
+    #[error("{parameter} is set, but it applies only to optimizer = \"{optimizer}\"")]
+    UnusedParameter {
+        parameter: &'static str,
+        optimizer: &'static str,
+    },
+}

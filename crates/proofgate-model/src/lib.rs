@@ -1,0 +1,27 @@
+//! Model files, quantization and the server step. No I/O and no clock.
+//!
+//! A bank calls [`Model::compute_update`] and [`quantize`]. The integer updates of a round are
+//! summed, and [`apply_aggregate`] derives the next model from the sum, with the same bytes on
+//! every machine. `docs/models.md` specifies the formats and the arithmetic.
+
+mod error;
+mod exclusion;
+mod hashed_bytes;
+mod layout;
+mod model;
+mod optimizer_state;
+mod plan;
+mod quantization;
+mod server_step;
+mod settings;
+mod tensor;
+
+pub use error::{ModelError, SettingsError};
+pub use model::Model;
+pub use optimizer_state::OptimizerState;
+pub use plan::{MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, TrainingPlan};
+pub use quantization::{ClipReport, QuantizedUpdate, quantize};
+pub use safetensors::Dtype;
+pub use server_step::apply_aggregate;
+pub use settings::{OptimizerKind, TrainingSettings};
+pub use tensor::{TensorView, read_safetensors};

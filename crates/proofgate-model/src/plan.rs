@@ -1,0 +1,151 @@
+//! The resolved training parameters of a round, and their valid ranges.
+
+use std::ops::RangeBounds;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ModelError, SettingsError};
+
+/// The largest number of trained coordinates.
+pub const MAX_DIMENSION: usize = 1 << 23;
+
+/// The largest integer coordinate bound.
+pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;
+
+/// The training parameters in a round's signed announcement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrainingPlan {
+    /// Number of trained coordinates.
+    pub dimension: usize,
+    /// Inclusive bound on the absolute value of each integer coordinate.
+    pub coordinate_bound: u16,
+    /// Inclusive bound on the sum of the squared integer coordinates.
+    pub squared_norm_bound: u64,
+    /// Model units per integer step.
+    pub scale: f64,
+    /// The server step.
+    pub optimizer: Optimizer,
+}
+
+/// The rule that derives the next model from the mean update.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+pub enum Optimizer {
+    /// Adds the mean update.
+    FedAvg {
+        /// Multiplier of the mean update.
+        learning_rate: f64,
+    },
+    /// Heavy-ball momentum on the mean update.
+    FedAvgM {
+        /// Multiplier of the velocity.
+        learning_rate: f64,
+        /// Decay of the velocity per round.
+        momentum: f64,
+    },
+    /// Adam on the mean update, without bias correction.
+    FedAdam {
+        /// Multiplier of the normalized first moment.
+        learning_rate: f64,
+        /// Decay of the first moment per round.
+        beta1: f64,
+        /// Decay of the second moment per round.
+        beta2: f64,
+        /// Added to the square root of the second moment.
+        epsilon: f64,
+    },
+}
+
+impl TrainingPlan {
+    /// Checks the ranges within which quantization and the server step cannot overflow.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        check_dimension(self.dimension)?;
+        check_coordinate_steps(self.coordinate_bound.into())?;
+        check_positive("scale", self.scale)?;
+        match self.optimizer {
+            Optimizer::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),
+            Optimizer::FedAvgM {
+                learning_rate,
+                momentum,
+            } => {
+                check_positive("learning_rate", learning_rate)?;
+                check_decay("momentum", momentum)
+            }
+            Optimizer::FedAdam {
+                learning_rate,
+                beta1,
+                beta2,
+                epsilon,
+            } => {
+                check_positive("learning_rate", learning_rate)?;
+                check_decay("beta1", beta1)?;
+                check_decay("beta2", beta2)?;
+                check_positive("epsilon", epsilon)
+            }
+        }
+    }
+
+    /// Checks that `subject`, which has `actual` coordinates, has the dimension of the plan.
+    pub(crate) fn check_length(
+        &self,
+        subject: &'static str,
+        actual: usize,
+    ) -> Result<(), ModelError> {
+        if actual != self.dimension {
+            return Err(ModelError::DimensionMismatch {
+                subject,
+                expected: self.dimension,
+                actual,
+            });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_dimension(dimension: usize) -> Result<(), SettingsError> {
+    if !(1..=MAX_DIMENSION).contains(&dimension) {
+        return Err(SettingsError::InvalidDimension(dimension));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_coordinate_steps(step_count: f64) -> Result<(), SettingsError> {
+    let range = 1.0..=f64::from(MAX_COORDINATE_BOUND);
+    check_range(
+        "coordinate_bound / scale",
+        step_count,
+        range,
+        "1 to 32767 integer steps",
+    )
+}
+
+pub(crate) fn check_positive(parameter: &'static str, value: f64) -> Result<(), SettingsError> {
+    check_range(
+        parameter,
+        value,
+        1e-30..=1e30,
+        "a positive number from 1e-30 to 1e30",
+    )
+}
+
+fn check_decay(parameter: &'static str, value: f64) -> Result<(), SettingsError> {
+    check_range(parameter, value, 0.0..1.0, "at least 0 and less than 1")
+}
+
+/// NaN is outside every range.
+pub(crate) fn check_range(
+    parameter: &'static str,
+    value: f64,
+    range: impl RangeBounds<f64>,
+    expected: &'static str,
+) -> Result<(), SettingsError> {
+    if !range.contains(&value) {
+        return Err(SettingsError::OutOfRange {
+            parameter,
+            value,
+            expected,
+        });
+    }
+    Ok(())
+}

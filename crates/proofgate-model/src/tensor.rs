@@ -1,0 +1,139 @@
+//! Borrowed tensors and conversions between floating-point dtypes.
+
+use std::borrow::Cow;
+
+use half::{bf16, f16};
+use safetensors::SafeTensors;
+use safetensors::tensor::Metadata;
+
+use crate::{Dtype, ModelError};
+
+/// A named tensor that borrows its data.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TensorView<'a> {
+    /// Unique within a model.
+    pub name: Cow<'a, str>,
+    /// Element type.
+    pub dtype: Dtype,
+    /// Length of each axis; empty for a scalar.
+    pub shape: Vec<usize>,
+    /// Elements in row-major order, little-endian, with any alignment.
+    pub data: &'a [u8],
+}
+
+impl<'a> TensorView<'a> {
+    /// Creates a view. The length of `data` is checked where the view is used.
+    pub fn new(
+        name: impl Into<Cow<'a, str>>,
+        dtype: Dtype,
+        shape: Vec<usize>,
+        data: &'a [u8],
+    ) -> Self {
+        Self {
+            name: name.into(),
+            dtype,
+            shape,
+            data,
+        }
+    }
+
+    /// Returns the element count, after checking it against the length of `data`.
+    pub(crate) fn count_elements(&self) -> Result<usize, ModelError> {
+        let element_count = self
+            .shape
+            .iter()
+            .try_fold(1usize, |count, &length| count.checked_mul(length));
+        element_count
+            .filter(|&count| {
+                count as u128 * self.dtype.bitsize() as u128 == self.data.len() as u128 * 8
+            })
+            .ok_or_else(|| ModelError::DataLengthMismatch {
+                name: self.name.to_string(),
+                dtype: self.dtype,
+                shape: self.shape.clone(),
+                byte_count: self.data.len(),
+            })
+    }
+
+    /// Passes each element and its flat index to `consume`, converted exactly to `f64`.
+    /// Fails at the first element that is not finite as an `f32`.
+    pub(crate) fn visit_floats(&self, consume: impl FnMut(usize, f64)) -> Result<(), ModelError> {
+        match self.dtype {
+            Dtype::F64 => self.visit_elements(f64::from_le_bytes, consume),
+            Dtype::F32 => self.visit_elements(|bytes| f32::from_le_bytes(bytes).into(), consume),
+            Dtype::F16 => self.visit_elements(|bytes| f16::from_le_bytes(bytes).into(), consume),
+            Dtype::BF16 => self.visit_elements(|bytes| bf16::from_le_bytes(bytes).into(), consume),
+            dtype => Err(ModelError::UnsupportedDtype {
+                name: self.name.to_string(),
+                dtype,
+            }),
+        }
+    }
+
+    fn visit_elements<const SIZE: usize>(
+        &self,
+        decode: impl Fn([u8; SIZE]) -> f64,
+        mut consume: impl FnMut(usize, f64),
+    ) -> Result<(), ModelError> {
+        for (index, &bytes) in self.data.as_chunks().0.iter().enumerate() {
+            let value = decode(bytes);
+            if !(value as f32).is_finite() {
+                return Err(ModelError::NonFiniteTensor {
+                    name: self.name.to_string(),
+                    index,
+                    value,
+                });
+            }
+            consume(index, value);
+        }
+        Ok(())
+    }
+}
+
+/// Returns the tensors of a safetensors file, sorted by name.
+pub fn read_safetensors(bytes: &[u8]) -> Result<Vec<TensorView<'_>>, ModelError> {
+    Ok(parse_safetensors(bytes)?.1)
+}
+
+/// Returns the header of a safetensors file, and its tensors sorted by name.
+pub(crate) fn parse_safetensors(
+    bytes: &[u8],
+) -> Result<(Metadata, Vec<TensorView<'_>>), ModelError> {
+    let (header_length, header) = SafeTensors::read_metadata(bytes)
+        .map_err(|error| ModelError::InvalidSafetensors(error.to_string()))?;
+    let data = &bytes[size_of::<u64>() + header_length..];
+    let mut tensors: Vec<_> = header
+        .tensors()
+        .into_iter()
+        .map(|(name, info)| {
+            let (start, end) = info.data_offsets;
+            TensorView::new(name, info.dtype, info.shape.clone(), &data[start..end])
+        })
+        .collect();
+    tensors.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    Ok((header, tensors))
+}
+
+/// Returns what `weight` becomes when it is loaded into a tensor of type `dtype`.
+pub(crate) fn round_to_dtype(weight: f32, dtype: Dtype) -> f32 {
+    match dtype {
+        Dtype::F16 => f16::from_f32(weight).clamp(f16::MIN, f16::MAX).into(),
+        Dtype::BF16 => bf16::from_f32(weight).clamp(bf16::MIN, bf16::MAX).into(),
+        _ => weight,
+    }
+}
+
+/// Rounds to the nearest `f32`, saturating at the largest finite value.
+#[inline]
+pub(crate) fn saturate_to_f32(value: f64) -> f32 {
+    (value as f32).clamp(f32::MIN, f32::MAX)
+}
+
+/// Iterates over little-endian `f32` values.
+pub(crate) fn read_f32_values(bytes: &[u8]) -> impl Iterator<Item = f32> {
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&value| f32::from_le_bytes(value))
+}
