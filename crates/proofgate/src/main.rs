@@ -1,0 +1,48 @@
+//! The `proofgate` command line.
+
+mod logging;
+mod output;
+mod pki;
+mod runtime;
+
+use std::{io::Write, process::ExitCode};
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Federated training in which only updates with a valid zero-knowledge proof reach the model.
+#[derive(Parser)]
+#[command(version, max_term_width = 110)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::LoggingOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Pki(pki::PkiCommand),
+}
+
+fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.logging.install_subscriber();
+    proofgate_transport::raise_open_file_limit();
+    match arguments.command {
+        Command::Pki(command) => command.run(),
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            // If stderr is closed too, the exit status is the only report.
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
