@@ -90,7 +90,12 @@ fn quantize_with_bytes(
     // After 17 iterations the margin is 1 and the factor is 0, which satisfies every plan.
     loop {
         let multiplier = factor / plan.scale;
-        let mut squared_norm = predict_squared_norm(update, multiplier, coordinate_bound);
+        // Rounding moves each coordinate by less than 1. If even that fits, no prediction is needed.
+        let mut squared_norm =
+            (original_l2_norm * multiplier + (update.len() as f64).sqrt()).powi(2);
+        if squared_norm > squared_norm_bound {
+            squared_norm = predict_squared_norm(update, multiplier, coordinate_bound);
+        }
         if squared_norm <= squared_norm_bound {
             let (values, clipped_coordinate_count) =
                 round_update(update, multiplier, coordinate_bound, fill_random);
@@ -163,18 +168,21 @@ fn round_update(
 ) -> (Vec<i16>, usize) {
     let mut values = vec![0; update.len()];
     let mut clipped_count = 0;
-    let mut random_block = [[0u8; 4]; BLOCK_LENGTH];
+    let mut random_block = [[0u8; 2]; BLOCK_LENGTH + 1];
     for (inputs, outputs) in update
         .chunks(BLOCK_LENGTH)
         .zip(values.chunks_mut(BLOCK_LENGTH))
     {
-        fill_random(random_block[..inputs.len()].as_flattened_mut());
+        fill_random(random_block[..=inputs.len()].as_flattened_mut());
+        // A block shares the low 16 random bits. Each offset is still uniform over 32 bits.
+        let low_bits = u64::from(u16::from_le_bytes(random_block[inputs.len()]));
         for ((&input, output), &random) in inputs.iter().zip(outputs).zip(&random_block) {
             let scaled = f64::from(input) * multiplier;
             let clamped = scaled.clamp(-coordinate_bound, coordinate_bound);
             clipped_count += usize::from(clamped != scaled);
             let fixed_point = (clamped + FIXED_POINT_OFFSET).to_bits();
-            *output = (fixed_point.wrapping_add(u32::from_le_bytes(random).into()) >> 32) as i16;
+            let offset = u64::from(u16::from_le_bytes(random)) << 16 | low_bits;
+            *output = ((fixed_point + offset) >> 32) as i16;
         }
     }
     (values, clipped_count)

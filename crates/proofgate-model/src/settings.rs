@@ -119,8 +119,8 @@ impl TrainingSettings {
             (None, _) => MAX_COORDINATE_BOUND,
         };
         // A coordinate can reach `peak_ratio` times the RMS coordinate of an update at the L2 bound.
-        // With few bits the ratio decreases, so that the RMS coordinate remains about 8 steps.
-        let peak_ratio = (f64::from(max_steps + 1) / 8.0).clamp(1.0, 32.0);
+        // Below 8 bits the ratio decreases, so that the RMS coordinate remains about 4 steps.
+        let peak_ratio = (f64::from(max_steps + 1) / 4.0).clamp(1.0, 32.0);
         let default_bound = l2_bound * (peak_ratio / sqrt_dimension).min(1.0);
         let Some(scale) = self.scale else {
             return Ok((

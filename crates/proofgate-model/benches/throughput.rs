@@ -1,0 +1,86 @@
+//! Times each operation at 2,000,000 coordinates on one thread: `cargo bench -p proofgate-model`.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use proofgate_model::{
+    Model, ModelError, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate, quantize,
+};
+use rand::{Rng, RngExt};
+
+const DIMENSION: usize = 2_000_000;
+const RUN_COUNT: usize = 21;
+
+fn report_duration<T>(
+    label: &str,
+    mut run: impl FnMut() -> Result<T, ModelError>,
+) -> Result<(), ModelError> {
+    let mut durations = Vec::new();
+    for _ in 0..RUN_COUNT {
+        let start = Instant::now();
+        black_box(run()?);
+        durations.push(start.elapsed());
+    }
+    durations.sort();
+    let (median, minimum, maximum) = (
+        durations[RUN_COUNT / 2],
+        durations[0],
+        durations[RUN_COUNT - 1],
+    );
+    println!("{label:<28} median {median:.2?}, range {minimum:.2?} to {maximum:.2?}");
+    Ok(())
+}
+
+fn generate_values(amplitude: f32) -> Vec<f32> {
+    let mut rng = rand::rng();
+    (0..DIMENSION)
+        .map(|_| rng.random_range(-amplitude..amplitude))
+        .collect()
+}
+
+fn main() -> Result<(), ModelError> {
+    let model = Model::from_flat(&generate_values(1.0))?;
+    let trained = Model::from_flat(&generate_values(1.0))?;
+    report_duration("decode", || Model::decode(model.as_bytes().clone()))?;
+    report_duration("decode and hash", || {
+        Ok(Model::decode(model.as_bytes().clone())?.hash())
+    })?;
+    report_duration("compute_update", || {
+        model.compute_update(&trained.tensors())
+    })?;
+
+    let mut random_bytes = vec![0; DIMENSION * 2];
+    report_duration("random bytes for quantize", || {
+        rand::rng().fill_bytes(&mut random_bytes);
+        Ok(black_box(&random_bytes).len())
+    })?;
+    let plan = TrainingSettings::default().resolve(DIMENSION)?;
+    for (label, amplitude) in [
+        ("quantize, within bounds", 0.001),
+        ("quantize, clipped", 1.0),
+    ] {
+        let update = generate_values(amplitude);
+        report_duration(label, || quantize(&plan, &update, &mut rand::rng()))?;
+    }
+
+    let sum: Vec<i32> = generate_values(1e6)
+        .iter()
+        .map(|&value| value as i32)
+        .collect();
+    for optimizer in [
+        OptimizerKind::FedAvg,
+        OptimizerKind::FedAvgM,
+        OptimizerKind::FedAdam,
+    ] {
+        let plan = TrainingSettings {
+            optimizer,
+            ..Default::default()
+        }
+        .resolve(DIMENSION)?;
+        let (_, state) = apply_aggregate(&model, &OptimizerState::default(), &plan, &sum, 3000)?;
+        report_duration(&format!("apply_aggregate, {optimizer:?}"), || {
+            apply_aggregate(&model, &state, &plan, &sum, 3000)
+        })?;
+    }
+    Ok(())
+}

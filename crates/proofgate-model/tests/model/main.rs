@@ -1,0 +1,8 @@
+//! Tests of the public API.
+
+mod encoding;
+mod quantization;
+mod server_step;
+mod settings;
+mod support;
+mod tensors;

@@ -1,0 +1,134 @@
+//! Resolution and serialization of the training settings.
+
+use std::fmt::Debug;
+
+use proofgate_model::{MAX_DIMENSION, TrainingSettings};
+use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::support::*;
+
+fn assert_settings_error(text: &str, expected: &str) {
+    assert_error_contains(
+        toml::from_str::<TrainingSettings>(text)
+            .unwrap()
+            .resolve(4096),
+        expected,
+    );
+}
+
+fn assert_round_trips<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: &T) {
+    assert_eq!(
+        &postcard::from_bytes::<T>(&postcard::to_stdvec(value).unwrap()).unwrap(),
+        value
+    );
+    assert_eq!(
+        &serde_json::from_str::<T>(&serde_json::to_string(value).unwrap()).unwrap(),
+        value
+    );
+    assert_eq!(
+        &toml::from_str::<T>(&toml::to_string(value).unwrap()).unwrap(),
+        value
+    );
+}
+
+#[test]
+fn zero_negative_and_non_finite_limits_are_refused() {
+    for parameter in [
+        "l2_bound",
+        "coordinate_bound",
+        "scale",
+        "learning_rate",
+        "epsilon",
+    ] {
+        for value in ["0", "-1", "nan", "inf"] {
+            assert_settings_error(
+                &format!("optimizer = 'fedadam'\n{parameter} = {value}"),
+                &format!("{parameter} is "),
+            );
+        }
+    }
+}
+
+#[test]
+fn inconsistent_settings_are_refused() {
+    for (text, expected) in [
+        ("bits = 1", "bits is 1"),
+        ("bits = 17", "bits is 17"),
+        ("bits = 8\nscale = 0.1", "both set"),
+        (
+            "coordinate_bound = 1\nscale = 1e-5",
+            "coordinate_bound / scale is 100000",
+        ),
+        (
+            "coordinate_bound = 1\nscale = 2",
+            "coordinate_bound / scale is 0",
+        ),
+        ("scale = 2", "l2_bound / scale is 0.5"),
+        ("scale = 1e-10", "l2_bound / scale"),
+        ("momentum = 0.5", r#"only to optimizer = "fedavgm""#),
+        ("optimizer = 'fedavgm'\nmomentum = 1", "momentum is 1"),
+        ("optimizer = 'fedadam'\nbeta1 = -0.1", "beta1 is -0.1"),
+        ("optimizer = 'fedadam'\nbeta2 = nan", "beta2 is NaN"),
+    ] {
+        assert_settings_error(text, expected);
+    }
+    assert_error_contains(
+        toml::from_str::<TrainingSettings>("l2_bonud = 1"),
+        "unknown field `l2_bonud`",
+    );
+    assert_error_contains(
+        TrainingSettings::default().resolve(0),
+        "0 trained coordinates",
+    );
+}
+
+#[test]
+fn settings_resolve_to_the_documented_integer_bounds() {
+    for (text, dimension, expected) in [
+        ("", 4096, (32767, 4_294_705_156)),
+        ("bits = 8", 4096, (127, 64_516)),
+        ("", 2_000_000, (32767, 2_097_024_001_953)),
+        ("bits = 8", 2_000_000, (127, 31_501_953)),
+        ("bits = 2", 4096, (1, 4096)),
+        ("", 1, (32767, 32767 * 32767)),
+        (
+            "l2_bound = 0.7\ncoordinate_bound = 0.3\nscale = 0.1",
+            10,
+            (3, 49),
+        ),
+        ("scale = 1e-6", 4096, (32767, 1_000_000_000_000)),
+    ] {
+        let plan = resolve_toml(text, dimension);
+        assert_eq!(
+            (plan.coordinate_bound, plan.squared_norm_bound),
+            expected,
+            "{text:?} at {dimension}"
+        );
+    }
+}
+
+proptest! {
+    #[test]
+    fn integer_bounds_resolve_exactly(
+        coordinate_bound in prop_oneof![Just(1), Just(32767), 1..=32767u16],
+        l2_bound in prop_oneof![1..1000u64, Just(3_037_000_499), 1..3_037_000_499u64],
+        dimension in 1..=MAX_DIMENSION,
+    ) {
+        let plan = TrainingSettings::from_integer_bounds(coordinate_bound, l2_bound).resolve(dimension).unwrap();
+        prop_assert_eq!((plan.coordinate_bound, plan.squared_norm_bound), (coordinate_bound, l2_bound * l2_bound));
+    }
+
+    #[test]
+    fn settings_and_plans_round_trip(
+        l2_bound in 1e-6..1e3f64,
+        bits in 2..=16u8,
+        optimizer in "fedavg|fedavgm|fedadam",
+        dimension in 1..=MAX_DIMENSION,
+    ) {
+        let text = format!("l2_bound = {l2_bound:?}\nbits = {bits}\noptimizer = '{optimizer}'");
+        assert_round_trips(&toml::from_str::<TrainingSettings>(&text).unwrap());
+        assert_round_trips(&resolve_toml(&text, dimension));
+    }
+}

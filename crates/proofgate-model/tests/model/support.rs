@@ -1,0 +1,84 @@
+//! Fixtures and assertions shared by the tests.
+
+use std::fmt::{Debug, Display};
+
+use half::{bf16, f16};
+use proofgate_model::{
+    Dtype, Model, OptimizerState, TensorView, TrainingPlan, TrainingSettings, apply_aggregate,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+/// Creates a tensor of `values` converted to `dtype`. Its data is leaked.
+pub fn create_tensor(
+    name: &'static str,
+    dtype: Dtype,
+    shape: &[usize],
+    values: &[f64],
+) -> TensorView<'static> {
+    let encode_value = |&value: &f64| match dtype {
+        Dtype::F64 => value.to_le_bytes().to_vec(),
+        Dtype::F32 => (value as f32).to_le_bytes().to_vec(),
+        Dtype::F16 => f16::from_f64(value).to_le_bytes().to_vec(),
+        Dtype::BF16 => bf16::from_f64(value).to_le_bytes().to_vec(),
+        _ => (value as i64).to_le_bytes()[..dtype.bitsize() / 8].to_vec(),
+    };
+    let data: Vec<u8> = values.iter().flat_map(encode_value).collect();
+    TensorView::new(name, dtype, shape.to_vec(), data.leak())
+}
+
+pub fn create_vector(name: &'static str, values: &[f64]) -> TensorView<'static> {
+    create_tensor(name, Dtype::F32, &[values.len()], values)
+}
+
+/// The model of the frozen vectors: 5 trained coordinates and 3 excluded tensors.
+pub fn create_reference_model() -> Model {
+    let tensors = [
+        create_vector("é\"\n", &[2.0]),
+        create_vector("frozen", &[4.0]),
+        create_tensor("fc.weight", Dtype::F64, &[2, 2], &[0.5, -1.25, 0.1, 3e-5]),
+        create_vector("empty", &[]),
+        create_tensor("bn.running_var", Dtype::F16, &[1], &[1.0]),
+        create_tensor("bn.num_batches_tracked", Dtype::I64, &[], &[7.0]),
+    ];
+    Model::from_tensors(&tensors, &["fro*".into()]).unwrap()
+}
+
+pub fn resolve_toml(text: &str, dimension: usize) -> TrainingPlan {
+    toml::from_str::<TrainingSettings>(text)
+        .unwrap()
+        .resolve(dimension)
+        .unwrap()
+}
+
+/// Applies each `(sum, participant_count)` in turn, passing model and state through their encodings.
+pub fn apply_rounds(
+    model: &Model,
+    plan: &TrainingPlan,
+    rounds: &[(&[i32], u32)],
+) -> (Model, OptimizerState) {
+    rounds.iter().fold(
+        (model.clone(), OptimizerState::default()),
+        |(model, state), &(sum, participant_count)| {
+            let (model, state) =
+                apply_aggregate(&model, &state, plan, sum, participant_count).unwrap();
+            (
+                Model::decode(model.as_bytes().clone()).unwrap(),
+                OptimizerState::decode(state.as_bytes().clone()).unwrap(),
+            )
+        },
+    )
+}
+
+pub fn create_rng(seed: u64) -> StdRng {
+    StdRng::seed_from_u64(seed)
+}
+
+#[track_caller]
+pub fn assert_error_contains<T: Debug, E: Display>(result: Result<T, E>, expected: &str) {
+    let message = result.expect_err(expected).to_string();
+    assert!(
+        message.contains(expected),
+        "{message:?} does not contain {expected:?}"
+    );
+}

@@ -1,0 +1,227 @@
+//! Tensor rules: exclusions, shapes, dtypes and the computation of an update.
+
+use proofgate_model::{Dtype, MAX_DIMENSION, Model, TensorView, quantize};
+
+use crate::support::*;
+
+const FLOAT_DTYPES: [Dtype; 4] = [Dtype::F64, Dtype::F32, Dtype::F16, Dtype::BF16];
+
+#[test]
+fn non_finite_values_fail_and_name_the_tensor() {
+    let model = Model::from_tensors(&[create_vector("fc.bias", &[0.0; 3])], &[]).unwrap();
+    for dtype in FLOAT_DTYPES {
+        for (values, expected) in [
+            (
+                [0.1, f64::NAN, f64::INFINITY],
+                r#""fc.bias" has the value NaN at flat index 1"#,
+            ),
+            (
+                [0.1, 0.2, f64::NEG_INFINITY],
+                r#""fc.bias" has the value -inf at flat index 2"#,
+            ),
+            ([1e300, 0.0, 0.0], r#""fc.bias" has the value"#),
+        ] {
+            let tensors = [create_tensor("fc.bias", dtype, &[3], &values)];
+            assert_error_contains(model.compute_update(&tensors), expected);
+            assert_error_contains(Model::from_tensors(&tensors, &[]), expected);
+        }
+    }
+    let result = quantize(
+        &resolve_toml("", 3),
+        &[0.1, f32::NAN, f32::INFINITY],
+        &mut create_rng(0),
+    );
+    assert_error_contains(result, "NaN at index 1");
+}
+
+#[test]
+fn adaptive_optimizer_leaves_running_statistics_unchanged() {
+    let statistics = [
+        "bn.running_mean",
+        "bn.running_var",
+        "bn/moving_variance:0",
+        "batch_stats.bn.var",
+    ];
+    let mut tensors = statistics
+        .map(|name| create_vector(name, &[0.001]))
+        .to_vec();
+    tensors.push(create_vector("moving_block.weight", &[1.0]));
+    let model = Model::from_tensors(&tensors, &[]).unwrap();
+    let plan = resolve_toml("optimizer = 'fedadam'", 1);
+    let (model, _) = apply_rounds(&model, &plan, &[(&[-32767][..], 1); 5]);
+    assert!(model.to_flat()[0] < 0.95);
+    for tensor in &tensors[..statistics.len()] {
+        assert!(!model.is_trained(&tensor.name));
+        assert!(model.tensors().contains(tensor));
+    }
+}
+
+#[test]
+fn integer_counter_is_not_part_of_the_update() {
+    let create_tensors = |weight, step_count| {
+        [
+            create_tensor("step_count", Dtype::I64, &[], &[step_count]),
+            create_tensor("mask", Dtype::BOOL, &[1], &[1.0]),
+            create_vector("weight", &[weight]),
+        ]
+    };
+    let model = Model::from_tensors(&create_tensors(1.0, 0.0), &[]).unwrap();
+    let trained = create_tensors(1.25, 1e12);
+    assert_eq!(model.compute_update(&trained).unwrap(), [0.25]);
+    assert_eq!(model.compute_update(&trained[2..]).unwrap(), [0.25]);
+}
+
+#[test]
+fn scalar_empty_and_single_element_shapes_stay_distinct() {
+    for dtype in [Dtype::F32, Dtype::I64] {
+        let variants =
+            [(&[][..], &[3.0][..]), (&[0], &[]), (&[1], &[3.0])].map(|(shape, values)| {
+                [
+                    create_tensor("value", dtype, shape, values),
+                    create_vector("weight", &[1.0]),
+                ]
+            });
+        for tensors in &variants {
+            let model = Model::from_tensors(tensors, &[]).unwrap();
+            assert_eq!(
+                Model::decode(model.as_bytes().clone()).unwrap().tensors(),
+                tensors
+            );
+            for other in variants.iter().filter(|&other| other != tensors) {
+                assert_error_contains(model.compute_update(other), r#""value" has shape"#);
+            }
+        }
+    }
+}
+
+#[test]
+fn updates_below_one_half_precision_step_accumulate() {
+    for dtype in [Dtype::F16, Dtype::BF16] {
+        let initial = [create_tensor("weight", dtype, &[1], &[1.0])];
+        let model = Model::from_tensors(&initial, &[]).unwrap();
+        let plan = resolve_toml("scale = 0.0001220703125", 1);
+        let (model, _) = apply_rounds(&model, &plan, &[(&[1][..], 1); 3]);
+        assert_eq!(model.to_flat(), [1.0 + 3.0 / 8192.0]);
+        // Loading the model into `dtype` gives 1.0 again. Submitting that must not revert the steps.
+        assert_eq!(model.compute_update(&initial).unwrap(), [0.0]);
+    }
+}
+
+#[test]
+fn update_is_independent_of_dtype_and_key_order() {
+    let initial = [
+        create_vector("b", &[1.0]),
+        create_tensor("a", Dtype::F32, &[2, 1], &[2.0, 3.0]),
+    ];
+    let model = Model::from_tensors(&initial, &[]).unwrap();
+    assert_eq!(model.to_flat(), [2.0, 3.0, 1.0]);
+    for dtype in FLOAT_DTYPES {
+        let mut trained = [
+            create_tensor("b", dtype, &[1], &[1.5]),
+            create_tensor("a", dtype, &[2, 1], &[2.25, 2.0]),
+        ];
+        for _ in 0..2 {
+            assert_eq!(model.compute_update(&trained).unwrap(), [0.25, -1.0, 0.5]);
+            trained.reverse();
+        }
+    }
+}
+
+#[test]
+fn difference_of_extreme_weights_saturates() {
+    let model = Model::from_flat(&[f32::MIN]).unwrap();
+    for dtype in FLOAT_DTYPES {
+        let update = model
+            .compute_update(&[create_tensor("weights", dtype, &[1], &[1.0])])
+            .unwrap();
+        assert!(update[0].is_finite() && update[0] > 0.0);
+    }
+    assert_eq!(
+        model
+            .compute_update(&[create_vector("weights", &[f32::MAX.into()])])
+            .unwrap(),
+        [f32::MAX]
+    );
+}
+
+#[test]
+fn mismatched_tensors_fail_and_name_the_tensor() {
+    let create_weight = |dtype, shape| create_tensor("weight", dtype, shape, &[0.0; 6]);
+    let weight = create_weight(Dtype::F32, &[2, 3]);
+    let model = Model::from_tensors(std::slice::from_ref(&weight), &[]).unwrap();
+    for (trained, expected) in [
+        (vec![], r#""weight" is missing"#),
+        (
+            vec![weight.clone(), create_vector("bias", &[0.0])],
+            r#""bias" is not in the model"#,
+        ),
+        (
+            vec![weight.clone(), weight.clone()],
+            r#""weight" occurs more than once"#,
+        ),
+        (
+            vec![create_weight(Dtype::F32, &[3, 2])],
+            r#""weight" has shape [3, 2], expected [2, 3]"#,
+        ),
+        (
+            vec![create_weight(Dtype::I32, &[2, 3])],
+            r#""weight" has dtype I32"#,
+        ),
+        (
+            vec![TensorView {
+                data: &[0; 23],
+                ..weight
+            }],
+            r#""weight" has 23 bytes"#,
+        ),
+    ] {
+        assert_error_contains(model.compute_update(&trained), expected);
+    }
+}
+
+#[test]
+fn invalid_initial_models_are_refused() {
+    let weight = create_vector("weight", &[1.0]);
+    for (other, expected) in [
+        (weight.clone(), "more than once"),
+        (create_vector("__metadata__", &[1.0]), "reserved"),
+        (
+            create_tensor("large", Dtype::F32, &[usize::MAX, 2], &[]),
+            r#""large" has 0 bytes"#,
+        ),
+        (
+            create_tensor("low", Dtype::F8_E4M3, &[1], &[0.0]),
+            r#""low" has dtype F8_E4M3"#,
+        ),
+    ] {
+        assert_error_contains(Model::from_tensors(&[weight.clone(), other], &[]), expected);
+    }
+    let tensors = [weight];
+    assert_error_contains(
+        Model::from_tensors(&tensors, &["weigh".into()]),
+        r#""weigh" matches no tensor"#,
+    );
+    assert_error_contains(
+        Model::from_tensors(&tensors, &["*".into()]),
+        "0 trained coordinates",
+    );
+    assert_error_contains(
+        Model::from_flat(&vec![0.0; MAX_DIMENSION + 1]),
+        "8388609 trained coordinates",
+    );
+    assert_error_contains(
+        Model::import(b"PK\x03\x04 a zip archive", &[]),
+        "invalid safetensors",
+    );
+}
+
+#[test]
+fn excluded_tensor_can_be_non_finite() {
+    let tensors = [
+        create_vector("attention.mask", &[f64::NEG_INFINITY]),
+        create_vector("weight", &[1.0]),
+    ];
+    let model = Model::from_tensors(&tensors, &["*.mas?".into()]).unwrap();
+    assert_eq!(model.tensors(), tensors);
+    assert_eq!(model.compute_update(&tensors).unwrap(), [0.0]);
+}
