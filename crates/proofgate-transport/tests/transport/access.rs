@@ -1,0 +1,163 @@
+//! Authentication, authorization and certificate renewal.
+
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
+
+use proofgate_core::{Principal, Role};
+use proofgate_transport::*;
+use tokio::io::AsyncReadExt;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn only_listed_roles_may_call() {
+    let (consortium, server) = start_default_server();
+    for role in Role::ALL {
+        let identity = consortium.issue_identity(Principal::new(role, 9));
+        let client = Client::new(&identity, None);
+        let peer = server.call(&client, GetPeer()).await.unwrap();
+        assert_eq!(peer, (identity.principal(), identity.public_key().0));
+        match (role, server.call(&client, Administer()).await) {
+            (Role::Operator, result) => result.unwrap(),
+            (_, result) => assert_status(
+                result,
+                Code::PermissionDenied,
+                &[role.as_str(), Administer::PATH],
+            ),
+        }
+    }
+}
+
+#[tokio::test]
+async fn revocation_applies_to_an_open_connection() {
+    let (consortium, server) = start_default_server();
+    let client = consortium.create_client(BANK);
+    server.call(&client, GetPeer()).await.unwrap();
+    *server.state.revoked.lock() = Some(BANK);
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unauthenticated,
+        &["revoked: /test/GetPeer"],
+    );
+}
+
+#[tokio::test]
+async fn client_without_certificate_is_refused() {
+    let (consortium, server) = start_default_server();
+    let error = consortium
+        .connect_raw(&server, None)
+        .await
+        .0
+        .read_u8()
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("CertificateRequired"), "{error}");
+}
+
+#[tokio::test]
+async fn foreign_authority_is_refused_until_both_sides_trust_it() {
+    let ((consortium, server), foreign) = (start_default_server(), Consortium::new());
+    let client = foreign.create_client(BANK);
+    let bundle = [&consortium, &foreign]
+        .map(|each| each.authority.certificate_pem())
+        .concat();
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unavailable,
+        &["UnknownIssuer"],
+    );
+    fs::write(foreign.get_directory(BANK).join("ca.crt"), &bundle).unwrap();
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unavailable,
+        &["UnknownCA"],
+    );
+    fs::write(consortium.get_directory(SERVER).join("ca.crt"), &bundle).unwrap();
+    server.call(&client, GetPeer()).await.unwrap();
+}
+
+#[tokio::test]
+async fn server_must_be_the_principal_of_the_endpoint() {
+    let (consortium, mut server) = start_default_server();
+    server.endpoint.principal.id = 2;
+    let result = server
+        .call(&consortium.create_client(BANK), GetPeer())
+        .await;
+    assert_status(
+        result,
+        Code::Unavailable,
+        &["coordinator-1", "coordinator-2", &server.endpoint.address],
+    );
+}
+
+#[tokio::test]
+async fn client_only_certificates_cannot_serve() {
+    let consortium = Consortium::new();
+    let client = consortium.create_client(NODE);
+    for role in [Role::Bank, Role::Operator, Role::Verifier] {
+        let identity = consortium.issue_identity(Principal::new(role, 1));
+        let server = start_server(identity, ([127, 0, 0, 1], 0).into(), BankLimits::default());
+        assert_status(
+            server.call(&client, GetPeer()).await,
+            Code::Unavailable,
+            &["server authentication"],
+        );
+    }
+}
+
+fn renew_certificate(consortium: &Consortium, principal: Principal, validity: Duration) {
+    let directory = consortium.get_directory(principal);
+    let request = pki::create_request(&directory, principal, &[]).unwrap();
+    let certificate = consortium
+        .authority
+        .sign_request(&request, principal, validity);
+    fs::write(directory.join("identity.crt"), certificate.unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn expired_certificates_are_refused_and_renewal_needs_no_restart() {
+    let (consortium, server) = start_default_server();
+    let identity = consortium.issue_identity(BANK);
+    let client = Client::new(&identity, None);
+    for principal in [SERVER, BANK] {
+        renew_certificate(&consortium, principal, Duration::from_secs(5));
+    }
+    server.state.is_gate_closed.send_replace(true);
+    let result = server.call(&client, Store(0)).await;
+    assert_status(result, Code::Unavailable, &["interrupted"]);
+    let expiry = identity.certificate_expiry();
+    wait_until(|| SystemTime::now() > expiry + Duration::from_secs(1)).await;
+
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unavailable,
+        &["certificate expired"],
+    );
+    renew_certificate(&consortium, SERVER, TIMEOUT);
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unavailable,
+        &["CertificateExpired"],
+    );
+    renew_certificate(&consortium, BANK, TIMEOUT);
+    server.call(&client, GetPeer()).await.unwrap();
+    assert!(identity.certificate_expiry() > expiry);
+}
+
+#[tokio::test]
+async fn invalid_replacement_certificate_is_ignored() {
+    let (consortium, server) = start_default_server();
+    let directory = consortium.get_directory(SERVER);
+    pki::issue_identity(&consortium.authority, &directory, NODE).unwrap();
+    server
+        .call(&consortium.create_client(BANK), GetPeer())
+        .await
+        .unwrap();
+    fs::write(directory.join("identity.crt"), "-----BEGIN CERT").unwrap();
+    server
+        .call(&consortium.create_client(BANK), GetPeer())
+        .await
+        .unwrap();
+}

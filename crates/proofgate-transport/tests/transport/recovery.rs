@@ -1,0 +1,122 @@
+//! Proxies, restarts and partitions.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use proofgate_core::Principal;
+use proofgate_transport::*;
+
+use crate::{fixture::*, proxy::Proxy};
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+async fn connect_through_proxy(principal: Principal) -> (Consortium, Server, Arc<Proxy>, Client) {
+    let ((consortium, server), proxy) = (start_default_server(), Proxy::start().await);
+    let client = Client::new(&consortium.issue_identity(principal), Some(&proxy.address));
+    try_join_all((0..20).map(|_| server.call(&client, GetPeer())))
+        .await
+        .unwrap();
+    assert_eq!(
+        proxy.tunnel_count.load(Relaxed),
+        1,
+        "concurrent calls share one connection"
+    );
+    (consortium, server, proxy, client)
+}
+
+#[tokio::test]
+async fn disconnect_fails_running_calls_and_permits_new_ones() {
+    let (_consortium, server, proxy, client) = connect_through_proxy(BANK).await;
+    server.state.is_gate_closed.send_replace(true);
+    let upload = server.spawn_upload(&client, &generate_bytes(1));
+    server.state.wait_for_running_handlers(1).await;
+    client.disconnect();
+    assert_status(upload.await.unwrap(), Code::Unavailable, &["coordinator-1"]);
+    server.state.wait_for_running_handlers(0).await;
+    client.connect(&server.endpoint, TIMEOUT).await.unwrap();
+    assert_eq!(proxy.tunnel_count.load(Relaxed), 2);
+}
+
+#[tokio::test]
+async fn restarted_server_is_reachable_on_the_next_call() {
+    let (consortium, mut server) = start_default_server();
+    server.state.is_gate_closed.send_replace(true);
+    let client = consortium.create_client(NODE);
+    let upload = server.spawn_upload(&client, &generate_bytes(1));
+    server.state.wait_for_running_handlers(1).await;
+    server.task.abort();
+    (&mut server.task).await.unwrap_err();
+    assert_status(upload.await.unwrap(), Code::Unavailable, &["interrupted"]);
+    server.state.wait_for_running_handlers(0).await;
+
+    let address = &server.endpoint.address;
+    let result = server.call(&client, GetPeer()).await;
+    assert_status(result, Code::Unavailable, &[address, "Connection refused"]);
+    start_server(
+        consortium.issue_identity(SERVER),
+        address.parse().unwrap(),
+        BankLimits::default(),
+    );
+    server.call(&client, GetPeer()).await.unwrap();
+}
+
+#[tokio::test]
+async fn both_ends_abandon_a_silent_connection() {
+    let check_role = async |principal| {
+        let (_consortium, server, proxy, client) = connect_through_proxy(principal).await;
+        server.state.is_gate_closed.send_replace(true);
+        let upload = server.spawn_upload(&client, &generate_bytes(1));
+        server.state.wait_for_running_handlers(1).await;
+        proxy.is_partitioned.send_replace(true);
+        assert_status(upload.await.unwrap(), Code::Unavailable, &["interrupted"]);
+        proxy.is_partitioned.send_replace(false);
+        server.call(&client, GetPeer()).await.unwrap();
+        server.state.wait_for_running_handlers(0).await;
+    };
+    tokio::join!(check_role(NODE), check_role(BANK));
+}
+
+#[tokio::test]
+async fn slow_handler_does_not_lose_its_connection() {
+    let check_role = async |principal| {
+        let (_consortium, server, proxy, client) = connect_through_proxy(principal).await;
+        server.state.is_gate_closed.send_replace(true);
+        let result = client
+            .call(&server.endpoint, Store(0), Duration::from_secs(20))
+            .await;
+        assert_status(result, Code::DeadlineExceeded, &["20s"]);
+        server.call(&client, GetPeer()).await.unwrap();
+        assert_eq!(proxy.tunnel_count.load(Relaxed), 1);
+    };
+    tokio::join!(check_role(NODE), check_role(BANK));
+}
+
+#[tokio::test]
+async fn bank_recovers_from_a_partition_without_a_failed_call() {
+    let (_consortium, server, proxy, client) = connect_through_proxy(BANK).await;
+    proxy.is_partitioned.send_replace(true);
+    let call = || client.call(&server.endpoint, GetPeer(), SHORT_TIMEOUT);
+    assert_status(call().await, Code::DeadlineExceeded, &["coordinator-1"]);
+    assert_status(call().await, Code::Unavailable, &["cannot connect"]);
+    proxy.is_partitioned.send_replace(false);
+    server.call(&client, GetPeer()).await.unwrap();
+}
+
+#[tokio::test]
+async fn invalid_addresses_are_named() {
+    let (consortium, mut server) = start_default_server();
+    let client = Client::new(&consortium.issue_identity(BANK), Some("not an address"));
+    assert_status(
+        server.call(&client, GetPeer()).await,
+        Code::Unavailable,
+        &["\"not an address\""],
+    );
+    server.endpoint.address = "127.0.0.1".to_owned();
+    let result = server
+        .call(&consortium.create_client(BANK), GetPeer())
+        .await;
+    assert_status(result, Code::Unavailable, &["host:port"]);
+}
