@@ -1,0 +1,165 @@
+//! The unmasked sum of the updates, and its audit against the commitments.
+
+use curve25519_dalek::traits::IsIdentity;
+
+use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
+use crate::error::{AuditError, SumError};
+use crate::field::{Scalar, combine_rows, compute_inner_product};
+use crate::generators::{Generators, sum_multiples};
+use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
+use crate::parameters::Parameters;
+use crate::stream::StreamKey;
+use crate::sums::{CommitmentSum, MaskSum, MaskedSum, add_elements};
+
+/// The sum of the accepted updates, with the blinders that open the sum of their commitments.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregate {
+    parameters: Parameters,
+    values: Vec<i32>,
+    row_blinders: Vec<Scalar>,
+}
+
+impl Aggregate {
+    /// The sum of each coordinate.
+    pub fn values(&self) -> &[i32] {
+        &self.values
+    }
+
+    /// Returns the canonical encoding: the version, one bit width per block of 256 values, the row
+    /// blinders, and the zigzag-coded blocks at their minimal widths.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION; 1 + self.values.len().div_ceil(BLOCK_LEN)];
+        write_scalars(&mut output, &self.row_blinders);
+        let mut buffer = [0; BLOCK_LEN];
+        for (block, values) in self.values.chunks(BLOCK_LEN).enumerate() {
+            let codes = &mut buffer[..values.len()];
+            for (code, value) in codes.iter_mut().zip(values) {
+                *code = (value << 1 ^ value >> 31).cast_unsigned();
+            }
+            let width = compute_width(find_maximum(codes));
+            output[1 + block] = width;
+            let start = output.len();
+            output.resize(start + compute_block_len(width), 0);
+            pack_block(codes, width, &mut output[start..]);
+        }
+        output
+    }
+
+    /// The inverse of [`Self::encode`]. It accepts no other encoding of the same aggregate.
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
+        let block_count = parameters.dimension().div_ceil(BLOCK_LEN);
+        let packed_len: usize = bytes
+            .iter()
+            .skip(1)
+            .take(block_count)
+            .copied()
+            .map(compute_block_len)
+            .sum();
+        let mut reader = Reader::new(
+            "aggregate",
+            bytes,
+            1 + block_count + 32 * parameters.row_count() + packed_len,
+        )?;
+        let widths = reader.read_bytes(block_count);
+        let row_blinders = reader.read_scalars(parameters.row_count())?;
+        let mut values = vec![0; parameters.dimension()];
+        for (block, (values, &width)) in values.chunks_mut(BLOCK_LEN).zip(widths).enumerate() {
+            if u32::from(width) > parameters.modulus.bit_len() {
+                return Err(SumError::NonCanonicalBlock { block });
+            }
+            let codes = bytemuck::cast_slice_mut(values);
+            unpack_block(reader.read_bytes(compute_block_len(width)), width, codes)?;
+            let maximum = find_maximum(codes);
+            if compute_width(maximum) != width || maximum >= parameters.modulus.value {
+                return Err(SumError::NonCanonicalBlock { block });
+            }
+            for code in codes {
+                *code = *code >> 1 ^ (*code & 1).wrapping_neg();
+            }
+        }
+        Ok(Self {
+            parameters: *parameters,
+            values,
+            row_blinders,
+        })
+    }
+}
+
+fn compute_width(maximum: u32) -> u8 {
+    (u32::BITS - maximum.leading_zeros()) as u8
+}
+
+fn compute_block_len(width: u8) -> usize {
+    BLOCK_LEN / 8 * usize::from(width)
+}
+
+/// Removes the masks, given one [`MaskSum`] per subset.
+///
+/// Only [`audit`] detects sums over different sets of banks.
+pub fn unmask(
+    parameters: &Parameters,
+    masked_sum: &MaskedSum,
+    mask_sums: &[MaskSum],
+) -> Result<Aggregate, SumError> {
+    if mask_sums.len() != parameters.subset_count() {
+        return Err(SumError::SubsetCount {
+            expected: parameters.subset_count(),
+            actual: mask_sums.len(),
+        });
+    }
+    if masked_sum.parameters != *parameters
+        || mask_sums.iter().any(|sum| sum.parameters != *parameters)
+    {
+        return Err(SumError::ParameterMismatch);
+    }
+    let modulus = parameters.modulus;
+    let mut residues = masked_sum.residues.clone();
+    let mut row_blinders = vec![Scalar::default(); parameters.row_count()];
+    for mask_sum in mask_sums {
+        modulus.subtract_vector(&mut residues, &mask_sum.residues);
+        add_elements(&mut row_blinders, &mask_sum.row_blinders);
+    }
+    let values = residues
+        .into_iter()
+        .map(|residue| modulus.decode_signed(residue))
+        .collect();
+    Ok(Aggregate {
+        parameters: *parameters,
+        values,
+        row_blinders,
+    })
+}
+
+/// Checks that `aggregate` opens `commitments`, as one random combination of the rows.
+pub fn audit(
+    parameters: &Parameters,
+    commitments: &CommitmentSum,
+    aggregate: &Aggregate,
+) -> Result<(), AuditError> {
+    if commitments.parameters != *parameters || aggregate.parameters != *parameters {
+        return Err(AuditError::ParameterMismatch);
+    }
+    let generators = Generators::get(parameters);
+    let mut randomness = StreamKey::generate().open_stream();
+    let weights: Vec<_> = commitments
+        .rows
+        .iter()
+        .map(|_| randomness.read_weight())
+        .collect();
+    let columns = combine_rows(
+        &weights,
+        aggregate.values.chunks(parameters.column_count),
+        parameters.column_count,
+    );
+    let blinder = compute_inner_product(&weights, &aggregate.row_blinders);
+    let opened = sum_multiples(
+        columns
+            .iter()
+            .zip(&generators.columns)
+            .chain([(&blinder, &generators.blinding)]),
+    );
+    if !(opened - sum_multiples(weights.iter().zip(&commitments.rows))).is_identity() {
+        return Err(AuditError::Mismatch);
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Provers that violate the protocol, for the simulator and for tests.
+//!
+//! They panic if the update does not have the round's dimension or a subset key is unusable.
+
+use crate::field::Scalar;
+use crate::generators::{Generators, decompress_point};
+use crate::messages::PointBytes;
+use crate::parameters::RoundContext;
+use crate::prover::ProvenUpdate;
+use crate::prover::stages::{Prover, STAGES, Stage};
+use crate::prover::witness::{PackedWitness, Witness};
+use crate::stream::StreamKey;
+
+/// Proves `update` without checking its bounds. The result is valid if both bounds hold.
+///
+/// The masked update and the link use the given coordinates, and the bit planes the nearest ones
+/// within the coordinate bound. An update over either bound fails with
+/// [`BoundsEquation`](crate::VerifyError::BoundsEquation).
+pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> ProvenUpdate {
+    let bound = i32::from(context.parameters.coordinate_bound());
+    let clamped: Vec<_> = update
+        .iter()
+        .map(|value| (*value).clamp(-bound, bound) as i16)
+        .collect();
+    let excesses: Vec<_> = (update.iter().zip(&clamped).enumerate())
+        .map(|(index, (&value, &clamped))| (index, value - i32::from(clamped)))
+        .filter(|&(_, excess)| excess != 0)
+        .collect();
+    prove_packed(context, bank, &clamped, |stage, prover| match stage {
+        Stage::MaskUpdate => add_to_masked_update(prover, &excesses),
+        Stage::ProveLink => {
+            for (test, error) in project_errors(prover, &excesses).into_iter().enumerate() {
+                prover.proof.link.update_projections[test] += Scalar::from(error);
+            }
+        }
+        _ => {}
+    })
+}
+
+/// Returns a proof that fails only with [`GroupEquation`](crate::VerifyError::GroupEquation).
+pub fn prove_with_wrong_blinder(context: &RoundContext, bank: u32, update: &[i16]) -> ProvenUpdate {
+    prove_packed(context, bank, update, |stage, prover| {
+        if stage == Stage::CommitRows {
+            add_blinding_generator(&mut prover.commitment.rows[0]);
+        }
+    })
+}
+
+/// Returns a proof that passes [`verify_batch`](crate::verify_batch) and fails the mask claim of
+/// subset 0: its masked update hides another update than the committed one.
+pub fn prove_with_wrong_mask(context: &RoundContext, bank: u32, update: &[i16]) -> ProvenUpdate {
+    let errors = [(0, 1 << 20)];
+    prove_packed(context, bank, update, |stage, prover| match stage {
+        Stage::MaskUpdate => add_to_masked_update(prover, &errors),
+        Stage::ProveLink => add_to_mask_projections(prover, 0, &errors),
+        _ => {}
+    })
+}
+
+fn prove_packed(
+    context: &RoundContext,
+    bank: u32,
+    update: &[i16],
+    alter: impl FnMut(Stage, &mut Prover),
+) -> ProvenUpdate {
+    assert_eq!(
+        update.len(),
+        context.parameters.dimension(),
+        "the update must have the round's dimension"
+    );
+    prove_altered(
+        context,
+        bank,
+        &PackedWitness::new(&context.parameters, update),
+        StreamKey::generate(),
+        alter,
+    )
+}
+
+/// Runs the prover, and calls `alter` after each stage.
+pub(crate) fn prove_altered(
+    context: &RoundContext,
+    bank: u32,
+    witness: &dyn Witness,
+    randomness: StreamKey,
+    mut alter: impl FnMut(Stage, &mut Prover),
+) -> ProvenUpdate {
+    let mut prover = Prover::new(context, bank, witness, randomness.open_stream())
+        .expect("the subset keys must be usable");
+    for stage in STAGES {
+        prover.run_stage(stage);
+        alter(stage, &mut prover);
+    }
+    prover.finish()
+}
+
+pub(crate) fn add_blinding_generator(point: &mut PointBytes) {
+    *point = (decompress_point(point).expect("the prover made the point")
+        + Generators::derive_blinding())
+    .compress()
+    .0;
+}
+
+/// Adds each `(index, error)` to the masked update.
+pub(crate) fn add_to_masked_update(prover: &mut Prover, errors: &[(usize, i32)]) {
+    let modulus = prover.context.parameters.modulus;
+    let mut residues = vec![0; prover.context.parameters.dimension()];
+    modulus
+        .unpack(&prover.masked_update, 0, &mut residues)
+        .expect("the prover made the masked update");
+    for &(index, error) in errors {
+        residues[index] =
+            (i64::from(residues[index]) + i64::from(error)).rem_euclid(modulus.value.into()) as u32;
+    }
+    prover.masked_update = modulus.pack(&residues);
+}
+
+/// Attributes each `(index, error)` to the mask of `subset`.
+pub(crate) fn add_to_mask_projections(prover: &mut Prover, subset: usize, errors: &[(usize, i32)]) {
+    let modulus = prover.context.parameters.modulus;
+    let residues: Vec<_> = project_errors(prover, errors)
+        .iter()
+        .map(|error| error.rem_euclid(modulus.value.into()) as u32)
+        .collect();
+    modulus.add_vector(&mut prover.proof.link.mask_projections[subset], &residues);
+}
+
+/// Returns the integer `<r_m, errors>` for every link test.
+pub(crate) fn project_errors(prover: &Prover, errors: &[(usize, i32)]) -> Vec<i128> {
+    let column_count = prover.context.parameters.column_count;
+    let project = |test: &crate::link::LinkTest| {
+        let compute_term = |&(index, error): &(usize, i32)| {
+            i128::from(test.rows[index / column_count])
+                * i128::from(test.columns[index % column_count])
+                * i128::from(error)
+        };
+        errors.iter().map(compute_term).sum()
+    };
+    prover
+        .expand_link_tests()
+        .tests
+        .iter()
+        .map(project)
+        .collect()
+}

@@ -1,0 +1,155 @@
+//! The scalar field of ristretto255, with sums of products that are reduced only once.
+
+#![allow(
+    unexpected_cfgs,
+    reason = "the `MontConfig` derive tests for a feature named `asm`"
+)]
+
+use std::array;
+
+use ark_ff::{BigInt, Fp256, MontBackend, MontConfig, MontFp, PrimeField};
+use zeroize::Zeroizing;
+
+/// The parameters of the field of order `2^252 + 27742317777372353535851937790883648493`.
+#[derive(MontConfig)]
+#[modulus = "7237005577332262213973186563042994240857116359379907606001950938285454250989"]
+#[generator = "2"]
+pub struct ScalarConfig;
+
+/// A field element in Montgomery form, which multiplies five times faster than the curve
+/// library's scalar type.
+pub type Scalar = Fp256<MontBackend<ScalarConfig, 4>>;
+
+/// The little-endian limbs of an integer below the field order, not in Montgomery form.
+pub type Integer = BigInt<4>;
+
+/// Scalars that are erased on drop.
+pub type SecretScalars = Zeroizing<Vec<Scalar>>;
+
+/// `2^0`, `2^192` and `2^384`.
+const LIMB_TRIPLE_WEIGHTS: [Scalar; 3] = [
+    MontFp!("1"),
+    MontFp!("0x1000000000000000000000000000000000000000000000000"),
+    MontFp!("0x2106215d086329a7ed9ce5a30a2c131b64a7f435e4fdd9539822129a02a6271"),
+];
+
+pub fn encode_integer(integer: &Integer) -> [u8; 32] {
+    bytemuck::cast(integer.0.map(u64::to_le_bytes))
+}
+
+pub fn encode_scalar(scalar: &Scalar) -> [u8; 32] {
+    encode_integer(&scalar.into_bigint())
+}
+
+/// Returns `None` unless `bytes` is a little-endian integer below the field order.
+pub fn decode_integer(bytes: &[u8; 32]) -> Option<Integer> {
+    let integer = BigInt(bytemuck::cast::<_, [[u8; 8]; 4]>(*bytes).map(u64::from_le_bytes));
+    (integer < Scalar::MODULUS).then_some(integer)
+}
+
+pub fn decode_scalar(bytes: &[u8; 32]) -> Option<Scalar> {
+    decode_integer(bytes).map(Scalar::new)
+}
+
+/// Reduces a 512-bit little-endian integer, which gives a uniform scalar for uniform `bytes`.
+pub fn reduce_bytes(bytes: &[u8; 64]) -> Scalar {
+    let (words, _) = bytes.as_chunks();
+    let limbs =
+        array::from_fn(|index| words.get(index).map_or(0, |word| u64::from_le_bytes(*word)));
+    WideSum(limbs).reduce_integer()
+}
+
+pub fn compute_inner_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
+    let mut sum = WideSum::default();
+    for (left, right) in left.iter().zip(right) {
+        sum.add_limb_product(&left.0.0, &right.0.0);
+    }
+    sum.reduce_montgomery_product()
+}
+
+/// The inner product of scalars with integers of `N` limbs.
+pub fn compute_weighted_sum<const N: usize>(
+    weights: &[Scalar],
+    integers: impl IntoIterator<Item = [u64; N]>,
+) -> Scalar {
+    let mut sum = WideSum::default();
+    for (weight, integer) in weights.iter().zip(integers) {
+        sum.add_multiple(weight, &integer);
+    }
+    sum.reduce()
+}
+
+/// An unreduced sum of up to 2^64 products.
+#[derive(Clone, Copy, Default)]
+pub struct WideSum(pub [u64; 9]);
+
+impl zeroize::DefaultIsZeroes for WideSum {}
+
+impl WideSum {
+    /// Adds `scalar * integer`. [`Self::reduce`] returns the sum.
+    #[inline(always)]
+    pub fn add_multiple<const N: usize>(&mut self, scalar: &Scalar, integer: &[u64; N]) {
+        self.add_limb_product(&scalar.0.0, integer);
+    }
+
+    /// Adds `left * right`. `N` is at most 4.
+    #[inline(always)]
+    pub fn add_limb_product<const N: usize>(&mut self, left: &[u64; 4], right: &[u64; N]) {
+        let mut product = [0; 9];
+        for (offset, &factor) in right.iter().enumerate() {
+            let mut carry = 0;
+            for (limb, &value) in product[offset..].iter_mut().zip(left) {
+                (*limb, carry) = value.carrying_mul_add(factor, *limb, carry);
+            }
+            product[offset + 4] = carry;
+        }
+        let mut carry = false;
+        for (limb, term) in self.0.iter_mut().zip(product).take(N + 5) {
+            (*limb, carry) = limb.carrying_add(term, carry);
+        }
+    }
+
+    /// Reduces a sum in Montgomery form.
+    pub fn reduce(&self) -> Scalar {
+        let [low, middle, high] = array::from_fn(|index| {
+            let limbs = &self.0[3 * index..];
+            Scalar::new_unchecked(BigInt([limbs[0], limbs[1], limbs[2], 0]))
+        });
+        let sum = low + middle * LIMB_TRIPLE_WEIGHTS[1];
+        if self.0[6..] == [0; 3] {
+            sum
+        } else {
+            sum + high * LIMB_TRIPLE_WEIGHTS[2]
+        }
+    }
+
+    /// Reduces a sum of products of two Montgomery forms.
+    pub fn reduce_montgomery_product(&self) -> Scalar {
+        Scalar::new_unchecked(self.reduce().into_bigint())
+    }
+
+    /// Reduces a sum that is not in Montgomery form.
+    pub fn reduce_integer(&self) -> Scalar {
+        Scalar::new(self.reduce().0)
+    }
+}
+
+/// Returns `sum_r weights[r] * rows[r]` for `width` columns. Short rows are zero-padded.
+pub fn combine_rows<'a, T: Copy + Into<i64> + 'a>(
+    weights: &[Scalar],
+    rows: impl Iterator<Item = &'a [T]>,
+    width: usize,
+) -> SecretScalars {
+    let mut sums = Zeroizing::new(vec![WideSum::default(); width]);
+    for (&weight, row) in weights.iter().zip(rows) {
+        let signed_weights = [weight, -weight];
+        for (sum, &value) in sums.iter_mut().zip(row) {
+            let value: i64 = value.into();
+            sum.add_multiple(
+                &signed_weights[usize::from(value < 0)],
+                &[value.unsigned_abs()],
+            );
+        }
+    }
+    Zeroizing::new(sums.iter().map(WideSum::reduce).collect())
+}

@@ -1,0 +1,50 @@
+//! Masked, committed model updates with zero-knowledge proofs of their bounds.
+//!
+//! `docs/protocol.md` specifies the protocol. The calls, in the order of a round:
+//!
+//! | Party | Call | Result |
+//! |---|---|---|
+//! | Bank | [`prove`] | commitment, proof and masked update |
+//! | Storage of the masked update | [`project`], [`MaskedSum`] | a [`Projection`]; the masked sum |
+//! | Verifier | [`verify_batch`] | one [`MaskClaim`] per subset |
+//! | Holder of a subset key | [`MaskClaim::check`], [`MaskSum`] | match or mismatch; the mask sum |
+//! | Coordinator | [`unmask`] | the [`Aggregate`] |
+//! | Anyone | [`audit`], [`verify_bounds`] | the aggregate opens the commitments; the bounds hold |
+//!
+//! An update is valid only if its proof **and all its mask claims** hold.
+
+mod aggregate;
+#[cfg(feature = "bench")]
+pub mod bench;
+mod claim;
+#[cfg(feature = "dishonest")]
+pub mod dishonest;
+mod encoding;
+mod error;
+mod field;
+mod generators;
+mod keys;
+mod link;
+mod messages;
+mod modulus;
+mod multilinear;
+mod parallel;
+mod parameters;
+mod prover;
+mod relation;
+mod seed;
+mod stream;
+mod sums;
+mod transcript;
+mod verifier;
+
+pub use aggregate::{Aggregate, audit, unmask};
+pub use claim::MaskClaim;
+pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
+pub use keys::SecretKey;
+pub use link::{Projection, project};
+pub use messages::read_masked_update_digest;
+pub use parameters::{Parameters, RoundContext};
+pub use prover::{ProvenUpdate, prepare_prover, prove};
+pub use sums::{CommitmentSum, MaskSum, MaskedSum};
+pub use verifier::{ProofInput, VerifiedProof, prepare_verifier, verify_batch, verify_bounds};

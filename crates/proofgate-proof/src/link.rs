@@ -1,0 +1,149 @@
+//! The link between the commitment and the masked update: random projections modulo `q`.
+
+use std::convert::Infallible;
+
+use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::encoding::check_length;
+use crate::error::VerifyError;
+use crate::field::Scalar;
+use crate::messages::{Commitment, Header};
+use crate::multilinear::Evaluator;
+use crate::parameters::{Parameters, RoundContext};
+use crate::seed::MaskSeed;
+use crate::stream::StreamKey;
+use crate::transcript::Transcript;
+
+/// A link response `z_m` is below `2^241`, so it determines an integer and not only a scalar.
+pub const RESPONSE_BITS: u32 = 241;
+
+/// All that a verifier needs of a masked update. It is valid for one submission only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Projection {
+    pub(crate) link_seed: [u8; 32],
+    pub(crate) residues: Vec<u32>,
+}
+
+/// Checks the length, digest and encoding of `masked_update`, and projects it for the verifiers.
+pub fn project(
+    context: &RoundContext,
+    bank: u32,
+    commitment: &[u8],
+    proof: &[u8],
+    masked_update: &[u8],
+) -> Result<Projection, VerifyError> {
+    let parameters = &context.parameters;
+    let commitment = Commitment::decode(parameters, commitment)?;
+    let (header, _) = Header::decode(parameters, proof)?;
+    check_length(
+        "masked update",
+        masked_update,
+        parameters.masked_update_len(),
+    )?;
+    if blake3::hash(masked_update) != commitment.masked_update_digest {
+        return Err(VerifyError::Digest);
+    }
+    let link_seed = Transcript::new(context, bank).absorb_header(&commitment, &header);
+    let residues = LinkTests::new(parameters, &link_seed)
+        .project_vector(|start, row| parameters.modulus.unpack(masked_update, start, row))?;
+    Ok(Projection {
+        link_seed,
+        residues,
+    })
+}
+
+/// The tensor `r_m`, whose entry at `(row, column)` is `rows[row] * columns[column]`.
+pub struct LinkTest {
+    pub rows: Vec<u32>,
+    pub columns: Vec<u32>,
+}
+
+pub struct LinkTests {
+    parameters: Parameters,
+    pub tests: Vec<LinkTest>,
+}
+
+impl LinkTests {
+    pub fn new(parameters: &Parameters, link_seed: &[u8; 32]) -> Self {
+        let derive_test = |test: usize| {
+            let mut columns = StreamKey::derive(link_seed, "link test", &[test as u8])
+                .generate_residues(
+                    parameters.modulus,
+                    parameters.column_count + parameters.row_count(),
+                );
+            LinkTest {
+                rows: columns.split_off(parameters.column_count),
+                columns,
+            }
+        };
+        let tests = (0..parameters.modulus.link_test_count())
+            .map(derive_test)
+            .collect();
+        Self {
+            parameters: *parameters,
+            tests,
+        }
+    }
+
+    /// Returns `v_{j,m} = <r_m, mask_j> + kappa_j[m]` for every test.
+    pub fn project_mask(&self, seed: &MaskSeed, nonce: &[u8; 32]) -> Vec<u32> {
+        let modulus = self.parameters.modulus;
+        let mask_key = seed.derive_mask_key();
+        let Ok(mut residues) = self.project_vector::<Infallible>(|start, row| {
+            mask_key.fill_residues(modulus, start, row);
+            Ok(())
+        });
+        modulus.add_vector(
+            &mut residues,
+            &seed.derive_link_pads(&self.parameters, nonce),
+        );
+        residues
+    }
+
+    /// Returns `sum_m betas[m] * r_m(point)`, where `columns` evaluates at the column part of `point`.
+    pub fn evaluate(&self, betas: &[Scalar], point: &[Scalar], columns: &Evaluator) -> Scalar {
+        let rows = Evaluator::new(&point[self.parameters.row_rounds()]);
+        let get_limbs = |&residue: &u32| [residue.into()];
+        let evaluate_test = |test: &LinkTest| {
+            rows.evaluate(&test.rows, get_limbs) * columns.evaluate(&test.columns, get_limbs)
+        };
+        self.tests
+            .iter()
+            .zip(betas)
+            .map(|(test, beta)| evaluate_test(test) * beta)
+            .sum()
+    }
+
+    /// Returns `<r_m, vector> mod q` for every test. `fill_row` writes the vector from an index on.
+    fn project_vector<E>(
+        &self,
+        fill_row: impl Fn(usize, &mut [u32]) -> Result<(), E>,
+    ) -> Result<Vec<u32>, E> {
+        let modulus = self.parameters.modulus;
+        let mut buffer = Zeroizing::new(vec![0; self.parameters.column_count]);
+        let mut sums = vec![0; self.tests.len()];
+        for row in 0..self.parameters.row_count() {
+            let range = self.parameters.row_range(row);
+            let values = &mut buffer[..range.len()];
+            fill_row(range.start, values)?;
+            for (sum, test) in sums.iter_mut().zip(&self.tests) {
+                *sum += multiply_residues(values, &test.columns) * u128::from(test.rows[row]);
+            }
+        }
+        Ok(sums.into_iter().map(|sum| modulus.reduce(sum)).collect())
+    }
+}
+
+/// Returns the exact inner product of two vectors of fewer than 2^32 values.
+#[multiversion(targets = "simd")]
+fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
+    let (mut wrapped, mut high) = (0u64, 0u64);
+    for (&left, &right) in left.iter().zip(right) {
+        let product = u64::from(left).wrapping_mul(u64::from(right));
+        wrapped = wrapped.wrapping_add(product);
+        high = high.wrapping_add(product >> 32);
+    }
+    (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32))
+}

@@ -1,0 +1,255 @@
+//! The commitment and the proof, and their canonical encodings.
+
+use crate::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
+use crate::error::VerifyError;
+use crate::field::{Integer, Scalar, encode_integer};
+use crate::parameters::Parameters;
+use crate::relation::AuxiliaryLayout;
+
+/// A compressed ristretto255 point that has not been validated.
+pub type PointBytes = [u8; 32];
+
+/// Returns the BLAKE3 hash that the masked update of `commitment` must have.
+pub fn read_masked_update_digest(
+    parameters: &Parameters,
+    commitment: &[u8],
+) -> Result<[u8; 32], VerifyError> {
+    check_length("commitment", commitment, parameters.commitment_len())?;
+    Ok(*commitment
+        .last_chunk()
+        .expect("a commitment ends with the digest"))
+}
+
+#[derive(Clone, Default)]
+pub struct Commitment {
+    /// `C_r`.
+    pub rows: Vec<PointBytes>,
+    /// `enc_j`.
+    pub encapsulations: Vec<[u8; 32]>,
+    pub masked_update_digest: [u8; 32],
+}
+
+impl Commitment {
+    pub fn encoded_len(parameters: &Parameters) -> usize {
+        1 + 32 * (parameters.row_count() + parameters.subset_count() + 1)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        [
+            &[FORMAT_VERSION],
+            self.rows.as_flattened(),
+            self.encapsulations.as_flattened(),
+            &self.masked_update_digest,
+        ]
+        .concat()
+    }
+
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
+        let mut reader = Reader::new("commitment", bytes, Self::encoded_len(parameters))?;
+        Ok(Self {
+            rows: reader.read_arrays(parameters.row_count()).to_vec(),
+            encapsulations: reader.read_arrays(parameters.subset_count()).to_vec(),
+            masked_update_digest: reader.read_array(),
+        })
+    }
+}
+
+/// The messages of the prover, in the order in which they are sent.
+#[derive(Clone, Default)]
+pub struct Proof {
+    pub header: Header,
+    pub link: LinkMessage,
+    /// `g(0)`, `g(2)` and `g(3)` of each sumcheck round, plus their pads.
+    pub rounds: Vec<[Scalar; 3]>,
+    /// `E_b` and `E_x`.
+    pub evaluations: [Scalar; 2],
+    pub announcement: Announcement,
+    pub response: Response,
+}
+
+/// Everything that precedes the link challenge.
+#[derive(Clone, Default)]
+pub struct Header {
+    pub nonce: [u8; 32],
+    /// `A_{k,r}` for `k >= 1`, row by row.
+    pub planes: Vec<PointBytes>,
+    /// `P`.
+    pub auxiliary: PointBytes,
+}
+
+#[derive(Clone, Default)]
+pub struct LinkMessage {
+    /// `z_m`.
+    pub update_projections: Vec<Scalar>,
+    /// `v_{j,m}`, indexed by subset and then by link test.
+    pub mask_projections: Vec<Vec<u32>>,
+}
+
+/// The first message of the sigma protocol.
+#[derive(Clone, Default)]
+pub struct Announcement {
+    /// `M`.
+    pub auxiliary_mask: PointBytes,
+    /// `S`.
+    pub opening_mask: PointBytes,
+    /// `h1`.
+    pub linear_term: Scalar,
+    /// `h0`.
+    pub constant_term: Scalar,
+    /// `t`.
+    pub evaluation_mask: Scalar,
+}
+
+#[derive(Clone, Default)]
+pub struct Response {
+    /// `z_a`.
+    pub auxiliary: Vec<Scalar>,
+    pub auxiliary_blinder: Scalar,
+    /// `z`. It is most of the proof, so it is never converted to Montgomery form.
+    pub opening: Vec<Integer>,
+    /// `nu_j`.
+    pub opening_blinders: Vec<Scalar>,
+    /// `tag_j`.
+    pub tags: Vec<[u8; 32]>,
+}
+
+impl Header {
+    pub fn write(&self, output: &mut Vec<u8>) {
+        for part in [&self.nonce, self.planes.as_flattened(), &self.auxiliary] {
+            output.extend_from_slice(part);
+        }
+    }
+
+    /// Checks the length of `proof`, and returns its header and a reader for the remainder.
+    pub fn decode<'a>(
+        parameters: &Parameters,
+        proof: &'a [u8],
+    ) -> Result<(Self, Reader<'a>), VerifyError> {
+        let mut reader = Reader::new("proof", proof, Proof::encoded_len(parameters))?;
+        let header = Self {
+            nonce: reader.read_array(),
+            planes: reader
+                .read_arrays(parameters.plane_commitment_count())
+                .to_vec(),
+            auxiliary: reader.read_array(),
+        };
+        Ok((header, reader))
+    }
+}
+
+impl LinkMessage {
+    pub fn write(&self, output: &mut Vec<u8>) {
+        write_scalars(output, &self.update_projections);
+        output.extend(
+            self.mask_projections
+                .iter()
+                .flatten()
+                .flat_map(|residue| residue.to_le_bytes()),
+        );
+    }
+
+    fn read(parameters: &Parameters, reader: &mut Reader) -> Result<Self, VerifyError> {
+        let test_count = parameters.modulus.link_test_count();
+        let update_projections = reader.read_scalars(test_count)?;
+        let mask_projections: Vec<Vec<_>> = (0..parameters.subset_count())
+            .map(|_| {
+                reader
+                    .read_arrays(test_count)
+                    .iter()
+                    .copied()
+                    .map(u32::from_le_bytes)
+                    .collect()
+            })
+            .collect();
+        if mask_projections
+            .iter()
+            .flatten()
+            .any(|&residue| residue >= parameters.modulus.value)
+        {
+            return Err(VerifyError::NonCanonicalResidue);
+        }
+        Ok(Self {
+            update_projections,
+            mask_projections,
+        })
+    }
+}
+
+impl Announcement {
+    pub fn write(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice([self.auxiliary_mask, self.opening_mask].as_flattened());
+        write_scalars(
+            output,
+            [
+                &self.linear_term,
+                &self.constant_term,
+                &self.evaluation_mask,
+            ],
+        );
+    }
+}
+
+impl Proof {
+    pub fn encoded_len(parameters: &Parameters) -> usize {
+        let test_count = parameters.modulus.link_test_count();
+        let header_len = 32 * (parameters.plane_commitment_count() + 2);
+        let link_len = test_count * (32 + 4 * parameters.subset_count());
+        let sumcheck_len = 32 * (3 * parameters.sumcheck_round_count() + 2);
+        let announcement_len = 32 * 5;
+        let auxiliary_len = AuxiliaryLayout::new(parameters).len;
+        let response_len =
+            32 * (auxiliary_len + 1 + parameters.column_count + 2 * parameters.subset_count());
+        1 + header_len + link_len + sumcheck_len + announcement_len + response_len
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION];
+        self.header.write(&mut output);
+        self.link.write(&mut output);
+        write_scalars(
+            &mut output,
+            self.rounds.iter().flatten().chain(&self.evaluations),
+        );
+        self.announcement.write(&mut output);
+        let response = &self.response;
+        write_scalars(
+            &mut output,
+            response
+                .auxiliary
+                .iter()
+                .chain([&response.auxiliary_blinder]),
+        );
+        output.extend(response.opening.iter().flat_map(encode_integer));
+        write_scalars(&mut output, &response.opening_blinders);
+        output.extend_from_slice(response.tags.as_flattened());
+        output
+    }
+
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
+        let (header, mut reader) = Header::decode(parameters, bytes)?;
+        Ok(Self {
+            header,
+            link: LinkMessage::read(parameters, &mut reader)?,
+            rounds: reader
+                .read_scalars(3 * parameters.sumcheck_round_count())?
+                .as_chunks()
+                .0
+                .to_vec(),
+            evaluations: [reader.read_scalar()?, reader.read_scalar()?],
+            announcement: Announcement {
+                auxiliary_mask: reader.read_array(),
+                opening_mask: reader.read_array(),
+                linear_term: reader.read_scalar()?,
+                constant_term: reader.read_scalar()?,
+                evaluation_mask: reader.read_scalar()?,
+            },
+            response: Response {
+                auxiliary: reader.read_scalars(AuxiliaryLayout::new(parameters).len)?,
+                auxiliary_blinder: reader.read_scalar()?,
+                opening: reader.read_integers(parameters.column_count)?,
+                opening_blinders: reader.read_scalars(parameters.subset_count())?,
+                tags: reader.read_arrays(parameters.subset_count()).to_vec(),
+            },
+        })
+    }
+}

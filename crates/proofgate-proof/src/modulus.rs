@@ -1,0 +1,159 @@
+//! Vectors modulo the masking prime `q`, and their bit-packed encoding.
+
+use bitpacking::{BitPacker, BitPacker8x};
+use multiversion::multiversion;
+
+use crate::error::{ParameterError, VerifyError};
+
+/// The number of values that are bit-packed together.
+pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
+
+/// The link tests accept a wrong masked update with probability at most 2^-149.
+const LINK_SOUNDNESS_BITS: u32 = 149;
+
+/// A prime just below a power of two, at most `2^31 - 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Modulus {
+    pub value: u32,
+}
+
+impl Modulus {
+    /// Selects a modulus in which every sum of absolute value up to `largest_sum` is unique.
+    pub fn select(largest_sum: u64) -> Result<Self, ParameterError> {
+        let value = (1 << 31) - 1;
+        let maximum = u64::from(value / 2);
+        if largest_sum > maximum {
+            return Err(ParameterError::Headroom {
+                product: largest_sum,
+                maximum,
+            });
+        }
+        Ok(Self { value })
+    }
+
+    pub fn bit_len(self) -> u32 {
+        self.value.ilog2() + 1
+    }
+
+    /// The number of link tests. Each accepts an error with probability at most `2 / q`.
+    pub fn link_test_count(self) -> usize {
+        (LINK_SOUNDNESS_BITS + 1).div_ceil(self.bit_len() - 1) as usize
+    }
+
+    pub fn reduce(self, value: u128) -> u32 {
+        (value % u128::from(self.value)) as u32
+    }
+
+    /// Reduces a little-endian multi-limb integer.
+    pub fn reduce_limbs(self, limbs: &[u64]) -> u32 {
+        limbs.iter().rev().fold(0, |high, &limb| {
+            self.reduce(u128::from(high) << 64 | u128::from(limb))
+        })
+    }
+
+    /// Maps an integer in `(-q, q)` to its residue.
+    pub fn encode_signed(self, value: i32) -> u32 {
+        value
+            .cast_unsigned()
+            .wrapping_add(if value < 0 { self.value } else { 0 })
+    }
+
+    /// Maps a residue to its representative in `(-q/2, q/2)`.
+    pub fn decode_signed(self, residue: u32) -> i32 {
+        residue
+            .wrapping_sub(if residue > self.value / 2 {
+                self.value
+            } else {
+                0
+            })
+            .cast_signed()
+    }
+
+    pub fn add_vector(self, sums: &mut [u32], terms: &[u32]) {
+        add_residues(sums, terms, self.value);
+    }
+
+    pub fn subtract_vector(self, sums: &mut [u32], terms: &[u32]) {
+        subtract_residues(sums, terms, self.value);
+    }
+
+    /// The byte length of `value_count` residues, zero-padded to whole blocks.
+    pub fn packed_len(self, value_count: usize) -> usize {
+        value_count.div_ceil(BLOCK_LEN) * self.block_byte_len()
+    }
+
+    fn block_byte_len(self) -> usize {
+        BLOCK_LEN / 8 * self.bit_len() as usize
+    }
+
+    pub fn pack(self, residues: &[u32]) -> Vec<u8> {
+        let mut packed = vec![0; self.packed_len(residues.len())];
+        let outputs = packed.chunks_mut(self.block_byte_len());
+        for (block, output) in residues.chunks(BLOCK_LEN).zip(outputs) {
+            pack_block(block, self.bit_len() as u8, output);
+        }
+        packed
+    }
+
+    /// Unpacks `residues.len()` values from index `start`, a multiple of `BLOCK_LEN`, and checks
+    /// that they are canonical. The caller has checked the length of `packed`.
+    pub fn unpack(
+        self,
+        packed: &[u8],
+        start: usize,
+        residues: &mut [u32],
+    ) -> Result<(), VerifyError> {
+        let inputs = packed[self.packed_len(start)..].chunks(self.block_byte_len());
+        for (block, input) in residues.chunks_mut(BLOCK_LEN).zip(inputs) {
+            unpack_block(input, self.bit_len() as u8, block)?;
+        }
+        if find_maximum(residues) >= self.value {
+            return Err(VerifyError::NonCanonicalResidue);
+        }
+        Ok(())
+    }
+}
+
+/// Packs at most `BLOCK_LEN` values, zero-padded, at `width` bits each.
+pub fn pack_block(values: &[u32], width: u8, output: &mut [u8]) {
+    let mut padded = [0; BLOCK_LEN];
+    padded[..values.len()].copy_from_slice(values);
+    BitPacker8x::new().compress(&padded, output, width);
+}
+
+/// The inverse of [`pack_block`].
+pub fn unpack_block(input: &[u8], width: u8, values: &mut [u32]) -> Result<(), VerifyError> {
+    if values.len() == BLOCK_LEN {
+        BitPacker8x::new().decompress(input, values, width);
+        return Ok(());
+    }
+    let mut padded = [0; BLOCK_LEN];
+    unpack_block(input, width, &mut padded)?;
+    let (head, padding) = padded.split_at(values.len());
+    values.copy_from_slice(head);
+    if find_maximum(padding) != 0 {
+        return Err(VerifyError::NonZeroPadding);
+    }
+    Ok(())
+}
+
+#[multiversion(targets = "simd")]
+pub fn find_maximum(values: &[u32]) -> u32 {
+    values.iter().fold(0, |maximum, &value| maximum.max(value))
+}
+
+#[multiversion(targets = "simd")]
+fn add_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        let unreduced = sum.wrapping_add(term);
+        *sum = unreduced.min(unreduced.wrapping_sub(modulus));
+    }
+}
+
+#[multiversion(targets = "simd")]
+fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        let unreduced = sum.wrapping_sub(term);
+        *sum = unreduced.min(unreduced.wrapping_add(modulus));
+    }
+}

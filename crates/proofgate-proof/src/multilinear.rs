@@ -1,0 +1,70 @@
+//! Multilinear polynomials given by their values on the hypercube.
+//!
+//! Bit `j` of an index corresponds to variable `j`. Missing values at the end are zero.
+
+use ark_ff::{AdditiveGroup, Field};
+
+use crate::field::{Scalar, compute_inner_product, compute_weighted_sum};
+
+/// Returns `eq(left, right)` for one variable.
+pub fn evaluate_equality(left: Scalar, right: Scalar) -> Scalar {
+    (left * right).double() + Scalar::ONE - left - right
+}
+
+/// Returns `eq(point, index)` for every index.
+pub fn build_equality_table(point: &[Scalar]) -> Vec<Scalar> {
+    let mut table = Vec::with_capacity(1 << point.len());
+    table.push(Scalar::ONE);
+    for coordinate in point {
+        for index in 0..table.len() {
+            let upper = table[index] * coordinate;
+            table[index] -= upper;
+            table.push(upper);
+        }
+    }
+    table
+}
+
+/// Returns the values at indices `2 * pair` and `2 * pair + 1`.
+pub fn get_pair(values: &[Scalar], pair: usize) -> [Scalar; 2] {
+    [2 * pair, 2 * pair + 1].map(|index| values.get(index).copied().unwrap_or_default())
+}
+
+/// Substitutes `challenge` for variable 0.
+pub fn bind_variable(values: &mut Vec<Scalar>, challenge: Scalar) {
+    let pair_count = values.len().div_ceil(2);
+    for pair in 0..pair_count {
+        let [lower, upper] = get_pair(values, pair);
+        values[pair] = lower + challenge * (upper - lower);
+    }
+    values.truncate(pair_count);
+}
+
+/// Evaluates polynomials at one point, from two tables of square-root size.
+pub struct Evaluator {
+    lower: Vec<Scalar>,
+    upper: Vec<Scalar>,
+}
+
+impl Evaluator {
+    pub fn new(point: &[Scalar]) -> Self {
+        let (lower, upper) = point.split_at(point.len().min(point.len() / 2 + 2));
+        Self {
+            lower: build_equality_table(lower),
+            upper: build_equality_table(upper),
+        }
+    }
+
+    /// Evaluates the polynomial whose values are the integers `get_limbs(value)`.
+    pub fn evaluate<T, const N: usize>(
+        &self,
+        values: &[T],
+        get_limbs: impl Fn(&T) -> [u64; N],
+    ) -> Scalar {
+        let partial_sums: Vec<_> = values
+            .chunks(self.lower.len())
+            .map(|chunk| compute_weighted_sum(&self.lower, chunk.iter().map(&get_limbs)))
+            .collect();
+        compute_inner_product(&partial_sums, &self.upper)
+    }
+}

@@ -1,0 +1,374 @@
+//! The protocol steps of the prover, independent of how the witness is represented.
+
+use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use zeroize::Zeroizing;
+
+use super::ProvenUpdate;
+use super::planes::blind_point;
+use super::sumcheck::{Rounds, prove_columns};
+use super::witness::Witness;
+use crate::claim::MaskClaim;
+use crate::error::ProveError;
+use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_weighted_sum};
+use crate::generators::{Generators, sum_multiples};
+use crate::link::LinkTests;
+use crate::messages::{Announcement, Commitment, PointBytes, Proof};
+use crate::multilinear::{Evaluator, build_equality_table};
+use crate::parallel::Executor;
+use crate::parameters::RoundContext;
+use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
+use crate::seed::MaskSeed;
+use crate::stream::Stream;
+use crate::sums::add_elements;
+use crate::transcript::Transcript;
+
+/// One step of the prover. A stage absorbs the previous message only when it starts, so a
+/// dishonest prover can alter that message between two stages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    MaskUpdate,
+    CommitRows,
+    SampleAuxiliary,
+    CommitAuxiliary,
+    ProveLink,
+    RunSumcheck,
+    Announce,
+    Respond,
+    TagClaims,
+}
+
+pub const STAGES: [Stage; 9] = [
+    Stage::MaskUpdate,
+    Stage::CommitRows,
+    Stage::SampleAuxiliary,
+    Stage::CommitAuxiliary,
+    Stage::ProveLink,
+    Stage::RunSumcheck,
+    Stage::Announce,
+    Stage::Respond,
+    Stage::TagClaims,
+];
+
+pub struct Prover<'a> {
+    pub context: &'a RoundContext,
+    pub bank: u32,
+    pub witness: &'a dyn Witness,
+    pub seeds: Vec<MaskSeed>,
+    pub masked_update: Vec<u8>,
+    pub commitment: Commitment,
+    pub proof: Proof,
+    pub transcript: Transcript,
+    /// `a`, followed by the blinder of `P`.
+    pub auxiliary: SecretScalars,
+    /// `m`, followed by the blinder of `M`.
+    auxiliary_mask: SecretScalars,
+    /// Per link test and row, the inner product of the update with the test's column factors.
+    link_row_sums: Vec<SecretScalars>,
+    /// The bit planes and the update, with all but the column variables bound.
+    folded_rows: [SecretScalars; 2],
+    /// `s`.
+    opening_mask: SecretScalars,
+    /// The blinder of `S`.
+    opening_mask_blinder: Zeroizing<Scalar>,
+    randomness: Stream,
+    executor: Executor,
+}
+
+impl<'a> Prover<'a> {
+    /// Draws the mask seeds and the nonce.
+    pub fn new(
+        context: &'a RoundContext,
+        bank: u32,
+        witness: &'a dyn Witness,
+        mut randomness: Stream,
+    ) -> Result<Self, ProveError> {
+        let subset_count = context.parameters.subset_count();
+        if context.subset_keys.len() != subset_count {
+            return Err(ProveError::SubsetKeyCount {
+                expected: subset_count,
+                actual: context.subset_keys.len(),
+            });
+        }
+        // The full capacity is reserved so that growth leaves no copy of a seed in freed memory.
+        let mut seeds = Vec::with_capacity(subset_count);
+        let mut commitment = Commitment::default();
+        for subset in 0..subset_count {
+            let (encapsulation, seed) =
+                MaskSeed::encapsulate(context, bank, subset, &mut randomness)
+                    .ok_or(ProveError::InvalidSubsetKey { subset })?;
+            commitment.encapsulations.push(encapsulation);
+            seeds.push(seed);
+        }
+        let mut proof = Proof::default();
+        proof.header.nonce = randomness.read_bytes();
+        Ok(Self {
+            context,
+            bank,
+            witness,
+            seeds,
+            masked_update: Vec::new(),
+            commitment,
+            proof,
+            transcript: Transcript::new(context, bank),
+            auxiliary: Default::default(),
+            auxiliary_mask: Default::default(),
+            link_row_sums: Vec::new(),
+            folded_rows: Default::default(),
+            opening_mask: Default::default(),
+            opening_mask_blinder: Default::default(),
+            randomness,
+            executor: Executor::new(&context.parameters),
+        })
+    }
+
+    pub fn run_stage(&mut self, stage: Stage) {
+        match stage {
+            Stage::MaskUpdate => self.mask_update(),
+            Stage::CommitRows => self.commit_rows(),
+            Stage::SampleAuxiliary => self.sample_auxiliary(),
+            Stage::CommitAuxiliary => {
+                self.proof.header.auxiliary = self.commit_auxiliary(&self.auxiliary)
+            }
+            Stage::ProveLink => self.prove_link(),
+            Stage::RunSumcheck => self.run_sumcheck(),
+            Stage::Announce => self.announce(),
+            Stage::Respond => self.respond(),
+            Stage::TagClaims => self.tag_claims(),
+        }
+    }
+
+    pub fn finish(self) -> ProvenUpdate {
+        ProvenUpdate {
+            commitment: self.commitment.encode(),
+            proof: self.proof.encode(),
+            masked_update: self.masked_update,
+        }
+    }
+
+    fn mask_update(&mut self) {
+        let parameters = &self.context.parameters;
+        let modulus = parameters.modulus;
+        let mask_keys: Vec<_> = self.seeds.iter().map(MaskSeed::derive_mask_key).collect();
+        let packed_rows = self.executor.map(0..parameters.row_count(), |row| {
+            let range = parameters.row_range(row);
+            let mut residues = self.witness.reduce_coordinates(range.clone());
+            let mut mask = Zeroizing::new(vec![0; range.len()]);
+            for key in &mask_keys {
+                key.fill_residues(modulus, range.start, &mut mask);
+                modulus.add_vector(&mut residues, &mask);
+            }
+            modulus.pack(&residues)
+        });
+        self.masked_update = packed_rows.concat();
+    }
+
+    fn commit_rows(&mut self) {
+        let parameters = &self.context.parameters;
+        let mut row_blinders = Zeroizing::new(vec![Scalar::ZERO; parameters.row_count()]);
+        let mut proof_blinders =
+            Zeroizing::new(vec![Scalar::ZERO; parameters.plane_commitment_count() + 1]);
+        for seed in &self.seeds {
+            add_elements(&mut row_blinders, &seed.derive_row_blinders(parameters));
+            add_elements(
+                &mut proof_blinders,
+                &seed.derive_proof_blinders(parameters, &self.proof.header.nonce),
+            );
+        }
+        *self.opening_mask_blinder = proof_blinders[parameters.plane_commitment_count()];
+        let [rows, planes] = self.witness.commit();
+        let blind = |(point, blinder)| blind_point(point, blinder);
+        self.commitment.rows = self
+            .executor
+            .map(rows.iter().zip(row_blinders.iter()), blind);
+        self.proof.header.planes = self
+            .executor
+            .map(planes.iter().zip(proof_blinders.iter()), blind);
+        self.commitment.masked_update_digest = blake3::hash(&self.masked_update).into();
+    }
+
+    fn sample_auxiliary(&mut self) {
+        let parameters = &self.context.parameters;
+        let modulus = parameters.modulus;
+        let layout = AuxiliaryLayout::new(parameters);
+        self.auxiliary = self.randomness.read_scalars(layout.len + 1);
+        let slack = parameters
+            .squared_norm_bound()
+            .wrapping_sub(self.witness.compute_squared_norm());
+        for (bit, value) in self.auxiliary[layout.slack_bits].iter_mut().enumerate() {
+            *value = Scalar::from(slack >> bit & 1);
+        }
+        let mut residues = Zeroizing::new(vec![0; layout.link_pads.len()]);
+        for seed in &self.seeds {
+            modulus.subtract_vector(
+                &mut residues,
+                &seed.derive_link_pads(parameters, &self.proof.header.nonce),
+            );
+        }
+        // pi = residue + q * quotient, with the quotient uniform in [2^208, 2^209).
+        for (pad, &residue) in self.auxiliary[layout.link_pads]
+            .iter_mut()
+            .zip(residues.iter())
+        {
+            let mut quotient =
+                Zeroizing::new([(); 4].map(|()| u64::from_le_bytes(self.randomness.read_bytes())));
+            quotient[3] = quotient[3] & 0xffff | 0x1_0000;
+            *pad = Scalar::from(residue)
+                + Scalar::from(modulus.value) * Scalar::new(BigInt(*quotient));
+        }
+    }
+
+    /// Commits to an auxiliary vector that is followed by its blinder.
+    fn commit_auxiliary(&self, vector: &[Scalar]) -> PointBytes {
+        let generators = Generators::get(&self.context.parameters);
+        let (blinder, values) = vector
+            .split_last()
+            .expect("the vector ends with its blinder");
+        blind_point(
+            &sum_multiples(values.iter().zip(&generators.auxiliary)),
+            blinder,
+        )
+    }
+
+    fn prove_link(&mut self) {
+        let parameters = &self.context.parameters;
+        let link_seed = self
+            .transcript
+            .absorb_header(&self.commitment, &self.proof.header);
+        let link_tests = LinkTests::new(parameters, &link_seed);
+        let nonce = &self.proof.header.nonce;
+        self.proof.link.mask_projections = self
+            .executor
+            .map(&self.seeds, |seed| link_tests.project_mask(seed, nonce));
+        self.link_row_sums = self.executor.map(&link_tests.tests, |test| {
+            self.witness.multiply_rows(&test.columns)
+        });
+        let pads = &self.auxiliary[AuxiliaryLayout::new(parameters).link_pads];
+        for ((test, row_sums), pad) in link_tests.tests.iter().zip(&self.link_row_sums).zip(pads) {
+            let projection =
+                compute_weighted_sum(row_sums, test.rows.iter().map(|&factor| [factor.into()]));
+            self.proof.link.update_projections.push(projection + pad);
+        }
+    }
+
+    fn run_sumcheck(&mut self) {
+        let parameters = &self.context.parameters;
+        let layout = AuxiliaryLayout::new(parameters);
+        let link_tests = self.expand_link_tests();
+        self.transcript.absorb_link(&self.proof.link);
+        let mut rounds = Rounds::new(
+            &mut self.transcript,
+            &self.auxiliary[layout.round_pads],
+            &mut self.proof.rounds,
+        );
+        self.folded_rows =
+            self.witness
+                .prove_planes_and_rows(&mut rounds, &link_tests, &self.link_row_sums);
+        let evaluations = prove_columns(
+            parameters,
+            &mut rounds,
+            &link_tests,
+            self.folded_rows.clone(),
+        );
+        self.proof.evaluations =
+            [0, 1].map(|index| evaluations[index] + self.auxiliary[layout.evaluation_pads[index]]);
+    }
+
+    fn announce(&mut self) {
+        let parameters = &self.context.parameters;
+        let layout = AuxiliaryLayout::new(parameters);
+        self.transcript.absorb_evaluations(&self.proof.evaluations);
+        self.auxiliary_mask = self.randomness.read_scalars(layout.len + 1);
+        self.opening_mask = self.randomness.read_scalars(parameters.column_count);
+        let challenges = &self.transcript.challenges;
+        let column_point = &challenges.point[parameters.column_rounds()];
+        let relation = Relation::new(
+            parameters,
+            &self.proof,
+            challenges,
+            &self.expand_link_tests(),
+            &Evaluator::new(column_point),
+        );
+
+        // F(c a + m; c) = c^2 F(a; 1) + c * linear_term + constant_term.
+        let mut sum = self.auxiliary.clone();
+        add_elements(&mut sum, &self.auxiliary_mask);
+        let constant_term = relation.evaluate(&self.auxiliary_mask, Scalar::ZERO);
+        let linear_term = relation.evaluate(&sum, Scalar::ONE)
+            - relation.evaluate(&self.auxiliary, Scalar::ONE)
+            - constant_term;
+
+        let generators = &Generators::get(parameters).columns;
+        let partial_sums = self.executor.map_ranges(parameters.column_count, |range| {
+            sum_multiples(
+                self.opening_mask[range.clone()]
+                    .iter()
+                    .zip(&generators[range]),
+            )
+        });
+        self.proof.announcement = Announcement {
+            auxiliary_mask: self.commit_auxiliary(&self.auxiliary_mask),
+            opening_mask: blind_point(&partial_sums.iter().sum(), &self.opening_mask_blinder),
+            linear_term: linear_term + self.auxiliary[layout.relation_pad],
+            constant_term: constant_term + self.auxiliary_mask[layout.relation_pad],
+            evaluation_mask: compute_inner_product(
+                &self.opening_mask,
+                &build_equality_table(column_point),
+            ) + layout
+                .combine_evaluation_pads(&self.auxiliary_mask, challenges.delta),
+        };
+    }
+
+    fn respond(&mut self) {
+        let parameters = &self.context.parameters;
+        self.transcript
+            .absorb_announcement(&self.proof.announcement);
+        let challenges = &self.transcript.challenges;
+        let (delta, sigma) = (challenges.delta, challenges.sigma);
+        let response = &mut self.proof.response;
+        response.auxiliary = self
+            .auxiliary
+            .iter()
+            .zip(self.auxiliary_mask.iter())
+            .map(|(value, mask)| sigma * value + mask)
+            .collect();
+        response.auxiliary_blinder = response
+            .auxiliary
+            .pop()
+            .expect("the vector ends with its blinder");
+        let [bits, update] = &self.folded_rows;
+        response.opening = (0..parameters.column_count)
+            .map(|column| {
+                (sigma * (bits[column] + delta * update[column]) + self.opening_mask[column])
+                    .into_bigint()
+            })
+            .collect();
+        let weights = OpeningWeights::new(parameters, &challenges.point, delta, sigma);
+        let nonce = &self.proof.header.nonce;
+        response.opening_blinders = self.executor.map(&self.seeds, |seed| {
+            weights.compute_blinder(parameters, seed, nonce)
+        });
+    }
+
+    fn tag_claims(&mut self) {
+        self.proof.response.tags = vec![[0; 32]; self.seeds.len()];
+        let claims = MaskClaim::extract_all(
+            self.context,
+            self.bank,
+            &self.commitment,
+            &self.proof,
+            &self.transcript.challenges,
+        );
+        self.proof.response.tags = claims
+            .iter()
+            .zip(&self.seeds)
+            .map(|(claim, seed)| claim.compute_tag(self.context, seed))
+            .collect();
+    }
+
+    pub fn expand_link_tests(&self) -> LinkTests {
+        LinkTests::new(
+            &self.context.parameters,
+            &self.transcript.challenges.link_seed,
+        )
+    }
+}

@@ -1,0 +1,85 @@
+//! The seed that a bank shares with one subset, and everything derived from it.
+
+use zeroize::Zeroizing;
+
+use crate::field::SecretScalars;
+use crate::keys::{SecretKey, encapsulate_secret};
+use crate::parameters::{Parameters, RoundContext};
+use crate::stream::{Stream, StreamKey};
+
+pub struct MaskSeed(Zeroizing<[u8; 32]>);
+
+impl MaskSeed {
+    /// Returns an encapsulation to `subset` and its seed, or `None` for an unusable subset key.
+    pub fn encapsulate(
+        context: &RoundContext,
+        bank: u32,
+        subset: usize,
+        randomness: &mut Stream,
+    ) -> Option<([u8; 32], Self)> {
+        let info = build_info(context, bank, subset);
+        let (encapsulation, secret) =
+            encapsulate_secret(context.subset_keys.get(subset)?, &info, randomness)?;
+        Some((encapsulation, Self(secret)))
+    }
+
+    pub fn decapsulate(
+        context: &RoundContext,
+        bank: u32,
+        subset: usize,
+        encapsulation: &[u8; 32],
+        key: &SecretKey,
+    ) -> Option<Self> {
+        key.decapsulate_secret(encapsulation, &build_info(context, bank, subset))
+            .map(Self)
+    }
+
+    /// The key of the residues `mask_j`.
+    pub fn derive_mask_key(&self) -> StreamKey {
+        StreamKey::derive(&self.0, "mask", &[])
+    }
+
+    /// The blinder shares `mu_j[C_r]`.
+    pub fn derive_row_blinders(&self, parameters: &Parameters) -> SecretScalars {
+        StreamKey::derive(&self.0, "row blinders", &[])
+            .open_stream()
+            .read_scalars(parameters.row_count())
+    }
+
+    /// The blinder shares `mu_j[A_{k,r}]` in the order of the proof, followed by `mu_j[S]`.
+    pub fn derive_proof_blinders(
+        &self,
+        parameters: &Parameters,
+        nonce: &[u8; 32],
+    ) -> SecretScalars {
+        let mut stream = StreamKey::derive(&self.0, "proof blinders", nonce).open_stream();
+        stream.read_scalars(parameters.plane_commitment_count() + 1)
+    }
+
+    /// The pads `kappa_j[m]`.
+    pub fn derive_link_pads(
+        &self,
+        parameters: &Parameters,
+        nonce: &[u8; 32],
+    ) -> Zeroizing<Vec<u32>> {
+        let key = StreamKey::derive(&self.0, "link pads", nonce);
+        Zeroizing::new(
+            key.generate_residues(parameters.modulus, parameters.modulus.link_test_count()),
+        )
+    }
+
+    pub fn compute_tag(&self, message: &[u8]) -> [u8; 32] {
+        *StreamKey::derive(&self.0, "claim tag", message).0
+    }
+}
+
+fn build_info(context: &RoundContext, bank: u32, subset: usize) -> Vec<u8> {
+    [
+        b"proofgate v1 mask".as_slice(),
+        &context.cluster_id,
+        &context.round.to_le_bytes(),
+        &bank.to_le_bytes(),
+        &(subset as u64).to_le_bytes(),
+    ]
+    .concat()
+}

@@ -1,0 +1,234 @@
+//! Running sums of masked updates, masks and commitments.
+
+use curve25519_dalek::RistrettoPoint;
+use zeroize::Zeroizing;
+
+use crate::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
+use crate::error::SumError;
+use crate::field::{Scalar, SecretScalars};
+use crate::generators::decompress_point;
+use crate::keys::SecretKey;
+use crate::messages::Commitment;
+use crate::modulus::Modulus;
+use crate::parameters::{Parameters, RoundContext};
+use crate::seed::MaskSeed;
+
+/// The number of residues processed at once, which stay in the first-level cache.
+const CHUNK_LEN: usize = 4096;
+
+/// `Modulus::add_vector` or `Modulus::subtract_vector`.
+type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
+
+/// The sum of masked updates modulo the masking modulus.
+#[derive(Clone)]
+pub struct MaskedSum {
+    pub(crate) parameters: Parameters,
+    pub(crate) residues: Vec<u32>,
+}
+
+impl MaskedSum {
+    /// Returns the empty sum.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            parameters: *parameters,
+            residues: vec![0; parameters.dimension()],
+        }
+    }
+
+    /// Adds a masked update. On error the sum is unchanged.
+    pub fn add(&mut self, masked_update: &[u8]) -> Result<(), SumError> {
+        self.apply(masked_update, Modulus::add_vector, Modulus::subtract_vector)
+    }
+
+    /// Subtracts a masked update. On error the sum is unchanged.
+    pub fn subtract(&mut self, masked_update: &[u8]) -> Result<(), SumError> {
+        self.apply(masked_update, Modulus::subtract_vector, Modulus::add_vector)
+    }
+
+    /// Adds another sum. Panics if it was created with other parameters.
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(
+            self.parameters, other.parameters,
+            "merged sums must have equal parameters"
+        );
+        self.parameters
+            .modulus
+            .add_vector(&mut self.residues, &other.residues);
+    }
+
+    /// Returns the versioned, canonical encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        [
+            vec![FORMAT_VERSION],
+            self.parameters.modulus.pack(&self.residues),
+        ]
+        .concat()
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
+        let packed_len = parameters.masked_update_len();
+        let packed = Reader::new("masked sum", bytes, 1 + packed_len)?.read_bytes(packed_len);
+        let mut sum = Self::new(parameters);
+        parameters.modulus.unpack(packed, 0, &mut sum.residues)?;
+        Ok(sum)
+    }
+
+    /// Applies `operation` in one pass. If a chunk is malformed, reverts the chunks before it.
+    fn apply(
+        &mut self,
+        packed: &[u8],
+        operation: VectorOperation,
+        inverse: VectorOperation,
+    ) -> Result<(), SumError> {
+        check_length("masked update", packed, self.parameters.masked_update_len())?;
+        let modulus = self.parameters.modulus;
+        let mut apply_until_error = |operation: VectorOperation| {
+            let mut buffer = [0; CHUNK_LEN];
+            for (index, sums) in self.residues.chunks_mut(CHUNK_LEN).enumerate() {
+                modulus.unpack(packed, index * CHUNK_LEN, &mut buffer[..sums.len()])?;
+                operation(modulus, sums, &buffer);
+            }
+            Ok(())
+        };
+        apply_until_error(operation).or_else(|_| apply_until_error(inverse))
+    }
+}
+
+/// The sum of one subset's masks and row blinders over a set of banks. Erased on drop.
+#[derive(Clone)]
+pub struct MaskSum {
+    pub(crate) parameters: Parameters,
+    pub(crate) residues: Zeroizing<Vec<u32>>,
+    pub(crate) row_blinders: SecretScalars,
+}
+
+impl MaskSum {
+    /// Returns the empty sum.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            parameters: *parameters,
+            residues: vec![0; parameters.dimension()].into(),
+            row_blinders: vec![Scalar::default(); parameters.row_count()].into(),
+        }
+    }
+
+    /// Adds the mask that `bank` shares with `subset`. On error the sum is unchanged.
+    pub fn add(
+        &mut self,
+        context: &RoundContext,
+        bank: u32,
+        subset: usize,
+        commitment: &[u8],
+        key: &SecretKey,
+    ) -> Result<(), SumError> {
+        let parameters = &context.parameters;
+        if self.parameters != *parameters {
+            return Err(SumError::ParameterMismatch);
+        }
+        if subset >= parameters.subset_count()
+            || context.subset_keys.get(subset) != Some(&key.public_key())
+        {
+            return Err(SumError::SubsetKey { subset });
+        }
+        let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
+        let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key)
+            .ok_or(SumError::Decapsulation { subset })?;
+        let mask_key = seed.derive_mask_key();
+        let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
+        for (index, sums) in self.residues.chunks_mut(CHUNK_LEN).enumerate() {
+            mask_key.fill_residues(
+                parameters.modulus,
+                index * CHUNK_LEN,
+                &mut buffer[..sums.len()],
+            );
+            parameters.modulus.add_vector(sums, &*buffer);
+        }
+        add_elements(
+            &mut self.row_blinders,
+            &seed.derive_row_blinders(parameters),
+        );
+        Ok(())
+    }
+
+    /// Adds another sum. Panics if it was created with other parameters.
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(
+            self.parameters, other.parameters,
+            "merged sums must have equal parameters"
+        );
+        self.parameters
+            .modulus
+            .add_vector(&mut self.residues, &other.residues);
+        add_elements(&mut self.row_blinders, &other.row_blinders);
+    }
+
+    /// Returns the versioned, canonical encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION];
+        write_scalars(&mut output, self.row_blinders.iter());
+        output.extend(self.parameters.modulus.pack(&self.residues));
+        output
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
+        let packed_len = parameters.masked_update_len();
+        let mut reader = Reader::new(
+            "mask sum",
+            bytes,
+            1 + 32 * parameters.row_count() + packed_len,
+        )?;
+        let mut sum = Self::new(parameters);
+        sum.row_blinders = reader.read_scalars(parameters.row_count())?.into();
+        parameters
+            .modulus
+            .unpack(reader.read_bytes(packed_len), 0, &mut sum.residues)?;
+        Ok(sum)
+    }
+}
+
+/// The sum of the row commitments of a set of banks.
+#[derive(Clone)]
+pub struct CommitmentSum {
+    pub(crate) parameters: Parameters,
+    pub(crate) rows: Vec<RistrettoPoint>,
+}
+
+impl CommitmentSum {
+    /// Returns the empty sum.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            parameters: *parameters,
+            rows: vec![RistrettoPoint::default(); parameters.row_count()],
+        }
+    }
+
+    /// Adds a commitment. On error the sum is unchanged.
+    pub fn add(&mut self, commitment: &[u8]) -> Result<(), SumError> {
+        let commitment = Commitment::decode(&self.parameters, commitment)?;
+        let rows = commitment
+            .rows
+            .iter()
+            .map(decompress_point)
+            .collect::<Result<Vec<_>, _>>()?;
+        add_elements(&mut self.rows, &rows);
+        Ok(())
+    }
+
+    /// Adds another sum. Panics if it was created with other parameters.
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(
+            self.parameters, other.parameters,
+            "merged sums must have equal parameters"
+        );
+        add_elements(&mut self.rows, &other.rows);
+    }
+}
+
+/// Adds `terms` to `sums` element by element.
+pub(crate) fn add_elements<T: for<'a> std::ops::AddAssign<&'a T>>(sums: &mut [T], terms: &[T]) {
+    for (sum, term) in sums.iter_mut().zip(terms) {
+        *sum += term;
+    }
+}

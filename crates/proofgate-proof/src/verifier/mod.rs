@@ -1,0 +1,180 @@
+//! Verification from public data.
+
+mod batch;
+
+use ark_ff::{BigInteger, PrimeField};
+
+use crate::claim::MaskClaim;
+use crate::error::VerifyError;
+use crate::generators::Generators;
+use crate::link::{LinkTests, Projection, RESPONSE_BITS};
+use crate::messages::{Commitment, LinkMessage, Proof};
+use crate::modulus::Modulus;
+use crate::multilinear::Evaluator;
+use crate::parameters::{Parameters, RoundContext};
+use crate::relation::{AuxiliaryLayout, Relation};
+use crate::stream::{Stream, StreamKey};
+use crate::transcript::{Challenges, Transcript};
+use batch::{GroupEquation, find_failures};
+
+/// One submission, with the projection of its masked update.
+#[derive(Clone, Copy, Debug)]
+pub struct ProofInput<'a> {
+    /// The bank that signed the submission.
+    pub bank: u32,
+    /// The bank's commitment.
+    pub commitment: &'a [u8],
+    /// The bank's proof.
+    pub proof: &'a [u8],
+    /// The result of [`crate::project`] for this submission.
+    pub projection: &'a Projection,
+}
+
+/// Evidence that a proof passed every public check. Only [`verify_batch`] constructs it.
+#[derive(Debug)]
+pub struct VerifiedProof {
+    mask_claims: Vec<MaskClaim>,
+}
+
+impl VerifiedProof {
+    /// Returns one claim per subset, in order. The update is valid only if all of them hold.
+    pub fn into_mask_claims(self) -> Vec<MaskClaim> {
+        self.mask_claims
+    }
+}
+
+/// Builds the generators now, so that the first verification does not.
+pub fn prepare_verifier(parameters: &Parameters) {
+    Generators::get(parameters);
+}
+
+/// Verifies proofs of one round on the calling thread, and returns one result per input.
+///
+/// The result for an input does not depend on the other inputs.
+pub fn verify_batch(
+    context: &RoundContext,
+    inputs: &[ProofInput],
+) -> Vec<Result<VerifiedProof, VerifyError>> {
+    let mut randomness = StreamKey::generate().open_stream();
+    let mut equations = Vec::new();
+    let mut input_indices = Vec::new();
+    let mut results = Vec::new();
+    for (index, input) in inputs.iter().enumerate() {
+        let ProofInput {
+            bank,
+            commitment,
+            proof,
+            projection,
+        } = *input;
+        let result = check_scalar_equations(
+            context,
+            bank,
+            commitment,
+            proof,
+            Some(projection),
+            &mut randomness,
+        );
+        results.push(result.map(|(mask_claims, equation)| {
+            equations.push(equation);
+            input_indices.push(index);
+            VerifiedProof { mask_claims }
+        }));
+    }
+    for failure in find_failures(&context.parameters, &equations) {
+        results[input_indices[failure]] = Err(VerifyError::GroupEquation);
+    }
+    results
+}
+
+/// Verifies that the committed update satisfies both bounds, without its masked update.
+pub fn verify_bounds(
+    context: &RoundContext,
+    bank: u32,
+    commitment: &[u8],
+    proof: &[u8],
+) -> Result<(), VerifyError> {
+    let mut randomness = StreamKey::generate().open_stream();
+    let (_, equation) =
+        check_scalar_equations(context, bank, commitment, proof, None, &mut randomness)?;
+    if !find_failures(&context.parameters, &[equation]).is_empty() {
+        return Err(VerifyError::GroupEquation);
+    }
+    Ok(())
+}
+
+/// Runs every check but the group equations, which it returns.
+fn check_scalar_equations(
+    context: &RoundContext,
+    bank: u32,
+    commitment: &[u8],
+    proof: &[u8],
+    projection: Option<&Projection>,
+    randomness: &mut Stream,
+) -> Result<(Vec<MaskClaim>, GroupEquation), VerifyError> {
+    let parameters = &context.parameters;
+    let commitment = Commitment::decode(parameters, commitment)?;
+    let proof = Proof::decode(parameters, proof)?;
+    let challenges = Transcript::replay(context, bank, &commitment, &proof);
+    if let Some(projection) = projection {
+        if projection.link_seed != challenges.link_seed {
+            return Err(VerifyError::ProjectionMismatch);
+        }
+        check_link(parameters.modulus, &proof.link, &projection.residues)?;
+    }
+    check_relation(parameters, &proof, &challenges)?;
+    let mask_claims = MaskClaim::extract_all(context, bank, &commitment, &proof, &challenges);
+    Ok((
+        mask_claims,
+        GroupEquation::new(parameters, &commitment, proof, &challenges, randomness)?,
+    ))
+}
+
+/// Checks `z_m + sum_j v_{j,m} = <r_m, y> mod q` over the integers `z_m`.
+fn check_link(modulus: Modulus, link: &LinkMessage, projected: &[u32]) -> Result<(), VerifyError> {
+    let mut sums = Vec::new();
+    for response in &link.update_projections {
+        let integer = response.into_bigint();
+        if integer.num_bits() > RESPONSE_BITS {
+            return Err(VerifyError::LinkRange);
+        }
+        sums.push(modulus.reduce_limbs(&integer.0));
+    }
+    for mask_projections in &link.mask_projections {
+        modulus.add_vector(&mut sums, mask_projections);
+    }
+    if sums != projected {
+        return Err(VerifyError::LinkEquation);
+    }
+    Ok(())
+}
+
+/// Checks the quadratic relation and the evaluation of the opening.
+fn check_relation(
+    parameters: &Parameters,
+    proof: &Proof,
+    challenges: &Challenges,
+) -> Result<(), VerifyError> {
+    let Proof {
+        announcement,
+        response,
+        evaluations,
+        ..
+    } = proof;
+    let Challenges { delta, sigma, .. } = *challenges;
+    let layout = AuxiliaryLayout::new(parameters);
+    let link_tests = LinkTests::new(parameters, &challenges.link_seed);
+    let columns = Evaluator::new(&challenges.point[parameters.column_rounds()]);
+    let relation = Relation::new(parameters, proof, challenges, &link_tests, &columns);
+    if relation.evaluate(&response.auxiliary, sigma) + response.auxiliary[layout.relation_pad]
+        != sigma * announcement.linear_term + announcement.constant_term
+    {
+        return Err(VerifyError::BoundsEquation);
+    }
+    if columns.evaluate(&response.opening, |integer| integer.0)
+        + layout.combine_evaluation_pads(&response.auxiliary, delta)
+        != sigma * (evaluations[0] + delta * evaluations[1]) + announcement.evaluation_mask
+    {
+        return Err(VerifyError::EvaluationEquation);
+    }
+    Ok(())
+}

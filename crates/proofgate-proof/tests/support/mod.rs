@@ -1,0 +1,135 @@
+//! A round with all its subset keys, driven through the public API.
+
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use proofgate_proof::*;
+
+pub struct Round {
+    pub context: RoundContext,
+    pub keys: Vec<SecretKey>,
+}
+
+/// The outcome of all checks on one submission.
+#[derive(Debug, PartialEq)]
+pub enum Outcome {
+    Accepted,
+    Rejected(VerifyError),
+    /// The proof holds, and the mask claims of these subsets do not.
+    ClaimMismatch(Vec<usize>),
+}
+
+impl Round {
+    pub fn new(parameters: Parameters) -> Self {
+        let keys: Vec<_> = (0..parameters.subset_count())
+            .map(|subset| SecretKey::from_bytes(&[subset as u8 + 1; 32]))
+            .collect();
+        let subset_keys = keys.iter().map(SecretKey::public_key).collect();
+        Self {
+            context: RoundContext {
+                cluster_id: [7; 32],
+                round: 5,
+                model_hash: [9; 32],
+                parameters,
+                subset_keys,
+            },
+            keys,
+        }
+    }
+
+    pub fn project(&self, bank: u32, update: &ProvenUpdate) -> Result<Projection, VerifyError> {
+        project(
+            &self.context,
+            bank,
+            &update.commitment,
+            &update.proof,
+            &update.masked_update,
+        )
+    }
+
+    /// Verifies one batch, in which the bank of each update is its index.
+    pub fn verify_all(&self, updates: &[ProvenUpdate]) -> Vec<Result<Vec<MaskClaim>, VerifyError>> {
+        let projections: Vec<_> = (0..)
+            .zip(updates)
+            .map(|(bank, update)| self.project(bank, update).unwrap())
+            .collect();
+        let inputs: Vec<_> = (0..)
+            .zip(updates)
+            .zip(&projections)
+            .map(|((bank, update), projection)| create_input(bank, update, projection))
+            .collect();
+        verify_batch(&self.context, &inputs)
+            .into_iter()
+            .map(|result| result.map(VerifiedProof::into_mask_claims))
+            .collect()
+    }
+
+    pub fn verify(&self, bank: u32, update: &ProvenUpdate) -> Result<Vec<MaskClaim>, VerifyError> {
+        let projection = self.project(bank, update)?;
+        Ok(
+            verify_batch(&self.context, &[create_input(bank, update, &projection)])
+                .remove(0)?
+                .into_mask_claims(),
+        )
+    }
+
+    pub fn check(&self, bank: u32, update: &ProvenUpdate) -> Outcome {
+        let claims = match self.verify(bank, update) {
+            Ok(claims) => claims,
+            Err(error) => return Outcome::Rejected(error),
+        };
+        let failed: Vec<_> = (0..self.keys.len())
+            .filter(|&subset| !claims[subset].check(&self.context, &self.keys[subset]))
+            .collect();
+        if failed.is_empty() {
+            Outcome::Accepted
+        } else {
+            Outcome::ClaimMismatch(failed)
+        }
+    }
+
+    /// Sums updates, in which the bank of each update is its index.
+    pub fn sum_updates(
+        &self,
+        updates: &[ProvenUpdate],
+    ) -> (MaskedSum, Vec<MaskSum>, CommitmentSum) {
+        let parameters = &self.context.parameters;
+        let mut masked_sum = MaskedSum::new(parameters);
+        let mut mask_sums = vec![MaskSum::new(parameters); self.keys.len()];
+        let mut commitments = CommitmentSum::new(parameters);
+        for (bank, update) in (0..).zip(updates) {
+            masked_sum.add(&update.masked_update).unwrap();
+            commitments.add(&update.commitment).unwrap();
+            for (subset, sum) in mask_sums.iter_mut().enumerate() {
+                sum.add(
+                    &self.context,
+                    bank,
+                    subset,
+                    &update.commitment,
+                    &self.keys[subset],
+                )
+                .unwrap();
+            }
+        }
+        (masked_sum, mask_sums, commitments)
+    }
+}
+
+pub fn create_input<'a>(
+    bank: u32,
+    update: &'a ProvenUpdate,
+    projection: &'a Projection,
+) -> ProofInput<'a> {
+    ProofInput {
+        bank,
+        commitment: &update.commitment,
+        proof: &update.proof,
+        projection,
+    }
+}
+
+pub fn compute_squared_norm(update: &[i16]) -> u64 {
+    update
+        .iter()
+        .map(|value| u64::from(value.unsigned_abs()).pow(2))
+        .sum()
+}
