@@ -1,0 +1,192 @@
+//! What the recorded faults prove about the service's availability.
+//!
+//! A fault's times are approximate, so there are two estimates. Safety checks use the intervals in which a coordinator
+//! was *certainly* down. Liveness checks use the intervals in which the service was *possibly* unavailable.
+
+use std::collections::BTreeSet;
+
+use crate::{Event, EventKind, FaultAction, Node, Run};
+
+/// The largest difference between the recorded and the effective time of a fault or a deadline, without clock skew.
+const RECORDING_DELAY_S: f64 = 0.25;
+
+#[derive(Clone, Copy)]
+struct Downtime {
+    node: Node,
+    action: FaultAction,
+    start_s: f64,
+    end_s: f64,
+}
+
+impl Downtime {
+    fn is_disk_lost(&self) -> bool {
+        matches!(self.action, FaultAction::Wipe | FaultAction::Rollback)
+    }
+}
+
+pub(crate) struct Availability {
+    /// The number of coordinators in a majority.
+    pub majority: usize,
+    /// The uncertainty of a recorded fault time or deadline.
+    pub uncertainty_s: f64,
+    certain: Vec<Downtime>,
+    possible: Vec<Downtime>,
+    /// The intervals in which the service was possibly unavailable.
+    outages: Vec<(f64, f64)>,
+}
+
+impl Availability {
+    /// `events` are sorted by time.
+    pub fn new(run: &Run, events: &[&Event]) -> Self {
+        let majority = run.coordinator_count as usize / 2 + 1;
+        let uncertainty_s = RECORDING_DELAY_S + run.tolerances.clock_skew_s;
+        let recorded = collect_downtimes(events);
+
+        let mut certain = recorded.clone();
+        certain.retain(|downtime| downtime.action != FaultAction::Degrade);
+        extend_fatal_disk_losses(&mut certain, majority);
+
+        let mut possible = recorded;
+        for downtime in &mut possible {
+            downtime.start_s -= uncertainty_s;
+            downtime.end_s += run.tolerances.recovery_s;
+        }
+        // A coordinator without its disk rejoins only after the outage that prevents it has ended.
+        for (start_s, end_s) in find_outages(majority, &possible) {
+            for downtime in possible
+                .iter_mut()
+                .filter(|downtime| downtime.is_disk_lost())
+            {
+                if downtime.start_s <= end_s && start_s <= downtime.end_s {
+                    downtime.end_s = downtime.end_s.max(end_s + run.tolerances.recovery_s);
+                }
+            }
+        }
+        extend_fatal_disk_losses(&mut possible, majority);
+        let mut outages = find_outages(majority, &possible);
+        if run.has_unlisted_outages {
+            outages.push((f64::NEG_INFINITY, f64::INFINITY));
+        }
+        Self {
+            majority,
+            uncertainty_s,
+            certain,
+            possible,
+            outages,
+        }
+    }
+
+    /// Whether a majority was certainly down throughout the interval.
+    pub fn is_majority_down(&self, start_s: f64, end_s: f64) -> bool {
+        let covering = self.certain.iter().filter(|downtime| {
+            downtime.start_s + self.uncertainty_s < start_s
+                && end_s + self.uncertainty_s < downtime.end_s
+        });
+        count_nodes(covering, is_coordinator) >= self.majority
+    }
+
+    /// Whether the service was possibly unavailable at some time in the interval.
+    pub fn has_outage(&self, start_s: f64, end_s: f64) -> bool {
+        self.outages
+            .iter()
+            .any(|outage| outage.0 <= end_s && start_s <= outage.1)
+    }
+
+    /// Whether enough nodes failed in the interval to make every copy of a body unreachable.
+    pub fn can_lose_data(&self, start_s: f64, end_s: f64) -> bool {
+        let overlapping = self
+            .possible
+            .iter()
+            .filter(|downtime| downtime.start_s <= end_s && start_s <= downtime.end_s);
+        self.has_outage(start_s, end_s)
+            || count_nodes(overlapping, can_hold_bodies) >= self.majority
+    }
+}
+
+fn is_coordinator(node: &Node) -> bool {
+    matches!(node, Node::Coordinator(_))
+}
+
+fn can_hold_bodies(node: &Node) -> bool {
+    !matches!(node, Node::Verifier(_))
+}
+
+fn count_nodes<'a>(
+    downtimes: impl Iterator<Item = &'a Downtime>,
+    has_role: fn(&Node) -> bool,
+) -> usize {
+    downtimes
+        .map(|downtime| downtime.node)
+        .filter(has_role)
+        .collect::<BTreeSet<_>>()
+        .len()
+}
+
+fn select_active(downtimes: &[Downtime], time_s: f64) -> impl Iterator<Item = &Downtime> {
+    downtimes
+        .iter()
+        .filter(move |downtime| (downtime.start_s..downtime.end_s).contains(&time_s))
+}
+
+fn collect_downtimes(events: &[&Event]) -> Vec<Downtime> {
+    let mut downtimes = Vec::new();
+    for event in events {
+        match &event.kind {
+            EventKind::Fault(fault) => downtimes.extend(fault.nodes.iter().map(|&node| {
+                (
+                    fault.index,
+                    Downtime {
+                        node,
+                        action: fault.action,
+                        start_s: event.time_s,
+                        end_s: f64::INFINITY,
+                    },
+                )
+            })),
+            EventKind::Recovery(recovery) => {
+                for (_, downtime) in downtimes
+                    .iter_mut()
+                    .filter(|(index, _)| *index == recovery.index)
+                {
+                    downtime.end_s = downtime.end_s.min(event.time_s);
+                }
+            }
+            _ => {}
+        }
+    }
+    downtimes
+        .into_iter()
+        .map(|(_, downtime)| downtime)
+        .collect()
+}
+
+/// Coordinators that have lost their disks never rejoin if they are a majority at the same time.
+fn extend_fatal_disk_losses(downtimes: &mut Vec<Downtime>, majority: usize) {
+    let mut losses = downtimes.clone();
+    losses.retain(|downtime| downtime.is_disk_lost() && is_coordinator(&downtime.node));
+    for loss in &losses {
+        if count_nodes(select_active(&losses, loss.start_s), is_coordinator) >= majority {
+            let active = select_active(&losses, loss.start_s);
+            downtimes.extend(active.map(|downtime| Downtime {
+                end_s: f64::INFINITY,
+                ..*downtime
+            }));
+        }
+    }
+}
+
+/// Finds the intervals in which a majority of coordinators is down.
+fn find_outages(majority: usize, downtimes: &[Downtime]) -> Vec<(f64, f64)> {
+    let mut times: Vec<f64> = downtimes
+        .iter()
+        .flat_map(|downtime| [downtime.start_s, downtime.end_s])
+        .collect();
+    times.sort_by(f64::total_cmp);
+    let is_outage =
+        |pair: &&[f64]| count_nodes(select_active(downtimes, pair[0]), is_coordinator) >= majority;
+    times
+        .windows(2)
+        .filter(is_outage)
+        .map(|pair| (pair[0], pair[1]))
+        .collect()
+}

@@ -1,0 +1,162 @@
+//! Regenerates the updates, tests their bounds, and recomputes every aggregate and model.
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+
+use crate::history::{Attempt, History, Round};
+use crate::{Check, Model, Report, RoundOutcome, RoundParameters, hash_aggregate};
+
+pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
+    let mut model: Option<Model> = None;
+    let mut is_first_round = true;
+    for round in history.rounds.values_mut() {
+        let Some(parameters) = round.get_parameters() else {
+            continue;
+        };
+        if std::mem::take(&mut is_first_round) {
+            match Model::new(&history.run.initial_model, parameters.dimension) {
+                Ok(initial_model) => model = Some(initial_model),
+                Err(error) => return report.invalidate(format!("initial_model: {error}")),
+            }
+        }
+        let sum = sum_updates(round, parameters, report);
+        // After a mismatch the model is unknown. Later rounds still have their aggregates checked.
+        if let Some(hash) = model
+            .as_ref()
+            .map(Model::compute_hash)
+            .filter(|hash| *hash != parameters.model_hash)
+        {
+            let message = format!(
+                "the announced model hash is {}, expected {hash}",
+                parameters.model_hash
+            );
+            report.add_violation(Check::ExactlyOnce, round.number, message);
+            model = None;
+        }
+        if round.get_outcome() == RoundOutcome::Published {
+            check_exactly_once(round, parameters, &sum, &mut model, report);
+        }
+    }
+}
+
+/// Marks the round's out-of-bounds updates, and returns the sum of the accepted ones.
+fn sum_updates(round: &mut Round, parameters: &RoundParameters, report: &mut Report) -> Vec<i64> {
+    let accepted: BTreeSet<_> = round
+        .find_accepted()
+        .iter()
+        .map(|attempt| (attempt.submission.bank, &attempt.submission.id))
+        .collect();
+    let mut attempts: Vec<&mut Attempt> = round.banks.values_mut().flatten().collect();
+    let chunk_length = attempts.len().div_ceil(rayon::current_num_threads()).max(1);
+    let sum_chunk = |chunk: &mut [&mut Attempt]| {
+        let (mut sum, mut errors) = (Vec::new(), Vec::new());
+        for attempt in chunk {
+            let submission = attempt.submission;
+            match submission.update.as_ref().map(|update| update.get_values()) {
+                Some(Ok(values)) => {
+                    attempt.is_out_of_bounds = values.len() != parameters.dimension
+                        || !parameters.bounds.contains(&values);
+                    if accepted.contains(&(submission.bank, &submission.id)) {
+                        add_values(&mut sum, &values);
+                    }
+                }
+                Some(Err(error)) => errors.push(format!("{attempt}: {error}")),
+                None if submission.behavior.is_acceptable() => {
+                    errors.push(format!("{attempt} has no update"))
+                }
+                None => {}
+            }
+        }
+        (sum, errors)
+    };
+    let partial_sums: Vec<_> = attempts
+        .par_chunks_mut(chunk_length)
+        .map(sum_chunk)
+        .collect();
+    let mut sum = Vec::new();
+    for (partial_sum, errors) in partial_sums {
+        add_values(&mut sum, &partial_sum);
+        for error in errors {
+            report.invalidate(format!("round {}: {error}", round.number));
+        }
+    }
+    sum
+}
+
+fn add_values<T: Copy + Into<i64>>(sum: &mut Vec<i64>, values: &[T]) {
+    sum.resize(sum.len().max(values.len()), 0);
+    for (total, value) in sum.iter_mut().zip(values) {
+        *total += (*value).into();
+    }
+}
+
+fn check_exactly_once(
+    round: &Round,
+    parameters: &RoundParameters,
+    sum: &[i64],
+    model: &mut Option<Model>,
+    report: &mut Report,
+) {
+    let accepted = round.find_accepted();
+    let count = accepted.len();
+    let mut mismatches = Vec::new();
+    let accepted_banks: BTreeSet<_> = accepted
+        .iter()
+        .map(|attempt| attempt.submission.bank)
+        .collect();
+    let mut listed_banks = BTreeSet::new();
+    for bank in round.get_participants().into_iter().flatten() {
+        if !listed_banks.insert(bank) {
+            report.add_violation(
+                Check::ExactlyOnce,
+                round.number,
+                format!("the participants list bank {bank} twice"),
+            );
+        } else if !accepted_banks.contains(bank) {
+            let message =
+                format!("the participants list bank {bank}, which was refused or sent nothing");
+            report.add_violation(Check::OnlyProvenUpdates, round.number, message);
+        }
+    }
+    if let Some(stated_count) = round
+        .get_participant_count()
+        .filter(|stated_count| *stated_count != count)
+    {
+        mismatches.push(format!(
+            "the aggregate has {stated_count} participants, expected {count}"
+        ));
+    }
+    if let Some(published) = round
+        .certificates
+        .iter()
+        .find_map(|(_, certificate)| certificate.aggregate_hash.as_ref())
+    {
+        let expected = hash_aggregate(sum);
+        if *published != expected {
+            mismatches.push(format!(
+                "the aggregate hash is {published}, expected {expected} from {count} updates"
+            ));
+        }
+    }
+    if let (Some(current), Some(certificate)) = (model.as_mut(), round.get_certificate()) {
+        current.apply_aggregate(sum, count, parameters.scale, &parameters.server_step);
+        let (published, expected) = (&certificate.model_hash, current.compute_hash());
+        if *published != expected {
+            mismatches.push(format!(
+                "the model hash is {published}, expected {expected} from {count} updates"
+            ));
+            *model = None;
+        }
+    }
+    if round.is_accepted_set_known() {
+        for message in mismatches {
+            report.add_violation(Check::ExactlyOnce, round.number, message);
+        }
+    } else if !mismatches.is_empty() {
+        let number = round.number;
+        report.invalidate(format!(
+            "round {number}: the model cannot be recomputed, because answers are missing"
+        ));
+    }
+}

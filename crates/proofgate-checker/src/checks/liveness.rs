@@ -1,0 +1,104 @@
+//! The promises that hold unless the service is unavailable.
+
+use std::collections::BTreeSet;
+
+use crate::history::{Attempt, History, Round};
+use crate::{AbortReason, Check, Report, RoundOutcome};
+
+pub(super) fn check_every_submission_answered(
+    history: &History,
+    round: &Round,
+    report: &mut Report,
+) {
+    if history.is_stalled() {
+        return;
+    }
+    let mut add_violation =
+        |message| report.add_violation(Check::EverySubmissionAnswered, round.number, message);
+    for attempt in round
+        .iter_attempts()
+        .filter(|attempt| attempt.is_unanswered())
+    {
+        add_violation(format!("{attempt} has no answer"));
+    }
+    if round.certificates.is_empty() && round.iter_attempts().any(|attempt| attempt.is_on_time) {
+        add_violation(
+            "the round has submissions and no certificate, although a majority is up".into(),
+        );
+    }
+}
+
+pub(super) fn check_honest_banks_included(history: &History, round: &Round, report: &mut Report) {
+    // `check_aborts_justified` covers aborted rounds, and `check_every_submission_answered` covers stalled ones.
+    if round.get_outcome() != RoundOutcome::Published {
+        return;
+    }
+    let aggregated: BTreeSet<_> = round
+        .find_aggregated()
+        .iter()
+        .map(|attempt| attempt.submission.bank)
+        .collect();
+    for (_, attempts) in round
+        .banks
+        .iter()
+        .filter(|(bank, _)| !aggregated.contains(bank))
+    {
+        if let Some(attempt) = find_entitled_attempt(history, attempts) {
+            let reason = attempt.refusals.first().map(|refusal| refusal.1);
+            let margin_s = round.deadline_s - attempt.sent_s;
+            let message = format!(
+                "{attempt} was sent {margin_s:.3} s before the deadline and is not in the aggregate; refusal: {reason:?}"
+            );
+            report.add_violation(Check::HonestBanksIncluded, round.number, message);
+        }
+    }
+}
+
+pub(super) fn check_aborts_justified(history: &History, round: &Round, report: &mut Report) {
+    let (Some(parameters), Some(&(certified_s, certificate))) =
+        (round.get_parameters(), round.certificates.first())
+    else {
+        return;
+    };
+    let minimum = parameters.min_participants;
+    let message = match certificate.abort_reason {
+        None => {
+            let known_count = round
+                .is_accepted_set_known()
+                .then(|| round.find_accepted().len());
+            (round.get_participant_count().or(known_count))
+                .filter(|count| *count < minimum)
+                .map(|count| format!("the round was published with {count} participants; min_participants is {minimum}"))
+        }
+        Some(AbortReason::TooFewParticipants) => {
+            let is_participant = |attempts: &&Vec<Attempt>| {
+                attempts.iter().any(Attempt::has_receipt)
+                    || find_entitled_attempt(history, attempts).is_some()
+            };
+            let count = round.banks.values().filter(is_participant).count();
+            (count >= minimum.max(1)).then(|| {
+                format!("the round was aborted with {count} receipted or honest on-time banks; min_participants is {minimum}")
+            })
+        }
+        Some(AbortReason::DataLost) => (!history
+            .availability
+            .can_lose_data(round.announcements[0].0, certified_s))
+        .then(|| {
+            "the round was aborted for lost data, but too few nodes failed to lose any".into()
+        }),
+        Some(AbortReason::Operator) => None,
+    };
+    if let Some(message) = message {
+        report.add_violation(Check::AbortsJustified, round.number, message);
+    }
+}
+
+/// Finds the submission that entitles a bank to be in the aggregate. Only its first can, since that commitment wins.
+fn find_entitled_attempt<'a, 'b>(
+    history: &History,
+    attempts: &'b [Attempt<'a>],
+) -> Option<&'b Attempt<'a>> {
+    attempts.first().filter(|attempt| {
+        attempt.is_honest() && attempt.is_on_time && !history.is_disrupted(attempt)
+    })
+}

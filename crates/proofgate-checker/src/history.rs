@@ -1,0 +1,336 @@
+//! The events of a history, grouped by round and by submission.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::availability::Availability;
+use crate::*;
+
+/// An event's payload and its time.
+pub(crate) type Timed<'a, T> = (f64, &'a T);
+
+pub(crate) struct History<'a> {
+    pub run: &'a Run,
+    /// All events, sorted by time. So is every list below.
+    pub events: Vec<&'a Event>,
+    pub rounds: BTreeMap<u64, Round<'a>>,
+    pub availability: Availability,
+    pub end_s: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Round<'a> {
+    pub number: u64,
+    pub announcements: Vec<Timed<'a, Announcement>>,
+    pub certificates: Vec<Timed<'a, Certificate>>,
+    pub model_reads: Vec<Timed<'a, ModelRead>>,
+    pub banks: BTreeMap<u32, Vec<Attempt<'a>>>,
+    /// The earliest recorded scheduled deadline.
+    pub deadline_s: f64,
+    pub extension_s: f64,
+    pub resources: Vec<&'a Resources>,
+}
+
+/// A submission and all its answers.
+pub(crate) struct Attempt<'a> {
+    pub submission: &'a Submission,
+    pub sent_s: f64,
+    pub receipts: Vec<Timed<'a, [u32]>>,
+    pub refusals: Vec<Timed<'a, str>>,
+    /// Whether sending started early enough that the header must precede the scheduled deadline.
+    pub is_on_time: bool,
+    /// Whether the update is known to exceed the round's dimension or bounds. Set by the recomputation.
+    pub is_out_of_bounds: bool,
+}
+
+impl<'a> History<'a> {
+    /// Groups `events`. Fails if they are no history of a single run in a supported version.
+    pub fn new(events: &'a [Event]) -> Result<Self, String> {
+        let mut events: Vec<&Event> = events.iter().collect();
+        events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+        let run = find_run(&events)?;
+        let mut rounds = BTreeMap::new();
+        let mut answers = Vec::new();
+        for &Event { time_s, ref kind } in events.iter().copied() {
+            match kind {
+                EventKind::Announcement(event) => get_round(&mut rounds, event.round)
+                    .announcements
+                    .push((time_s, event)),
+                EventKind::Certificate(event) => get_round(&mut rounds, event.round)
+                    .certificates
+                    .push((time_s, event)),
+                EventKind::ModelRead(event) => get_round(&mut rounds, event.round)
+                    .model_reads
+                    .push((time_s, event)),
+                EventKind::Resources(event) => {
+                    get_round(&mut rounds, event.round).resources.push(event)
+                }
+                EventKind::Submission(event) => {
+                    get_round(&mut rounds, event.round).add_submission(time_s, event)?
+                }
+                EventKind::Answer(event) => answers.push((time_s, event)),
+                EventKind::Extension(event) => {
+                    let round = get_round(&mut rounds, event.round);
+                    round.extension_s = round.extension_s.max(event.extension_s);
+                }
+                _ => {}
+            }
+        }
+        for (time_s, answer) in answers {
+            get_round(&mut rounds, answer.round).add_answer(time_s, answer)?;
+        }
+        for round in rounds.values_mut() {
+            let deadlines = round
+                .announcements
+                .iter()
+                .map(|(_, announcement)| announcement.deadline_s);
+            round.deadline_s = deadlines.reduce(f64::min).unwrap_or(f64::NAN);
+            let cutoff_s =
+                round.deadline_s - run.tolerances.transit_s - run.tolerances.clock_skew_s;
+            for attempt in round.banks.values_mut().flatten() {
+                attempt.is_on_time =
+                    attempt.sent_s <= cutoff_s && attempt.submission.behavior != Behavior::Late;
+            }
+        }
+        let availability = Availability::new(run, &events);
+        // Scans and resource measurements may be recorded long after the banks have stopped waiting.
+        let is_measurement =
+            |event: &Event| matches!(event.kind, EventKind::Scan(_) | EventKind::Resources(_));
+        let end_s = events
+            .iter()
+            .rfind(|event| !is_measurement(event))
+            .map_or(0.0, |event| event.time_s);
+        Ok(Self {
+            run,
+            events,
+            rounds,
+            availability,
+            end_s,
+        })
+    }
+
+    /// Whether an outage overlaps the time in which `attempt` waited for its first answer.
+    pub fn is_disrupted(&self, attempt: &Attempt) -> bool {
+        self.availability.has_outage(
+            attempt.sent_s,
+            attempt.get_answer_time().unwrap_or(self.end_s),
+        )
+    }
+
+    /// Whether the history ends in an outage, or before the recovery from one.
+    pub fn is_stalled(&self) -> bool {
+        self.availability.has_outage(self.end_s, self.end_s)
+    }
+}
+
+fn find_run<'a>(events: &[&'a Event]) -> Result<&'a Run, String> {
+    let mut runs = events.iter().filter_map(|event| match &event.kind {
+        EventKind::Run(run) => Some(&**run),
+        _ => None,
+    });
+    let run = runs.next().ok_or("the history has no run event")?;
+    if run.version != HISTORY_VERSION {
+        Err(format!(
+            "the history has version {}, expected {HISTORY_VERSION}",
+            run.version
+        ))
+    } else if runs.any(|other| other != run) {
+        Err("the history has run events that differ".into())
+    } else {
+        Ok(run)
+    }
+}
+
+fn get_round<'a, 'b>(rounds: &'b mut BTreeMap<u64, Round<'a>>, number: u64) -> &'b mut Round<'a> {
+    rounds.entry(number).or_insert_with(|| Round {
+        number,
+        ..Round::default()
+    })
+}
+
+impl<'a> Round<'a> {
+    fn add_submission(&mut self, sent_s: f64, submission: &'a Submission) -> Result<(), String> {
+        let attempts = self.banks.entry(submission.bank).or_default();
+        match attempts
+            .iter()
+            .find(|attempt| attempt.submission.id == submission.id)
+        {
+            None => attempts.push(Attempt {
+                submission,
+                sent_s,
+                receipts: Vec::new(),
+                refusals: Vec::new(),
+                is_on_time: false,
+                is_out_of_bounds: false,
+            }),
+            Some(first) if first.submission.update == submission.update => {}
+            Some(first) => {
+                return Err(format!(
+                    "round {}: {first} is recorded with two updates",
+                    self.number
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn add_answer(&mut self, time_s: f64, answer: &'a Answer) -> Result<(), String> {
+        let Answer {
+            round,
+            bank,
+            id,
+            outcome,
+        } = answer;
+        let attempt = (self.banks.get_mut(bank).into_iter().flatten())
+            .find(|attempt| attempt.submission.id == *id)
+            .ok_or_else(|| format!("round {round}: the answer to bank {bank} names the unrecorded submission {id:?}"))?;
+        match outcome {
+            Outcome::Accepted { signers } => attempt.receipts.push((time_s, signers)),
+            Outcome::Refused { reason } => attempt.refusals.push((time_s, reason)),
+        }
+        Ok(())
+    }
+
+    pub fn iter_attempts(&self) -> impl Iterator<Item = &Attempt<'a>> {
+        self.banks.values().flatten()
+    }
+
+    pub fn get_parameters(&self) -> Option<&'a RoundParameters> {
+        self.announcements
+            .first()
+            .map(|(_, announcement)| &announcement.parameters)
+    }
+
+    pub fn get_certificate(&self) -> Option<&'a Certificate> {
+        self.certificates
+            .first()
+            .map(|(_, certificate)| *certificate)
+    }
+
+    /// The earliest time at which a recorder knew the round's result.
+    pub fn get_certified_time(&self) -> Option<f64> {
+        let certified_s = self.certificates.first()?.0;
+        Some(
+            self.model_reads
+                .first()
+                .map_or(certified_s, |(read_s, _)| read_s.min(certified_s)),
+        )
+    }
+
+    pub fn get_outcome(&self) -> RoundOutcome {
+        match self
+            .get_certificate()
+            .map(|certificate| certificate.abort_reason)
+        {
+            None => RoundOutcome::Stalled,
+            Some(None) => RoundOutcome::Published,
+            Some(Some(_)) => RoundOutcome::Aborted,
+        }
+    }
+
+    /// The banks in the aggregate, if a certificate event lists them.
+    pub fn get_participants(&self) -> Option<&'a [u32]> {
+        self.certificates
+            .iter()
+            .find_map(|(_, certificate)| certificate.participants.as_deref())
+    }
+
+    /// The size of the aggregate, if a certificate event states it.
+    pub fn get_participant_count(&self) -> Option<usize> {
+        let stated_count = self
+            .certificates
+            .iter()
+            .find_map(|(_, certificate)| certificate.participant_count);
+        stated_count.or(self.get_participants().map(<[u32]>::len))
+    }
+
+    /// The submissions that the service accepted: the receipted ones, and for a listed participant without a receipt,
+    /// its first submission that was not refused.
+    pub fn find_accepted(&self) -> Vec<&Attempt<'a>> {
+        let mut accepted: Vec<_> = self
+            .iter_attempts()
+            .filter(|attempt| attempt.has_receipt())
+            .collect();
+        let participants: BTreeSet<_> = self.get_participants().into_iter().flatten().collect();
+        for attempts in participants
+            .into_iter()
+            .filter_map(|bank| self.banks.get(bank))
+        {
+            if !attempts.iter().any(Attempt::has_receipt) {
+                accepted.extend(attempts.iter().find(|attempt| attempt.refusals.is_empty()));
+            }
+        }
+        accepted
+    }
+
+    /// The accepted submissions of a published round, without those of banks that the participant list omits.
+    pub fn find_aggregated(&self) -> Vec<&Attempt<'a>> {
+        let participants: Option<BTreeSet<_>> =
+            self.get_participants().map(|banks| banks.iter().collect());
+        let is_published = self.get_outcome() == RoundOutcome::Published;
+        let mut aggregated = self.find_accepted();
+        aggregated.retain(|attempt| {
+            is_published
+                && participants
+                    .as_ref()
+                    .is_none_or(|banks| banks.contains(&attempt.submission.bank))
+        });
+        aggregated
+    }
+
+    /// Whether the history determines the accepted set, although answers may be missing.
+    pub fn is_accepted_set_known(&self) -> bool {
+        let count_undecided = |attempts: &Vec<Attempt>| {
+            let undecided = attempts
+                .iter()
+                .filter(|attempt| attempt.is_unanswered() && attempt.is_acceptable());
+            if attempts.iter().any(Attempt::has_receipt) {
+                0
+            } else {
+                undecided.count()
+            }
+        };
+        let largest_count = self.banks.values().map(count_undecided).max().unwrap_or(0);
+        largest_count <= usize::from(self.get_participants().is_some())
+            || self.get_participant_count()
+                == Some(
+                    self.iter_attempts()
+                        .filter(|attempt| attempt.has_receipt())
+                        .count(),
+                )
+    }
+}
+
+impl Attempt<'_> {
+    pub fn has_receipt(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    pub fn get_answer_time(&self) -> Option<f64> {
+        let first_times = [
+            self.receipts.first().map(|receipt| receipt.0),
+            self.refusals.first().map(|refusal| refusal.0),
+        ];
+        first_times.into_iter().flatten().reduce(f64::min)
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.submission.behavior != Behavior::CommitOnly && self.get_answer_time().is_none()
+    }
+
+    pub fn is_honest(&self) -> bool {
+        self.submission.behavior.is_honest() && !self.is_out_of_bounds
+    }
+
+    pub fn is_acceptable(&self) -> bool {
+        self.submission.behavior.is_acceptable() && !self.is_out_of_bounds
+    }
+}
+
+impl std::fmt::Display for Attempt<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Submission {
+            bank, id, behavior, ..
+        } = self.submission;
+        write!(formatter, "submission {id:?} of bank {bank} ({behavior:?})")
+    }
+}

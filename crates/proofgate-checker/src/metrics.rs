@@ -1,0 +1,108 @@
+//! The measurements of a round.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Attempt, Round};
+use crate::{Behavior, Latency, RoundReport};
+
+pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
+    let aggregated = round.find_aggregated();
+    let mut refusals = BTreeMap::new();
+    for (_, reason) in round
+        .iter_attempts()
+        .filter_map(|attempt| attempt.refusals.first())
+    {
+        *refusals.entry(reason.to_string()).or_default() += 1;
+    }
+    let latencies = sort_times(round.iter_attempts().filter_map(measure_latency));
+    let get_latency = |percent| get_percentile(&latencies, latencies.len(), percent);
+
+    // The reads are sorted by time, so in reverse order each bank's first read is inserted last.
+    let first_reads: BTreeMap<_, _> = round
+        .model_reads
+        .iter()
+        .rev()
+        .map(|(time_s, read)| (read.bank, *time_s))
+        .collect();
+    let turnarounds = sort_times(first_reads.values().map(|time_s| time_s - round.deadline_s));
+
+    let receipt_times = sort_times(
+        round
+            .iter_attempts()
+            .filter_map(|attempt| Some(attempt.receipts.first()?.0)),
+    );
+    let receipts_per_second = (receipt_times.iter().enumerate()).map(|(index, start_s)| {
+        receipt_times[index..].partition_point(|time_s| *time_s < start_s + 1.0)
+    });
+
+    let is_honest_on_time =
+        |attempt: &Attempt| attempt.is_honest() && (attempt.is_on_time || attempt.has_receipt());
+    RoundReport {
+        round: round.number,
+        outcome: round.get_outcome(),
+        model_hash: round
+            .get_certificate()
+            .map(|certificate| certificate.model_hash.clone()),
+        honest_on_time: round
+            .banks
+            .values()
+            .filter(|attempts| attempts.iter().any(is_honest_on_time))
+            .count(),
+        honest_in_aggregate: aggregated
+            .iter()
+            .filter(|attempt| attempt.is_honest())
+            .count(),
+        cheaters_in_aggregate: aggregated
+            .iter()
+            .filter(|attempt| !attempt.is_acceptable())
+            .count(),
+        refusals,
+        unanswered: round
+            .iter_attempts()
+            .filter(|attempt| attempt.is_unanswered())
+            .count(),
+        receipt_latency_s: Latency {
+            p50: get_latency(50),
+            p99: get_latency(99),
+            max: get_latency(100),
+        },
+        extension_s: round.extension_s,
+        deadline_to_publish_s: (round.get_certified_time())
+            .map(|time_s| time_s - round.deadline_s)
+            .filter(|delay_s| delay_s.is_finite()),
+        turnaround_s: get_percentile(&turnarounds, bank_count, 99),
+        accepted_per_s_peak: receipts_per_second.max().unwrap_or(0) as f64,
+        service_cpu_s: round
+            .resources
+            .iter()
+            .fold(0.0, |sum, resources| sum + resources.service_cpu_s),
+        service_peak_rss_bytes: (round.resources.iter()).fold(0, |sum, resources| {
+            resources.service_peak_rss_bytes.saturating_add(sum)
+        }),
+    }
+}
+
+/// Returns `None` for behaviors that have no scheduled send time or expect no answer.
+fn measure_latency(attempt: &Attempt) -> Option<f64> {
+    let answer_s = match attempt.submission.behavior {
+        Behavior::Late | Behavior::CommitOnly => return None,
+        _ if attempt.is_honest() => attempt.receipts.first().map(|receipt| receipt.0),
+        _ => attempt.get_answer_time(),
+    };
+    Some(answer_s.unwrap_or(f64::INFINITY) - attempt.submission.scheduled_s)
+}
+
+fn sort_times(times: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut times: Vec<f64> = times.collect();
+    times.sort_by(f64::total_cmp);
+    times
+}
+
+/// The nearest-rank percentile of `sample_count` samples, of which those missing from `sorted_times` are infinite.
+fn get_percentile(sorted_times: &[f64], sample_count: usize, percent: usize) -> Option<f64> {
+    let index = (sample_count * percent).div_ceil(100).checked_sub(1)?;
+    sorted_times
+        .get(index)
+        .copied()
+        .filter(|time_s| time_s.is_finite())
+}

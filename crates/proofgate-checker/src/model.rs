@@ -1,0 +1,151 @@
+//! An implementation of `docs/models.md` for a model with one trained tensor, `weights`, of shape `[dimension]`.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::update::MAX_DIMENSION;
+use crate::{UpdateDescriptor, UpdateError};
+
+/// The weights before the first round.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InitialModel {
+    /// Every weight is +0.
+    #[default]
+    Zeros,
+    /// Each weight is a generated integer times 2^-15.
+    Generated(UpdateDescriptor),
+    /// The weights themselves.
+    Literal(Vec<f32>),
+}
+
+/// The optimizer and its parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "the names are those of docs/models.md")]
+pub enum ServerStep {
+    FedAvg {
+        learning_rate: f64,
+    },
+    FedAvgM {
+        learning_rate: f64,
+        momentum: f64,
+    },
+    FedAdam {
+        learning_rate: f64,
+        beta1: f64,
+        beta2: f64,
+        epsilon: f64,
+    },
+}
+
+/// Weights and optimizer state.
+#[derive(Clone, Debug)]
+pub struct Model {
+    weights: Vec<f32>,
+    /// The vectors `m` and `v`, as far as the last optimizer used them.
+    moments: Vec<Vec<f32>>,
+}
+
+impl Model {
+    /// Creates the model before the first round. `dimension` applies to [`InitialModel::Zeros`].
+    pub fn new(initial_model: &InitialModel, dimension: usize) -> Result<Self, UpdateError> {
+        let weights = match initial_model {
+            InitialModel::Zeros if dimension > MAX_DIMENSION => {
+                return Err(UpdateError::Dimension(dimension));
+            }
+            InitialModel::Zeros => vec![0.0; dimension],
+            InitialModel::Generated(descriptor) => descriptor
+                .generate()?
+                .into_iter()
+                .map(|value| value as f32 / 32768.0)
+                .collect(),
+            InitialModel::Literal(weights) => weights.clone(),
+        };
+        Ok(Self {
+            weights,
+            moments: Vec::new(),
+        })
+    }
+
+    /// Returns the flat vector.
+    pub fn get_weights(&self) -> &[f32] {
+        &self.weights
+    }
+
+    /// Takes the server step for the integer `sum` of `count` updates.
+    pub fn apply_aggregate(
+        &mut self,
+        sum: &[i64],
+        count: usize,
+        scale: f64,
+        server_step: &ServerStep,
+    ) {
+        let moment_count = match server_step {
+            ServerStep::FedAvg { .. } => 0,
+            ServerStep::FedAvgM { .. } => 1,
+            ServerStep::FedAdam { .. } => 2,
+        };
+        if self.moments.len() != moment_count {
+            self.moments = vec![vec![0.0; self.weights.len()]; moment_count];
+        }
+        let unit = scale / count as f64;
+        for (index, (weight, total)) in self.weights.iter_mut().zip(sum).enumerate() {
+            let mut update_moment = |moment_index: usize, decay: f64, increment: f64| {
+                let moment = &mut self.moments[moment_index][index];
+                *moment = round_to_f32(decay * f64::from(*moment) + increment);
+                f64::from(*moment)
+            };
+            let mean = *total as f64 * unit;
+            let step = match *server_step {
+                ServerStep::FedAvg { learning_rate } => learning_rate * mean,
+                ServerStep::FedAvgM {
+                    learning_rate,
+                    momentum,
+                } => learning_rate * update_moment(0, momentum, mean),
+                ServerStep::FedAdam {
+                    learning_rate,
+                    beta1,
+                    beta2,
+                    epsilon,
+                } => {
+                    let first_moment = update_moment(0, beta1, (1.0 - beta1) * mean);
+                    let second_moment = update_moment(1, beta2, (1.0 - beta2) * (mean * mean));
+                    (learning_rate * first_moment) / (second_moment.sqrt() + epsilon)
+                }
+            };
+            *weight = round_to_f32(f64::from(*weight) + step);
+        }
+    }
+
+    /// Returns the model hash: the SHA-256 of the canonical file.
+    pub fn compute_hash(&self) -> String {
+        let (dimension, byte_count) = (self.weights.len(), self.weights.len() * size_of::<f32>());
+        let metadata = r#""__metadata__":{"proofgate.excluded":"[]","proofgate.version":"1"}"#;
+        let tensor = format!(
+            r#""weights":{{"dtype":"F32","shape":[{dimension}],"data_offsets":[0,{byte_count}]}}"#
+        );
+        let mut header = format!("{{{metadata},{tensor}}}").into_bytes();
+        header.resize(header.len().next_multiple_of(8), b' ');
+        let data: Vec<u8> = self
+            .weights
+            .iter()
+            .flat_map(|weight| weight.to_le_bytes())
+            .collect();
+        let hasher = Sha256::new().chain_update((header.len() as u64).to_le_bytes());
+        hex::encode(hasher.chain_update(header).chain_update(data).finalize())
+    }
+}
+
+fn round_to_f32(value: f64) -> f32 {
+    (value as f32).clamp(f32::MIN, f32::MAX)
+}
+
+/// Returns the SHA-256 of an integer sum, with each coordinate as a little-endian `i64`.
+pub fn hash_aggregate<T: Copy + Into<i64>>(sum: &[T]) -> String {
+    let bytes: Vec<u8> = sum
+        .iter()
+        .flat_map(|total| (*total).into().to_le_bytes())
+        .collect();
+    hex::encode(Sha256::digest(bytes))
+}
