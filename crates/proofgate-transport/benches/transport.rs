@@ -204,20 +204,24 @@ async fn measure_rates(server: ServerProcess, node: &Client, banks: &[Client]) {
         .measure_rate("MB in calls", 4, megabytes, call_large)
         .await;
     let distant_endpoint = add_latency(endpoint);
-    for (role, client) in [("node", node), ("bank", &banks[0])] {
+    // One bank would exceed its request rate, so each loop has its own.
+    for (role, clients) in [
+        ("node", [node; 4]),
+        ("banks", std::array::from_fn(|index| &banks[index])),
+    ] {
         for (endpoint, concurrency, path) in
             [(endpoint, 4, "loopback"), (&distant_endpoint, 1, "80 ms")]
         {
             let name = format!("MB in uploads, {role}, {path}");
-            client.connect(endpoint, TIMEOUT).await.unwrap();
+            clients[0].connect(endpoint, TIMEOUT).await.unwrap();
             server
-                .measure_rate(&name, concurrency, megabytes, async |_| {
-                    upload(client, endpoint).await
+                .measure_rate(&name, concurrency, megabytes, async |index| {
+                    upload(clients[index], endpoint).await
                 })
                 .await;
         }
     }
-    let resend = async |index: usize| drop(call(&banks[1], index).await);
+    let resend = async |index: usize| drop(call(&banks[4], index).await);
     server
         .measure_rate("calls of a bank that never pauses", 64, 1.0, resend)
         .await;

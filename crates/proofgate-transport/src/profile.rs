@@ -58,9 +58,9 @@ const INTERNAL: Profile = Profile {
     prefetch_upload_count: 64,
     handshake_timeout: Duration::from_secs(3),
     client_keepalive: KeepalivePolicy {
-        interval: Duration::from_millis(500),
+        interval: Duration::from_millis(250),
         retire_after: 4,
-        close_after: 8,
+        close_after: 16,
         while_idle: true,
     },
     server_keepalive: KeepalivePolicy {
