@@ -1,6 +1,26 @@
 //! Identifiers, signed messages and the round state machine. No I/O and no clock.
 
+mod committee;
+pub mod decision;
 pub mod encoding;
 mod ids;
+mod receipt;
+mod refusal;
+mod settings;
+mod signed;
+pub mod state;
+mod statements;
+mod submission;
 
+pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
 pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role};
+pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
+pub use refusal::{Outcome, Refusal};
+pub use settings::RoundSettings;
+pub use signed::{BankSigned, Endorsed, SignatureError, Statement};
+pub use statements::{
+    AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,
+};
+pub use submission::{
+    Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,
+};

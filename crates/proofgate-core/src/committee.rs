@@ -1,0 +1,218 @@
+//! The coordinators, their subsets, and the signed chain of changes to them.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::{CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement};
+
+/// The public description of one coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// The coordinator's id.
+    pub id: CoordinatorId,
+    /// The `host:port` at which banks and nodes reach it.
+    pub address: String,
+    /// The Ed25519 key of its certificate and its signatures.
+    pub signing_key: PublicKey,
+    /// The X25519 key to which subset keys are encrypted.
+    pub wrapping_key: PublicKey,
+}
+
+/// The public root of trust of a cluster, which every bank and node holds as `consortium.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consortium {
+    /// The version of this format.
+    pub format_version: u32,
+    /// A random id that binds every proof and signature to this cluster.
+    pub cluster_id: Digest,
+    /// The founding coordinators.
+    pub coordinators: Vec<Member>,
+}
+
+/// A consortium or committee that cannot run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConsortiumError {
+    /// The format version is unknown.
+    #[error("format_version is {0}; this release reads version 1")]
+    UnsupportedVersion(u32),
+    /// The number of coordinators is not supported.
+    #[error("a committee has 3, 5 or 7 coordinators; found {0}")]
+    InvalidSize(usize),
+    /// Two coordinators share a value that must be unique.
+    #[error("two coordinators have the same {0}")]
+    Duplicate(&'static str),
+}
+
+impl Consortium {
+    /// The current value of `format_version`.
+    pub const FORMAT_VERSION: u32 = 1;
+
+    /// Checks the format version and the coordinators.
+    pub fn validate(&self) -> Result<(), ConsortiumError> {
+        if self.format_version != Self::FORMAT_VERSION {
+            return Err(ConsortiumError::UnsupportedVersion(self.format_version));
+        }
+        self.to_committee().validate()
+    }
+
+    /// Returns the founding committee.
+    pub fn to_committee(&self) -> Committee {
+        let members = self
+            .coordinators
+            .iter()
+            .cloned()
+            .sorted_by_key(|member| member.id)
+            .collect();
+        Committee {
+            cluster_id: self.cluster_id,
+            version: 0,
+            first_round: 0,
+            members,
+        }
+    }
+}
+
+/// The coordinators that run the rounds from `first_round` until the next committee's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committee {
+    /// The cluster.
+    pub cluster_id: Digest,
+    /// 0 for the founding committee, and one more for each change.
+    pub version: u32,
+    /// The first round that this committee signs.
+    pub first_round: u64,
+    /// The coordinators.
+    pub members: Vec<Member>,
+}
+
+impl Statement for Committee {
+    const DOMAIN: &'static str = "proofgate/committee/v1";
+}
+
+impl Committee {
+    /// Checks the size, and that ids, addresses and keys are unique.
+    pub fn validate(&self) -> Result<(), ConsortiumError> {
+        if ![3, 5, 7].contains(&self.members.len()) {
+            return Err(ConsortiumError::InvalidSize(self.members.len()));
+        }
+        let members = || self.members.iter();
+        let uniqueness = [
+            ("id", members().map(|member| member.id).all_unique()),
+            (
+                "address",
+                members().map(|member| &member.address).all_unique(),
+            ),
+            (
+                "signing_key",
+                members().map(|member| member.signing_key).all_unique(),
+            ),
+            (
+                "wrapping_key",
+                members().map(|member| member.wrapping_key).all_unique(),
+            ),
+        ];
+        match uniqueness.into_iter().find(|(_, is_unique)| !is_unique) {
+            Some((field, _)) => Err(ConsortiumError::Duplicate(field)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the size of a majority, `f + 1`. It is also the number of copies of a body.
+    pub fn get_majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// Returns the member with `id`.
+    pub fn find_member(&self, id: CoordinatorId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    /// Returns the number of subsets of `f + 1` members.
+    pub fn count_subsets(&self) -> usize {
+        (0..self.get_majority()).fold(1, |count, chosen| {
+            count * (self.members.len() - chosen) / (chosen + 1)
+        })
+    }
+
+    /// Lists every subset of `f + 1` members. A subset's index in this list is its id.
+    pub fn list_subsets(&self) -> Vec<Vec<&Member>> {
+        self.members
+            .iter()
+            .combinations(self.get_majority())
+            .collect()
+    }
+}
+
+/// The founding committee and its verified successors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitteeChain {
+    founding: Committee,
+    changes: Vec<Endorsed<Committee>>,
+}
+
+impl CommitteeChain {
+    /// Starts a chain at the founding committee of `consortium`.
+    pub fn new(consortium: &Consortium) -> Self {
+        Self {
+            founding: consortium.to_committee(),
+            changes: Vec::new(),
+        }
+    }
+
+    /// Returns the latest committee.
+    pub fn get_latest(&self) -> &Committee {
+        self.changes
+            .last()
+            .map_or(&self.founding, |change| &change.statement)
+    }
+
+    /// Returns the committee that signs `round`.
+    pub fn get_for_round(&self, round: u64) -> &Committee {
+        let mut successors = self.changes.iter().map(|change| &change.statement);
+        successors
+            .rfind(|committee| committee.first_round <= round)
+            .unwrap_or(&self.founding)
+    }
+
+    /// Returns the changes that follow committee `version`.
+    pub fn get_changes_after(&self, version: u32) -> &[Endorsed<Committee>] {
+        self.changes.get(version as usize..).unwrap_or_default()
+    }
+
+    /// Appends `change` if a majority of the latest committee signed it. A known version is ignored.
+    pub fn extend(&mut self, change: Endorsed<Committee>) -> Result<(), SignatureError> {
+        let (latest, next) = (self.get_latest(), &change.statement);
+        if next.version <= latest.version {
+            return Ok(());
+        }
+        if next.version != latest.version + 1 || next.first_round < latest.first_round {
+            return Err(SignatureError::CommitteeOutOfOrder(next.version));
+        }
+        self.check_cluster(next.cluster_id)?;
+        change.verify(latest)?;
+        self.changes.push(change);
+        Ok(())
+    }
+
+    /// Checks that a majority of the committee of `round` signed `endorsed`, for this cluster.
+    pub(crate) fn verify<T: Statement>(
+        &self,
+        endorsed: &Endorsed<T>,
+        cluster_id: Digest,
+        round: u64,
+    ) -> Result<(), SignatureError> {
+        self.check_cluster(cluster_id)?;
+        endorsed.verify(self.get_for_round(round))
+    }
+
+    fn check_cluster(&self, found: Digest) -> Result<(), SignatureError> {
+        let expected = self.founding.cluster_id;
+        if found == expected {
+            Ok(())
+        } else {
+            Err(SignatureError::WrongCluster { expected, found })
+        }
+    }
+}

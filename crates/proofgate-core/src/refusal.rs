@@ -1,0 +1,143 @@
+//! The final answers to a submission.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BankId, Digest, Receipt};
+
+/// The final answer to one submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The update is in the round's aggregate, unless the round is aborted.
+    Accepted(Box<Receipt>),
+    /// The submission will never be accepted.
+    Refused(Refusal),
+}
+
+/// Why one submission will never be accepted. A condition that may pass is a retry, never a refusal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Refusal {
+    #[error("late: the header arrived after round {round} had closed")]
+    Late { round: u64 },
+    #[error("replayed: this bank already sent the commitment in round {original_round}")]
+    Replayed { original_round: u64 },
+    #[error(
+        "wrong round: expected round {expected}, received round {received}, which has not opened"
+    )]
+    WrongRound { expected: u64, received: u64 },
+    #[error(
+        "expired: round {received} has ended, and outcomes are retained from round {oldest_retained} on"
+    )]
+    Expired { oldest_retained: u64, received: u64 },
+    #[error("model mismatch: expected model hash {expected}, received {received}")]
+    ModelMismatch { expected: Digest, received: Digest },
+    #[error(
+        "no commitment: the header names commitment {received}, but this bank has not committed in this round"
+    )]
+    NoCommitment { received: Digest },
+    #[error(
+        "commitment conflict: this bank committed to {expected} in this round, received {received}"
+    )]
+    CommitmentConflict { expected: Digest, received: Digest },
+    #[error(
+        "update mismatch: expected the digest of the {part} to be {expected}, received {received}"
+    )]
+    UpdateMismatch {
+        part: String,
+        expected: Digest,
+        received: Digest,
+    },
+    #[error("invalid proof: {detail}")]
+    InvalidProof { detail: String },
+    #[error("mask mismatch: the masks of subset {subset} do not follow from the committed seed")]
+    MaskMismatch { subset: u32 },
+    #[error("body missing: no valid upload completed within {window_ms} ms after the deadline")]
+    BodyMissing { window_ms: u64 },
+    #[error("malformed: {detail}")]
+    Malformed { detail: String },
+    #[error("too large: expected {expected} bytes of {part}, received {received}")]
+    TooLarge {
+        part: String,
+        expected: u64,
+        received: u64,
+    },
+    #[error("unknown bank: bank {bank} with this key is not on the roster of round {round}")]
+    UnknownBank { bank: BankId, round: u64 },
+    #[error("revoked bank: the operator revoked the key of bank {bank}")]
+    RevokedBank { bank: BankId },
+    #[error("too many attempts: a bank may send {limit} different headers in a round")]
+    TooManyAttempts { limit: u32 },
+    #[error("already accepted: this bank's submission {accepted} was accepted in this round")]
+    AlreadyAccepted { accepted: Digest },
+    #[error("round aborted: round {round} was aborted before this submission was decided")]
+    RoundAborted { round: u64 },
+    #[error(
+        "unverifiable: verifiers crash on this proof; this is a fault of the service, not evidence of cheating"
+    )]
+    Unverifiable,
+}
+
+impl Refusal {
+    /// Returns the stable name of the reason, as used in reports and metrics.
+    pub fn get_reason(&self) -> &'static str {
+        match self {
+            Self::Late { .. } => "late",
+            Self::Replayed { .. } => "replayed",
+            Self::WrongRound { .. } => "wrong_round",
+            Self::Expired { .. } => "expired",
+            Self::ModelMismatch { .. } => "model_mismatch",
+            Self::NoCommitment { .. } => "no_commitment",
+            Self::CommitmentConflict { .. } => "commitment_conflict",
+            Self::UpdateMismatch { .. } => "update_mismatch",
+            Self::InvalidProof { .. } => "invalid_proof",
+            Self::MaskMismatch { .. } => "mask_mismatch",
+            Self::BodyMissing { .. } => "body_missing",
+            Self::Malformed { .. } => "malformed",
+            Self::TooLarge { .. } => "too_large",
+            Self::UnknownBank { .. } => "unknown_bank",
+            Self::RevokedBank { .. } => "revoked_bank",
+            Self::TooManyAttempts { .. } => "too_many_attempts",
+            Self::AlreadyAccepted { .. } => "already_accepted",
+            Self::RoundAborted { .. } => "round_aborted",
+            Self::Unverifiable => "unverifiable",
+        }
+    }
+
+    /// Creates a [`Refusal::Malformed`].
+    pub fn from_malformed(detail: impl ToString) -> Self {
+        Self::Malformed {
+            detail: detail.to_string(),
+        }
+    }
+
+    /// Refuses a `part` whose length is not exactly `expected` bytes.
+    pub fn check_length(part: &str, expected: usize, received: u64) -> Result<(), Self> {
+        let expected = expected as u64;
+        match received.cmp(&expected) {
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Self::TooLarge {
+                part: part.to_owned(),
+                expected,
+                received,
+            }),
+            std::cmp::Ordering::Less => Err(Self::from_malformed(format!(
+                "expected {expected} bytes of {part}, received {received}"
+            ))),
+        }
+    }
+
+    /// Refuses a `part` whose digest is not `expected`.
+    pub fn check_digest(part: &str, expected: Digest, received: Digest) -> Result<(), Self> {
+        if expected == received {
+            Ok(())
+        } else {
+            Err(Self::UpdateMismatch {
+                part: part.to_owned(),
+                expected,
+                received,
+            })
+        }
+    }
+}

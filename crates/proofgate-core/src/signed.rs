@@ -1,0 +1,133 @@
+//! Signed statements: by one bank, or by a majority of coordinators.
+
+use std::collections::BTreeMap;
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Committee, CoordinatorId, Digest, PublicKey, encoding};
+
+/// A value that can be signed.
+pub trait Statement: Serialize {
+    /// Separates this statement type and its format version from every other.
+    const DOMAIN: &'static str;
+
+    /// Returns the digest that identifies the statement and that signatures cover.
+    fn compute_digest(&self) -> Digest {
+        Digest::compute(&encoding::encode(&(Self::DOMAIN, self)))
+    }
+}
+
+/// A signed statement that must not be trusted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignatureError {
+    /// A signature does not verify.
+    #[error("invalid signature on {domain} for public key {key}")]
+    Invalid {
+        /// The statement type.
+        domain: &'static str,
+        /// The key of the claimed signer.
+        key: PublicKey,
+    },
+    /// A signer is not in the committee.
+    #[error("coordinator {0} signed but is not a member of the committee")]
+    UnknownSigner(CoordinatorId),
+    /// Too few coordinators signed.
+    #[error("{found} coordinators signed; a majority is {expected}")]
+    NoMajority {
+        /// The size of a majority.
+        expected: usize,
+        /// The number of signers.
+        found: usize,
+    },
+    /// The statement belongs to another cluster.
+    #[error("the statement is for cluster {found}; expected cluster {expected}")]
+    WrongCluster {
+        /// The verifier's cluster id.
+        expected: Digest,
+        /// The statement's cluster id.
+        found: Digest,
+    },
+    /// A receipt's Merkle path does not lead to the signed root.
+    #[error("the receipt's Merkle path does not lead to the signed root")]
+    InvalidPath,
+    /// A committee change does not follow the latest known committee.
+    #[error("committee version {0} does not follow the latest known committee")]
+    CommitteeOutOfOrder(u32),
+}
+
+fn verify_signature<T: Statement>(
+    digest: Digest,
+    key: PublicKey,
+    signature: &Signature,
+) -> Result<(), SignatureError> {
+    VerifyingKey::from_bytes(&key.0)
+        .and_then(|verifying_key| verifying_key.verify_strict(&digest.0, signature))
+        .map_err(|_| SignatureError::Invalid {
+            domain: T::DOMAIN,
+            key,
+        })
+}
+
+/// A statement with a bank's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BankSigned<T> {
+    /// The statement.
+    pub statement: T,
+    /// The signer's key.
+    pub key: PublicKey,
+    /// The signature over the statement's digest.
+    pub signature: Signature,
+}
+
+impl<T: Statement> BankSigned<T> {
+    /// Signs `statement` with `signing_key`.
+    pub fn sign(statement: T, signing_key: &SigningKey) -> Self {
+        let signature = signing_key.sign(&statement.compute_digest().0);
+        let key = PublicKey(signing_key.verifying_key().to_bytes());
+        Self {
+            statement,
+            key,
+            signature,
+        }
+    }
+
+    /// Checks the signature against `self.key`. The caller decides whose key that is.
+    pub fn verify(&self) -> Result<(), SignatureError> {
+        verify_signature::<T>(self.statement.compute_digest(), self.key, &self.signature)
+    }
+}
+
+/// A statement with coordinators' signatures. It is valid once a majority has signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsed<T> {
+    /// The statement.
+    pub statement: T,
+    /// Signatures over the statement's digest.
+    pub signatures: BTreeMap<CoordinatorId, Signature>,
+}
+
+impl<T: Statement> Endorsed<T> {
+    /// Wraps `statement` with no signatures.
+    pub fn new(statement: T) -> Self {
+        Self {
+            statement,
+            signatures: BTreeMap::new(),
+        }
+    }
+
+    /// Checks that every signature is valid and that the signers are a majority of `committee`.
+    pub fn verify(&self, committee: &Committee) -> Result<(), SignatureError> {
+        let (expected, found) = (committee.get_majority(), self.signatures.len());
+        if found < expected {
+            return Err(SignatureError::NoMajority { expected, found });
+        }
+        let digest = self.statement.compute_digest();
+        self.signatures.iter().try_for_each(|(&signer, signature)| {
+            let member = committee
+                .find_member(signer)
+                .ok_or(SignatureError::UnknownSigner(signer))?;
+            verify_signature::<T>(digest, member.signing_key, signature)
+        })
+    }
+}

@@ -1,0 +1,401 @@
+//! The commitments, headers and outcomes of one round.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{BodyReport, Changes, Holder};
+use crate::{
+    Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, BankSigned, Commitment,
+    Digest, Endorsed, Header, Outcome, Participant, Participants, Principal, Receipt, Refusal,
+    SubmissionId, decision::Decision,
+};
+
+/// What the banks sent in one round, and what became of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    banks: BTreeMap<BankId, BankRecord>,
+    /// The submissions with a body, in the order in which their first copies were recorded.
+    stored: Vec<SubmissionId>,
+    /// The accepted submissions, in order of acceptance.
+    accepted: Vec<SubmissionId>,
+    batches: Vec<Batch>,
+    unsigned_batches: BTreeSet<u32>,
+    pending_count: u32,
+    refusal_counts: BTreeMap<String, u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct BankRecord {
+    commitment_digest: Option<Digest>,
+    /// Dropped when the round is archived.
+    commitment: Option<Arc<BankSigned<Commitment>>>,
+    attempts: Vec<Attempt>,
+}
+
+/// One header in the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The submission.
+    pub id: SubmissionId,
+    /// Its header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The nodes that store its body. The first one adds it to its partial sum.
+    pub holders: Vec<Holder>,
+    /// Whether it has been decided. Only `Pending` ever changes.
+    pub status: AttemptStatus,
+    mismatch_reporter: Option<Principal>,
+}
+
+/// The state of an [`Attempt`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttemptStatus {
+    /// Not yet decided.
+    Pending,
+    /// Accepted, at this position of the signed batches.
+    Accepted {
+        /// The index of the batch.
+        batch_index: u32,
+        /// The index in the batch.
+        leaf_index: u32,
+    },
+    /// Refused.
+    Refused(Box<Refusal>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Batch {
+    endorsed: Endorsed<AcceptanceBatch>,
+    leaves: Arc<Vec<Acceptance>>,
+    #[serde(skip)]
+    tree: OnceLock<Arc<AcceptanceTree>>,
+}
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.endorsed == other.endorsed
+    }
+}
+
+impl Ledger {
+    /// Returns the number of on-time submissions that are not yet decided.
+    pub fn get_pending_count(&self) -> u32 {
+        self.pending_count
+    }
+
+    /// Returns the number of accepted submissions.
+    pub fn get_accepted_count(&self) -> u32 {
+        self.accepted.len() as u32
+    }
+
+    /// Returns the number of logged refusals by reason.
+    pub fn get_refusal_counts(&self) -> &BTreeMap<String, u32> {
+        &self.refusal_counts
+    }
+
+    /// Returns the submissions with a body. The list only grows, so its length serves as a cursor.
+    pub fn get_stored(&self) -> &[SubmissionId] {
+        &self.stored
+    }
+
+    /// Returns the headers of `bank`, oldest first.
+    pub fn get_attempts(&self, bank: BankId) -> &[Attempt] {
+        self.banks.get(&bank).map_or(&[], |record| &record.attempts)
+    }
+
+    /// Returns the attempt with `id`.
+    pub fn find_attempt(&self, id: SubmissionId) -> Option<&Attempt> {
+        self.get_attempts(id.bank)
+            .iter()
+            .find(|attempt| attempt.id == id)
+    }
+
+    /// Returns the accepted attempt of `bank`.
+    pub fn find_accepted(&self, bank: BankId) -> Option<&Attempt> {
+        self.get_attempts(bank)
+            .iter()
+            .find(|attempt| matches!(attempt.status, AttemptStatus::Accepted { .. }))
+    }
+
+    /// Returns the digest of the commitment of `bank`.
+    pub fn get_commitment_digest(&self, bank: BankId) -> Option<Digest> {
+        self.banks.get(&bank)?.commitment_digest
+    }
+
+    /// Returns the commitment of `bank`, until the round is archived.
+    pub fn get_commitment(&self, bank: BankId) -> Option<&Arc<BankSigned<Commitment>>> {
+        self.banks.get(&bank)?.commitment.as_ref()
+    }
+
+    /// Lists the accepted attempts in order of acceptance, from `first_index` on.
+    pub fn list_accepted(&self, first_index: usize) -> impl Iterator<Item = &Attempt> {
+        self.accepted
+            .iter()
+            .skip(first_index)
+            .filter_map(|&id| self.find_attempt(id))
+    }
+
+    /// Returns the public record of the accepted submissions, until the round is archived.
+    pub fn to_participants(&self) -> Participants {
+        let participants = self.banks.iter().filter_map(|(&bank, record)| {
+            Some(Participant {
+                header: self.find_accepted(bank)?.header.clone(),
+                commitment: record.commitment.clone()?,
+            })
+        });
+        Participants(participants.collect())
+    }
+
+    /// Returns the final answer to `attempt`. An acceptance is final once a majority has signed it.
+    pub fn get_outcome(&self, attempt: &Attempt) -> Option<Outcome> {
+        match attempt.status {
+            AttemptStatus::Pending => None,
+            AttemptStatus::Refused(ref refusal) => Some(Outcome::Refused((**refusal).clone())),
+            AttemptStatus::Accepted { batch_index, .. }
+                if self.unsigned_batches.contains(&batch_index) =>
+            {
+                None
+            }
+            AttemptStatus::Accepted {
+                batch_index,
+                leaf_index,
+            } => {
+                let batch = &self.batches[batch_index as usize];
+                let tree = batch
+                    .tree
+                    .get_or_init(|| Arc::new(AcceptanceTree::build(batch.leaves.iter().copied())));
+                Some(Outcome::Accepted(Box::new(Receipt {
+                    acceptance: batch.leaves[leaf_index as usize],
+                    batch: batch.endorsed.clone(),
+                    leaf_index,
+                    path: tree.get_path(leaf_index),
+                })))
+            }
+        }
+    }
+
+    /// Lists the batches that a majority has not yet signed.
+    pub(super) fn list_unsigned_batches(&self) -> impl Iterator<Item = &Endorsed<AcceptanceBatch>> {
+        self.unsigned_batches
+            .iter()
+            .map(|&index| &self.batches[index as usize].endorsed)
+    }
+
+    /// Passes an unsigned batch to `add_signature`, which returns whether a majority has now signed it.
+    pub(super) fn endorse_batch(
+        &mut self,
+        index: u32,
+        add_signature: impl FnOnce(&mut Endorsed<AcceptanceBatch>) -> bool,
+        changes: &mut Changes,
+    ) {
+        if self.unsigned_batches.contains(&index)
+            && add_signature(&mut self.batches[index as usize].endorsed)
+        {
+            self.unsigned_batches.remove(&index);
+            changes.banks.extend(
+                self.batches[index as usize]
+                    .leaves
+                    .iter()
+                    .map(|leaf| leaf.bank),
+            );
+        }
+    }
+
+    pub(super) fn record_commitment(&mut self, commitment: Arc<BankSigned<Commitment>>) {
+        let record = self.banks.entry(commitment.statement.bank).or_default();
+        if record.commitment_digest.is_none() {
+            record.commitment_digest = Some(Digest::compute(&commitment.statement.bytes));
+            record.commitment = Some(commitment);
+        }
+    }
+
+    pub(super) fn record_header(&mut self, id: SubmissionId, header: Arc<BankSigned<Header>>) {
+        let attempts = &mut self.banks.entry(id.bank).or_default().attempts;
+        attempts.reserve_exact(1);
+        attempts.push(Attempt {
+            id,
+            header,
+            holders: Vec::new(),
+            status: AttemptStatus::Pending,
+            mismatch_reporter: None,
+        });
+        self.pending_count += 1;
+    }
+
+    /// Records `report`, and returns whether it removed the last copy of a body.
+    pub(super) fn record_body(
+        &mut self,
+        node: Principal,
+        id: SubmissionId,
+        report: BodyReport,
+        changes: &mut Changes,
+    ) -> bool {
+        let Some(attempt) = find_attempt_mut(&mut self.banks, id) else {
+            return false;
+        };
+        let had_body = !attempt.holders.is_empty();
+        match report {
+            _ if matches!(attempt.status, AttemptStatus::Refused(_)) => {}
+            BodyReport::Stored(holders) => {
+                for holder in holders {
+                    match attempt
+                        .holders
+                        .iter_mut()
+                        .find(|known| known.node == holder.node)
+                    {
+                        Some(known) => *known = holder,
+                        None => attempt.holders.push(holder),
+                    }
+                }
+                if !had_body {
+                    self.stored.push(id);
+                }
+            }
+            BodyReport::Mismatch(_) if had_body => {}
+            BodyReport::Mismatch(refusal) => {
+                if *attempt.mismatch_reporter.get_or_insert(node) != node {
+                    self.settle(id, AttemptStatus::Refused(refusal), changes);
+                }
+            }
+            BodyReport::Lost => {
+                attempt.holders.retain(|holder| holder.node != node);
+                changes.banks.push(id.bank);
+                return had_body && attempt.holders.is_empty();
+            }
+        }
+        false
+    }
+
+    pub(super) fn decide(
+        &mut self,
+        announcement: &Announcement,
+        quorum: u32,
+        decisions: Vec<Decision>,
+        changes: &mut Changes,
+    ) {
+        let batch_index = self.batches.len() as u32;
+        let mut leaves = Vec::new();
+        for decision in decisions {
+            let id = decision.get_submission();
+            let Some(attempt) = self
+                .find_attempt(id)
+                .filter(|attempt| attempt.status == AttemptStatus::Pending)
+            else {
+                continue;
+            };
+            if let Some(refusal) = decision.get_refusal() {
+                self.refuse(id, refusal.clone(), changes);
+            } else if decision.count_verifiers() >= quorum as usize {
+                let status = AttemptStatus::Accepted {
+                    batch_index,
+                    leaf_index: leaves.len() as u32,
+                };
+                leaves.push(Acceptance {
+                    bank: id.bank,
+                    submission: id.digest,
+                    commitment: attempt.header.statement.commitment,
+                });
+                self.settle(id, status, changes);
+                self.accepted.push(id);
+                self.refuse_bank(
+                    id.bank,
+                    &Refusal::AlreadyAccepted {
+                        accepted: id.digest,
+                    },
+                    changes,
+                );
+            }
+        }
+        if leaves.is_empty() {
+            return;
+        }
+        let tree = Arc::new(AcceptanceTree::build(leaves.iter().copied()));
+        let endorsed = Endorsed::new(AcceptanceBatch {
+            cluster_id: announcement.cluster_id,
+            round: announcement.round,
+            index: batch_index,
+            leaf_count: leaves.len() as u32,
+            root: tree.get_root(),
+        });
+        self.batches.push(Batch {
+            endorsed,
+            leaves: Arc::new(leaves),
+            tree: tree.into(),
+        });
+        self.unsigned_batches.insert(batch_index);
+    }
+
+    /// Refuses the attempt with `id` if it is pending.
+    pub(super) fn refuse(&mut self, id: SubmissionId, refusal: Refusal, changes: &mut Changes) {
+        self.settle(id, AttemptStatus::Refused(Box::new(refusal)), changes);
+    }
+
+    /// Refuses the pending attempts of `bank`.
+    pub(super) fn refuse_bank(&mut self, bank: BankId, refusal: &Refusal, changes: &mut Changes) {
+        for index in 0..self.get_attempts(bank).len() {
+            self.refuse(self.get_attempts(bank)[index].id, refusal.clone(), changes);
+        }
+    }
+
+    /// Refuses the pending attempts for which `predicate` holds.
+    pub(super) fn refuse_pending(
+        &mut self,
+        predicate: impl Fn(&Attempt) -> bool,
+        refusal: &Refusal,
+        changes: &mut Changes,
+    ) {
+        let attempts = self.banks.values().flat_map(|record| &record.attempts);
+        let pending = attempts
+            .filter(|attempt| attempt.status == AttemptStatus::Pending && predicate(attempt));
+        for id in pending.map(|attempt| attempt.id).collect::<Vec<_>>() {
+            self.refuse(id, refusal.clone(), changes);
+        }
+    }
+
+    /// Drops what an ended round does not need in order to answer a resend.
+    pub(super) fn compact(&mut self) {
+        self.stored = Vec::new();
+        self.batches
+            .iter_mut()
+            .for_each(|batch| batch.tree = OnceLock::new());
+        for record in self.banks.values_mut() {
+            record.commitment = None;
+            record
+                .attempts
+                .iter_mut()
+                .for_each(|attempt| attempt.holders = Vec::new());
+        }
+    }
+
+    /// The only transition of an attempt: from pending to final.
+    fn settle(&mut self, id: SubmissionId, status: AttemptStatus, changes: &mut Changes) {
+        let Some(attempt) = find_attempt_mut(&mut self.banks, id)
+            .filter(|attempt| attempt.status == AttemptStatus::Pending)
+        else {
+            return;
+        };
+        if let AttemptStatus::Refused(refusal) = &status {
+            *self
+                .refusal_counts
+                .entry(refusal.get_reason().to_owned())
+                .or_default() += 1;
+            changes.banks.push(id.bank);
+        }
+        attempt.status = status;
+        self.pending_count -= 1;
+    }
+}
+
+fn find_attempt_mut(
+    banks: &mut BTreeMap<BankId, BankRecord>,
+    id: SubmissionId,
+) -> Option<&mut Attempt> {
+    banks
+        .get_mut(&id.bank)?
+        .attempts
+        .iter_mut()
+        .find(|attempt| attempt.id == id)
+}

@@ -1,0 +1,305 @@
+//! The replicated state machine. It is pure and deterministic: the same commands in the same order
+//! give the same state on every coordinator.
+
+mod admission;
+mod clock;
+mod command;
+mod endorsement;
+mod ledger;
+mod operation;
+mod roster;
+mod round;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+pub use admission::MAX_ATTEMPTS;
+pub use clock::{MAX_TICK_MS, MIN_UPLOAD_RATE, RoundClock};
+pub use command::{
+    Attestation, BodyReport, Command, Disturbance, Holder, RoundCommand, Subject, SubsetKey, Tick,
+    UploadCondition,
+};
+pub use ledger::{Attempt, AttemptStatus, Ledger};
+pub use operation::{Operation, OperationRecord};
+pub use roster::{Enrollment, Exclusions, Roster};
+pub use round::{Phase, Round};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
+    Endorsed, Member, ModelState, RoundSettings, Statement,
+};
+
+/// What applying commands changed, for those who wait.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// The banks that have a new outcome, or whose body is needed again.
+    pub banks: Vec<BankId>,
+}
+
+/// The whole replicated state. Only [`ClusterState::apply`] and [`ClusterState::begin_term`] change it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// The committees, past and present.
+    pub committees: CommitteeChain,
+    /// The members that take over once the current round has ended.
+    pub next_members: Option<Vec<Member>>,
+    /// The committee that awaits the signatures of the latest one. No round opens meanwhile.
+    pub next_committee: Option<Endorsed<Committee>>,
+    /// The banks and the exclusions.
+    pub roster: Arc<Roster>,
+    /// The settings of the next round.
+    pub settings: RoundSettings,
+    /// The number of rounds that may still open; `None` is unlimited and 0 is paused.
+    pub round_limit: Option<u64>,
+    /// The latest certified model, with its dimension.
+    pub model: Option<(ModelState, u64)>,
+    /// The subset keys of the next round, by index.
+    pub next_subset_keys: BTreeMap<u32, SubsetKey>,
+    /// The round that is not yet certified.
+    pub round: Option<Round>,
+    /// The retained certified rounds, oldest first.
+    pub archive: VecDeque<Arc<Round>>,
+    /// The certificate of every round; that of round `n` is at index `n - 1`.
+    pub certificates: Vec<Arc<Endorsed<Certificate>>>,
+    /// Every operator action.
+    pub operations: Vec<Arc<OperationRecord>>,
+}
+
+impl ClusterState {
+    /// Creates the paused, empty state of a new cluster.
+    pub fn new(consortium: &Consortium) -> Self {
+        Self {
+            committees: CommitteeChain::new(consortium),
+            next_members: None,
+            next_committee: None,
+            roster: Arc::default(),
+            settings: RoundSettings::default(),
+            round_limit: Some(0),
+            model: None,
+            next_subset_keys: BTreeMap::new(),
+            round: None,
+            archive: VecDeque::new(),
+            certificates: Vec::new(),
+            operations: Vec::new(),
+        }
+    }
+
+    /// Applies one committed command, and every transition that follows from it.
+    pub fn apply(&mut self, command: Command, changes: &mut Changes) {
+        match command {
+            Command::Operate {
+                id,
+                operator,
+                unix_time_s,
+                operation,
+            } => {
+                if self.find_operation(id).is_none() {
+                    let description = operation.to_string();
+                    let error = self.operate(operator, *operation, changes).err();
+                    self.operations.push(Arc::new(OperationRecord {
+                        id,
+                        operator,
+                        unix_time_s,
+                        description,
+                        error,
+                    }));
+                }
+            }
+            Command::OfferSubsetKey(key) => {
+                let committee = self.committees.get_latest();
+                let is_current = key.committee_version == committee.version
+                    && key.round == self.get_next_round_number();
+                if is_current && (key.subset as usize) < committee.count_subsets() {
+                    self.next_subset_keys.entry(key.subset).or_insert(key);
+                }
+            }
+            Command::Endorse {
+                coordinator,
+                signatures,
+            } => {
+                for (subject, signature) in signatures {
+                    self.endorse(coordinator, subject, signature, changes);
+                }
+            }
+            // The proposer reads a refusal from the state, with `check_commitment`.
+            Command::Commit(commitment) => _ = self.apply_commitment(commitment),
+            Command::Submit { header, commitment } => {
+                self.apply_header(header, commitment, changes)
+            }
+            Command::Round(number, command) => {
+                if let Some(round) = self
+                    .round
+                    .as_mut()
+                    .filter(|round| round.get_number() == number)
+                {
+                    round.apply(command, changes);
+                }
+            }
+        }
+        if let Some(round) = &mut self.round {
+            round.enforce_min_participants(changes);
+        }
+        self.archive_certified_round();
+        if self.round.is_none() {
+            self.change_committee();
+            self.open_round();
+        }
+    }
+
+    /// Applies the first entry of a new leader's term.
+    pub fn begin_term(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.begin_term();
+        }
+    }
+
+    /// Returns the number of the next round to open.
+    pub fn get_next_round_number(&self) -> u64 {
+        self.certificates.len() as u64 + 1 + u64::from(self.round.is_some())
+    }
+
+    /// Lists the current round and the retained ones, newest first.
+    pub fn list_rounds(&self) -> impl Iterator<Item = &Round> {
+        self.round
+            .iter()
+            .chain(self.archive.iter().rev().map(Arc::as_ref))
+    }
+
+    /// Returns the certificate of `round`, once a majority has signed it.
+    pub fn get_certificate(&self, round: u64) -> Option<&Arc<Endorsed<Certificate>>> {
+        self.certificates
+            .get(usize::try_from(round.checked_sub(1)?).ok()?)
+    }
+
+    /// Returns the record of the operator action with `id`.
+    pub fn find_operation(&self, id: Digest) -> Option<&OperationRecord> {
+        self.operations
+            .iter()
+            .rev()
+            .find(|record| record.id == id)
+            .map(Arc::as_ref)
+    }
+
+    /// Lists the blobs that banks may read, newest first, with repetitions: the models and the
+    /// audit data of the retained rounds.
+    pub fn list_public_blobs(&self) -> impl Iterator<Item = BlobRef> {
+        let archived = self.archive.iter().rev().flat_map(|round| {
+            let publication = round
+                .certificate
+                .as_ref()
+                .and_then(|certificate| certificate.statement.get_publication());
+            let audit_data = publication
+                .into_iter()
+                .flat_map(|publication| [publication.aggregate, publication.participants]);
+            audit_data.chain(round.announcement.statement.base.list_blobs())
+        });
+        self.model
+            .iter()
+            .flat_map(|(state, _)| state.list_blobs())
+            .chain(archived)
+    }
+
+    fn archive_certified_round(&mut self) {
+        let Some(mut round) = self.round.take_if(|round| round.is_certified()) else {
+            return;
+        };
+        let certificate = round
+            .certificate
+            .clone()
+            .expect("a certified round has a certificate");
+        self.model = Some((
+            certificate.statement.state,
+            round.announcement.statement.plan.dimension as u64,
+        ));
+        self.certificates.push(Arc::new(certificate));
+        round.subset_keys = Vec::new();
+        round.ledger.compact();
+        self.archive.push_back(Arc::new(round));
+        while self.archive.len() > self.settings.retained_rounds as usize {
+            self.archive.pop_front();
+        }
+    }
+
+    fn change_committee(&mut self) {
+        let latest = self.committees.get_latest().clone();
+        if let Some(members) = self.next_members.take() {
+            let first_round = self.get_next_round_number();
+            self.next_committee = Some(Endorsed::new(Committee {
+                version: latest.version + 1,
+                first_round,
+                members,
+                ..latest
+            }));
+        }
+        let Some(next) = self
+            .next_committee
+            .take_if(|next| next.signatures.len() >= latest.get_majority())
+        else {
+            return;
+        };
+        // Banks run the same check, so a change that fails it is dropped rather than served to them.
+        if self.committees.extend(next).is_ok() {
+            let leavers = latest.members.iter().filter(|member| {
+                self.committees
+                    .get_latest()
+                    .find_member(member.id)
+                    .is_none()
+            });
+            Arc::make_mut(&mut self.roster)
+                .exclusions
+                .revoked_principals
+                .extend(leavers.map(|member| crate::Principal::from(member.id)));
+            self.next_subset_keys.clear();
+        }
+    }
+
+    fn open_round(&mut self) {
+        let committee = self.committees.get_latest();
+        let is_ready = self.round_limit != Some(0)
+            && self.next_committee.is_none()
+            && self.next_subset_keys.len() == committee.count_subsets();
+        let Some((base, dimension)) = self.model.filter(|_| is_ready) else {
+            return;
+        };
+        // Every operation checks the plan and the parameters, so only an empty roster fails here.
+        let Ok(plan) = self.settings.training.resolve(dimension as usize) else {
+            return;
+        };
+        let announcement = Announcement {
+            cluster_id: committee.cluster_id,
+            round: self.get_next_round_number(),
+            previous_certificate: self
+                .certificates
+                .last()
+                .map(|certificate| certificate.statement.compute_digest())
+                .unwrap_or_default(),
+            base,
+            plan,
+            duration_ms: self.settings.duration.as_millis() as u64,
+            bank_count: self.roster.banks.len() as u32,
+            min_participants: self.settings.min_participants,
+            subset_keys: self
+                .next_subset_keys
+                .values()
+                .map(|key| key.public_key)
+                .collect(),
+        };
+        let Ok(context) = announcement.to_context() else {
+            return;
+        };
+        let subset_keys = std::mem::take(&mut self.next_subset_keys)
+            .into_values()
+            .collect();
+        self.round = Some(Round::open(
+            announcement,
+            &context.parameters,
+            committee.clone(),
+            self.settings.clone(),
+            subset_keys,
+        ));
+        self.round_limit = self.round_limit.map(|limit| limit - 1);
+    }
+}

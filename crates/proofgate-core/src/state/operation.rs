@@ -1,0 +1,352 @@
+//! The operator's actions.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+
+use super::{BodyReport, Changes, ClusterState, Enrollment, Roster, RoundCommand};
+use crate::{
+    AbortReason, BankId, CoordinatorId, Digest, Member, ModelState, Principal, PublicKey, Refusal,
+    Role, RoundSettings, statements::derive_parameters,
+};
+
+const MAX_REASON_BYTES: usize = 1_000;
+
+/// An operator's action. It takes effect whole or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Sets the initial model, before round 1. Its blobs are durable on a majority.
+    LoadModel {
+        /// The model and its optimizer state.
+        state: ModelState,
+        /// The number of trained coordinates.
+        dimension: u64,
+    },
+    /// Replaces the settings, from the next round on.
+    Configure(RoundSettings),
+    /// Adds banks, from the next round on.
+    Enroll(Vec<(BankId, PublicKey)>),
+    /// Replaces a bank's key at once, and revokes the old one.
+    RotateKey(BankId, PublicKey),
+    /// Locks a bank's key, a node or an operator out, at once and for good.
+    Revoke(Principal),
+    /// Stops giving new work to a verifier or an ingest role.
+    Drain(Principal),
+    /// Ends a drain.
+    Undrain(Principal),
+    /// Replaces a coordinator once the current round has ended.
+    ReplaceCoordinator {
+        /// The coordinator that leaves.
+        old: CoordinatorId,
+        /// The coordinator that joins, with an id that was never used.
+        new: Member,
+    },
+    /// Opens no further round. The current one runs to its end.
+    Pause,
+    /// Opens rounds again.
+    Resume {
+        /// Pauses after opening this many rounds.
+        round_limit: Option<u64>,
+    },
+    /// Aborts a round that is not yet published, sealed or not.
+    Abort {
+        /// The round.
+        round: u64,
+        /// The reason, which goes into the certificate.
+        reason: String,
+    },
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LoadModel { state, dimension } => write!(
+                formatter,
+                "load model {} of dimension {dimension}",
+                state.model.hash
+            ),
+            Self::Configure(settings) => write!(formatter, "configure {settings:?}"),
+            Self::Enroll(banks) => {
+                let ids = itertools::join(banks.iter().map(|(bank, _)| bank), ", ");
+                write!(formatter, "enroll {} banks: {ids}", banks.len())
+            }
+            Self::RotateKey(bank, key) => {
+                write!(formatter, "rotate the key of bank {bank} to {key}")
+            }
+            Self::Revoke(principal) => write!(formatter, "revoke {principal}"),
+            Self::Drain(node) => write!(formatter, "drain {node}"),
+            Self::Undrain(node) => write!(formatter, "undrain {node}"),
+            Self::ReplaceCoordinator { old, new } => write!(
+                formatter,
+                "replace coordinator {old} with coordinator {} at {:?}",
+                new.id, new.address
+            ),
+            Self::Pause => write!(formatter, "pause"),
+            Self::Resume { round_limit: None } => write!(formatter, "resume"),
+            Self::Resume {
+                round_limit: Some(limit),
+            } => write!(formatter, "resume for {limit} rounds"),
+            Self::Abort { round, reason } => write!(formatter, "abort round {round}: {reason:?}"),
+        }
+    }
+}
+
+/// One entry of the record of operator actions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationRecord {
+    /// The id that the operator chose.
+    pub id: Digest,
+    /// Who did it.
+    pub operator: Principal,
+    /// When, in seconds since 1970, by the clock of the coordinator that received it.
+    pub unix_time_s: u64,
+    /// What was asked.
+    pub description: String,
+    /// Why it was refused, if it was.
+    pub error: Option<String>,
+}
+
+impl ClusterState {
+    pub(super) fn operate(
+        &mut self,
+        operator: Principal,
+        operation: Operation,
+        changes: &mut Changes,
+    ) -> Result<(), String> {
+        if self
+            .roster
+            .exclusions
+            .revoked_principals
+            .contains(&operator)
+        {
+            return Err(format!("{operator} is revoked"));
+        }
+        match operation {
+            Operation::LoadModel { .. } if self.get_next_round_number() > 1 => {
+                return Err("a model can be loaded only before round 1".into());
+            }
+            Operation::LoadModel { state, dimension } => {
+                self.check_feasible(&self.settings, Some(dimension), &self.roster)?;
+                self.model = Some((state, dimension));
+            }
+            Operation::Configure(settings) => {
+                self.check_feasible(&settings, self.get_dimension(), &self.roster)?;
+                self.settings = settings;
+            }
+            Operation::Enroll(banks) => self.enroll(banks)?,
+            Operation::RotateKey(bank, key) => self.rotate_key(bank, key)?,
+            Operation::Revoke(principal) if principal == operator => {
+                return Err(format!("{operator} cannot revoke itself"));
+            }
+            Operation::Revoke(principal) => self.revoke(principal, changes)?,
+            Operation::Drain(node) | Operation::Undrain(node)
+                if matches!(node.role, Role::Bank | Role::Operator) =>
+            {
+                return Err(format!("{node} is not a node"));
+            }
+            Operation::Drain(node) => {
+                _ = Arc::make_mut(&mut self.roster)
+                    .exclusions
+                    .drained_nodes
+                    .insert(node)
+            }
+            Operation::Undrain(node) => {
+                _ = Arc::make_mut(&mut self.roster)
+                    .exclusions
+                    .drained_nodes
+                    .remove(&node)
+            }
+            Operation::ReplaceCoordinator { old, new } => self.replace_coordinator(old, new)?,
+            Operation::Pause => self.round_limit = Some(0),
+            Operation::Resume { .. } if self.model.is_none() => {
+                return Err("no model is loaded".into());
+            }
+            Operation::Resume { .. } if self.roster.banks.is_empty() => {
+                return Err("no bank is enrolled".into());
+            }
+            Operation::Resume { round_limit } => self.round_limit = round_limit,
+            Operation::Abort { reason, .. } if reason.len() > MAX_REASON_BYTES => {
+                return Err(format!(
+                    "the reason has {} bytes; the limit is {MAX_REASON_BYTES}",
+                    reason.len()
+                ));
+            }
+            Operation::Abort {
+                round: number,
+                reason,
+            } => self
+                .round
+                .as_mut()
+                .filter(|round| round.get_number() == number && round.certificate.is_none())
+                .ok_or(format!("round {number} is not in progress"))?
+                .abort(AbortReason::Operator { operator, reason }, changes),
+        }
+        Ok(())
+    }
+
+    fn get_dimension(&self) -> Option<u64> {
+        self.model.map(|(_, dimension)| dimension)
+    }
+
+    /// Checks that a round could open, which includes that the sum of all banks cannot overflow.
+    fn check_feasible(
+        &self,
+        settings: &RoundSettings,
+        dimension: Option<u64>,
+        roster: &Roster,
+    ) -> Result<(), String> {
+        settings.validate()?;
+        let plan = settings
+            .training
+            .resolve(dimension.unwrap_or(1) as usize)
+            .map_err(|error| error.to_string())?;
+        if dimension.is_some() {
+            let subset_count = self.committees.get_latest().count_subsets();
+            derive_parameters(&plan, roster.banks.len().max(1) as u32, subset_count)
+                .map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), String> {
+        let mut roster = Roster::clone(&self.roster);
+        let mut used_keys = list_used_keys(&roster);
+        for (bank, key) in banks {
+            match roster.banks.get(&bank) {
+                Some(enrollment) if enrollment.key == key => continue,
+                Some(_) => {
+                    return Err(format!(
+                        "bank {bank} is enrolled with another key; rotate its key instead"
+                    ));
+                }
+                None => check_new_key(bank, key, &mut used_keys)?,
+            }
+            roster.banks.insert(
+                bank,
+                Enrollment {
+                    key,
+                    first_round: self.get_next_round_number(),
+                },
+            );
+        }
+        self.check_feasible(&self.settings, self.get_dimension(), &roster)?;
+        self.roster = Arc::new(roster);
+        Ok(())
+    }
+
+    fn rotate_key(&mut self, bank: BankId, key: PublicKey) -> Result<(), String> {
+        check_new_key(bank, key, &mut list_used_keys(&self.roster))?;
+        let roster = Arc::make_mut(&mut self.roster);
+        let enrollment = roster
+            .banks
+            .get_mut(&bank)
+            .ok_or(format!("bank {bank} is not enrolled"))?;
+        roster
+            .exclusions
+            .revoked_keys
+            .insert(std::mem::replace(&mut enrollment.key, key));
+        Ok(())
+    }
+
+    fn revoke(&mut self, principal: Principal, changes: &mut Changes) -> Result<(), String> {
+        if principal.role == Role::Coordinator {
+            let members = &self.committees.get_latest().members;
+            let is_left = |member: &&Member| {
+                member.id.0 != principal.id
+                    && !self
+                        .roster
+                        .exclusions
+                        .revoked_principals
+                        .contains(&member.id.into())
+            };
+            if members.iter().filter(is_left).count() <= members.len() / 2 {
+                return Err(format!(
+                    "revoking {principal} would leave no majority of coordinators"
+                ));
+            }
+        }
+        let roster = Arc::make_mut(&mut self.roster);
+        if principal.role == Role::Bank {
+            let bank = BankId(principal.id);
+            let enrollment = roster
+                .banks
+                .remove(&bank)
+                .ok_or(format!("bank {bank} is not enrolled"))?;
+            roster.exclusions.revoked_keys.insert(enrollment.key);
+            if let Some(round) = &mut self.round {
+                round
+                    .ledger
+                    .refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
+            }
+        } else {
+            roster.exclusions.revoked_principals.insert(principal);
+            if let Some(round) = &mut self.round {
+                for submission in round.ledger.get_stored().to_vec() {
+                    round.apply(
+                        RoundCommand::Body {
+                            node: principal,
+                            submission,
+                            report: BodyReport::Lost,
+                        },
+                        changes,
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replace_coordinator(&mut self, old: CoordinatorId, new: Member) -> Result<(), String> {
+        if self.next_members.is_some() || self.next_committee.is_some() {
+            return Err("another coordinator is being replaced".into());
+        }
+        let mut committee = self.committees.get_latest().clone();
+        if committee.find_member(new.id).is_some()
+            || self
+                .roster
+                .exclusions
+                .revoked_principals
+                .contains(&new.id.into())
+        {
+            return Err(format!(
+                "coordinator id {} was already used; choose a new one",
+                new.id
+            ));
+        }
+        *committee
+            .members
+            .iter_mut()
+            .find(|member| member.id == old)
+            .ok_or(format!("coordinator {old} is not in the committee"))? = new;
+        committee.validate().map_err(|error| error.to_string())?;
+        self.next_members = Some(committee.members);
+        Ok(())
+    }
+}
+
+fn list_used_keys(roster: &Roster) -> BTreeSet<PublicKey> {
+    roster
+        .banks
+        .values()
+        .map(|enrollment| enrollment.key)
+        .chain(roster.exclusions.revoked_keys.iter().copied())
+        .collect()
+}
+
+fn check_new_key(
+    bank: BankId,
+    key: PublicKey,
+    used_keys: &mut BTreeSet<PublicKey>,
+) -> Result<(), String> {
+    if VerifyingKey::from_bytes(&key.0).map_or(true, |verifying_key| verifying_key.is_weak()) {
+        return Err(format!(
+            "key {key} of bank {bank} is not a valid Ed25519 key"
+        ));
+    }
+    if used_keys.insert(key) {
+        Ok(())
+    } else {
+        Err(format!("key {key} of bank {bank} is in use or revoked"))
+    }
+}

@@ -1,0 +1,52 @@
+//! The enrolled banks, and the keys and nodes that are excluded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BankId, Principal, PublicKey};
+
+/// Who may take part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The enrolled banks.
+    pub banks: BTreeMap<BankId, Enrollment>,
+    /// The excluded keys and nodes.
+    pub exclusions: Exclusions,
+}
+
+/// One enrolled bank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    /// The key of its certificate and its signatures.
+    pub key: PublicKey,
+    /// The first round that opened after its enrollment.
+    pub first_round: u64,
+}
+
+/// Revocations are permanent, so a node whose copy is stale never denies a valid member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusions {
+    /// The keys of revoked banks, and keys that were rotated out.
+    pub revoked_keys: BTreeSet<PublicKey>,
+    /// Revoked nodes and operators, and replaced coordinators.
+    pub revoked_principals: BTreeSet<Principal>,
+    /// Nodes that get no new work.
+    pub drained_nodes: BTreeSet<Principal>,
+}
+
+impl Exclusions {
+    /// Returns whether the holder of a certificate is locked out.
+    pub fn is_revoked(&self, principal: Principal, key: PublicKey) -> bool {
+        self.revoked_keys.contains(&key) || self.revoked_principals.contains(&principal)
+    }
+}
+
+impl Roster {
+    /// Returns the enrollment of `bank` if its key is `key`.
+    pub fn find_bank(&self, bank: BankId, key: PublicKey) -> Option<&Enrollment> {
+        self.banks
+            .get(&bank)
+            .filter(|enrollment| enrollment.key == key)
+    }
+}

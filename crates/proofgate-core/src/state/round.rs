@@ -1,0 +1,232 @@
+//! One round: its phases and the transitions between them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use proofgate_proof::{Parameters, RoundContext};
+use serde::{Deserialize, Serialize};
+
+use super::{Attestation, Changes, Disturbance, Ledger, RoundClock, RoundCommand, SubsetKey};
+use crate::{
+    AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
+    ModelState, Refusal, RoundResult, RoundSettings, Statement,
+};
+
+/// ```text
+/// Open --deadline--> Closed --all decided, sum durable--> Sealed --majority attests--> Published
+///   \__________________\___ too few participants, lost data, or the operator ___\____> Aborted
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Headers are on time.
+    Open,
+    /// On-time submissions are being uploaded and decided.
+    Closed,
+    /// The accepted set is final, and may be unmasked.
+    Sealed,
+    /// The next model is durable on a majority.
+    Published,
+    /// Nothing of the round is applied.
+    Aborted,
+}
+
+/// The replicated state of one round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    /// The announcement. Round time starts once a majority has signed it.
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// The coordinators of this round.
+    pub committee: Arc<Committee>,
+    /// The settings at the time of opening.
+    pub settings: RoundSettings,
+    /// The subset keys, by index. They are dropped when the round is archived.
+    pub subset_keys: Vec<SubsetKey>,
+    /// The phase.
+    pub phase: Phase,
+    /// Round time.
+    pub clock: RoundClock,
+    /// The banks' submissions.
+    pub ledger: Ledger,
+    /// The sum of the accepted masked updates. It is set by the seal, and only a sealed set may be unmasked.
+    pub masked_sum: Option<BlobRef>,
+    /// What each coordinator computed from the seal.
+    pub attestations: BTreeMap<CoordinatorId, Attestation>,
+    /// The certificate, from the moment that the round is published or aborted.
+    pub certificate: Option<Endorsed<Certificate>>,
+}
+
+impl Round {
+    pub(super) fn open(
+        announcement: Announcement,
+        parameters: &Parameters,
+        committee: Committee,
+        settings: RoundSettings,
+        subset_keys: Vec<SubsetKey>,
+    ) -> Self {
+        Self {
+            announcement: Arc::new(Endorsed::new(announcement)),
+            committee: Arc::new(committee),
+            clock: RoundClock::new(&settings, Body::get_length(parameters)),
+            settings,
+            subset_keys,
+            phase: Phase::Open,
+            ledger: Ledger::default(),
+            masked_sum: None,
+            attestations: BTreeMap::new(),
+            certificate: None,
+        }
+    }
+
+    /// Returns the round number.
+    pub fn get_number(&self) -> u64 {
+        self.announcement.statement.round
+    }
+
+    /// Returns the public inputs of the round's proofs.
+    pub fn to_context(&self) -> RoundContext {
+        self.announcement
+            .statement
+            .to_context()
+            .expect("a round opens only with valid parameters")
+    }
+
+    /// Returns whether a majority has signed `endorsed`.
+    pub fn is_endorsed<T>(&self, endorsed: &Endorsed<T>) -> bool {
+        endorsed.signatures.len() >= self.committee.get_majority()
+    }
+
+    /// Returns whether submissions can still be accepted.
+    pub fn is_deciding(&self) -> bool {
+        matches!(self.phase, Phase::Open | Phase::Closed)
+    }
+
+    /// Returns whether the accepted set is complete and awaits its seal.
+    pub fn is_ready_to_seal(&self) -> bool {
+        self.phase == Phase::Closed && self.ledger.get_pending_count() == 0
+    }
+
+    /// Returns whether a majority has signed the announcement, every receipt and the certificate.
+    pub(super) fn is_certified(&self) -> bool {
+        self.certificate
+            .as_ref()
+            .is_some_and(|certificate| self.is_endorsed(certificate))
+            && self.is_endorsed(&self.announcement)
+            && self.ledger.list_unsigned_batches().next().is_none()
+    }
+
+    pub(super) fn apply(&mut self, command: RoundCommand, changes: &mut Changes) {
+        match (command, self.phase) {
+            (RoundCommand::Tick(tick), Phase::Open) if self.is_endorsed(&self.announcement) => self.clock.tick_before_deadline(tick),
+            (RoundCommand::Tick(tick), Phase::Closed) => {
+                let has_window_ended = self.clock.tick_after_deadline(tick);
+                if has_window_ended {
+                    self.end_body_window(changes);
+                }
+            }
+            (RoundCommand::Deadline, Phase::Open) if self.clock.get_remaining_ms() == 0 => self.phase = Phase::Closed,
+            (RoundCommand::Body { node, submission, report }, Phase::Open | Phase::Closed | Phase::Sealed) => {
+                let is_last_copy_lost = self.ledger.record_body(node, submission, report, changes);
+                if is_last_copy_lost {
+                    self.clock.restart_body_window();
+                }
+            }
+            (RoundCommand::Decide(decisions), Phase::Open | Phase::Closed) => {
+                self.ledger.decide(&self.announcement.statement, self.settings.verdict_quorum, decisions, changes);
+            }
+            (RoundCommand::Seal { participant_count, masked_sum }, Phase::Closed | Phase::Sealed)
+                // The accepted set only grows, so an equal count means an equal set.
+                if self.ledger.get_pending_count() == 0 && participant_count == self.ledger.get_accepted_count() =>
+            {
+                self.phase = Phase::Sealed;
+                self.masked_sum = Some(masked_sum);
+            }
+            (RoundCommand::Attest { coordinator, attestation }, Phase::Sealed) => self.attest(coordinator, *attestation),
+            _ => {}
+        }
+    }
+
+    pub(super) fn begin_term(&mut self) {
+        match self.phase {
+            Phase::Open => self.clock.recover(Disturbance::NewTerm),
+            _ => self.clock.restart_body_window(),
+        }
+    }
+
+    /// Aborts a closed round that can no longer reach `min_participants`. It runs after every
+    /// command, so a round that is too small is never sealed.
+    pub(super) fn enforce_min_participants(&mut self, changes: &mut Changes) {
+        let (accepted, required) = (
+            self.ledger.get_accepted_count(),
+            self.settings.min_participants,
+        );
+        if self.is_ready_to_seal() && accepted < required {
+            self.abort(
+                AbortReason::TooFewParticipants { accepted, required },
+                changes,
+            );
+        }
+    }
+
+    pub(super) fn abort(&mut self, reason: AbortReason, changes: &mut Changes) {
+        self.ledger.refuse_pending(
+            |_| true,
+            &Refusal::RoundAborted {
+                round: self.get_number(),
+            },
+            changes,
+        );
+        self.phase = Phase::Aborted;
+        self.certify(
+            self.announcement.statement.base,
+            RoundResult::Aborted(reason),
+        );
+    }
+
+    fn end_body_window(&mut self, changes: &mut Changes) {
+        let refusal = Refusal::BodyMissing {
+            window_ms: self.clock.get_body_window_ms(),
+        };
+        self.ledger
+            .refuse_pending(|attempt| attempt.holders.is_empty(), &refusal, changes);
+        let lost_count = self
+            .ledger
+            .list_accepted(0)
+            .filter(|attempt| attempt.holders.is_empty())
+            .count() as u32;
+        if lost_count > 0 {
+            self.abort(AbortReason::DataLost { lost_count }, changes);
+        }
+    }
+
+    fn attest(&mut self, coordinator: CoordinatorId, attestation: Attestation) {
+        if self.committee.find_member(coordinator).is_none() {
+            return;
+        }
+        self.attestations.insert(coordinator, attestation);
+        if self
+            .attestations
+            .values()
+            .filter(|&other| *other == attestation)
+            .count()
+            >= self.committee.get_majority()
+        {
+            self.phase = Phase::Published;
+            self.certify(
+                attestation.state,
+                RoundResult::Published(attestation.publication),
+            );
+        }
+    }
+
+    fn certify(&mut self, state: ModelState, result: RoundResult) {
+        let announcement = &self.announcement.statement;
+        self.certificate = Some(Endorsed::new(Certificate {
+            cluster_id: announcement.cluster_id,
+            round: announcement.round,
+            previous_certificate: announcement.previous_certificate,
+            announcement: announcement.compute_digest(),
+            state,
+            result,
+        }));
+    }
+}

@@ -1,0 +1,199 @@
+//! The RPCs of a bank.
+//!
+//! A submission is one loop: call [`Submit`] until it returns an outcome, and [`Upload`] the body
+//! whenever it returns [`Progress::NeedsBody`]. Any coordinator serves any call.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proofgate_core::{
+    Announcement, BankSigned, BlobRef, Certificate, Commitment, Committee, Digest, Endorsed,
+    Header, Outcome, Refusal, SubmissionId, state::Phase,
+};
+use proofgate_transport::Endpoint;
+use serde::{Deserialize, Serialize};
+
+use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs};
+
+/// The longest that a call waits for a change; a larger `wait_ms` is reduced to it.
+pub const MAX_WAIT_MS: u32 = 30_000;
+/// The length of the range that [`ReadBlob`] returns, except at the end of the blob.
+pub const MAX_RANGE_BYTES: usize = MIB;
+/// The largest model that comes with its certificate.
+pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
+/// The most certificates that [`ListCertificates`] returns.
+pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
+const MAX_COMMITMENT_MESSAGE_BYTES: usize = 128 * 1_024;
+
+define_rpcs! { "Bank":
+    GetRound -> RoundInfo, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
+    Commit -> Result<(), Refusal>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Submit -> Progress, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, MIB;
+    GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
+    AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
+    ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
+    GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
+    Upload -> Uploaded, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ReadBlob -> Bytes, [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    ReadProof -> Bytes, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
+}
+
+/// Asks a coordinator for the current round. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRound {
+    /// Waits until a round with at least this number is announced.
+    pub min_round: u64,
+    /// Answers after this time in any case.
+    pub wait_ms: u32,
+    /// The version of the latest committee that the caller knows.
+    pub committee_version: u32,
+}
+
+/// The state of the cluster, as a bank needs it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundInfo {
+    /// The committee changes that the caller does not know yet.
+    pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The round that is announced and not yet certified.
+    pub current: Option<CurrentRound>,
+    /// The certificate of the latest ended round.
+    pub latest_certificate: Option<Arc<Endorsed<Certificate>>>,
+    /// Every node that serves [`ReadBlob`], best first. The ingest roles among them serve [`ReadProof`].
+    pub sources: Vec<Endpoint>,
+}
+
+/// A round in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CurrentRound {
+    /// The announcement.
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// The phase.
+    pub phase: Phase,
+    /// The time until the deadline. The deadline can move later, never earlier.
+    pub remaining_ms: u64,
+    /// The part of `remaining_ms` and of the elapsed time that extensions added.
+    pub extension_ms: u64,
+    /// Whether the calling bank is on the round's roster. A bank enrolled during a round joins the next.
+    pub is_on_roster: bool,
+}
+
+/// Logs a commitment ahead of its header.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit(pub Arc<BankSigned<Commitment>>);
+
+/// Logs a header unless it is known, and returns the progress of its submission.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit {
+    /// The header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The commitment. It may be left out once a call has confirmed that it is in the log.
+    pub commitment: Option<Arc<BankSigned<Commitment>>>,
+    /// [`Uploaded::log_index`] of the latest upload, or 0.
+    pub min_log_index: u64,
+    /// The longest to wait before answering [`Progress::Pending`].
+    pub wait_ms: u32,
+}
+
+/// The progress of a submission. Unless it is refused, its header is in the log and on time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    /// No reachable node stores the body. Upload it to one of these, best first.
+    NeedsBody(Vec<Endpoint>),
+    /// The body is stored and awaits a decision.
+    Pending,
+    /// The final answer.
+    Decided(Outcome),
+}
+
+/// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
+/// This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetOutcomes {
+    /// The round.
+    pub round: u64,
+}
+
+/// Waits for the certificate of a round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitCertificate {
+    /// The round.
+    pub round: u64,
+    /// The longest to wait before answering [`RoundEnd::Pending`].
+    pub wait_ms: u32,
+    /// [`Uploaded::log_index`] of the latest upload, or 0.
+    pub min_log_index: u64,
+    /// The version of the latest committee that the caller knows.
+    pub committee_version: u32,
+}
+
+/// The answer to [`AwaitCertificate`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RoundEnd {
+    /// The round has not ended.
+    Pending,
+    /// No reachable node stores the caller's accepted body. Upload it again to one of these.
+    NeedsBody(Vec<Endpoint>),
+    /// The round has ended.
+    Certified {
+        /// The committee changes that the caller does not know yet.
+        committee_changes: Vec<Endorsed<Committee>>,
+        /// The certificate.
+        certificate: Arc<Endorsed<Certificate>>,
+        /// The certified model, if it has at most [`MAX_INLINE_MODEL_BYTES`].
+        model: Option<Bytes>,
+        /// The nodes that serve [`ReadBlob`], best first.
+        sources: Vec<Endpoint>,
+    },
+}
+
+/// Asks for up to [`MAX_CERTIFICATE_COUNT`] consecutive certificates. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCertificates {
+    /// The round of the first one.
+    pub first_round: u64,
+}
+
+/// Asks for the announcement of the current or a retained round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAnnouncement {
+    /// The round.
+    pub round: u64,
+}
+
+/// Starts the upload of a body to an ingest role; the body follows in chunks.
+///
+/// A body that does not match `header` gets `InvalidArgument`. The submission is refused once a
+/// second node has found the same. A bank has one upload per node: a newer one ends the older.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// The header, which must be in the log.
+    pub header: Header,
+    /// The length of the body.
+    pub length: u64,
+}
+
+/// The body is durable on `f + 1` nodes, and the log says so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Uploaded {
+    /// The index of that log entry.
+    pub log_index: u64,
+}
+
+/// Reads one range of a model, an optimizer state, an aggregate or a list of participants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlob {
+    /// The blob.
+    pub blob: BlobRef,
+    /// The start of the range.
+    pub offset: u64,
+}
+
+/// Reads the commitment and the proof of a submission in a round with `retain_proofs`.
+/// A node that does not store it answers `NotFound`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadProof {
+    /// The round.
+    pub round: u64,
+    /// The submission.
+    pub submission: SubmissionId,
+}

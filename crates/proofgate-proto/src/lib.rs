@@ -1,0 +1,52 @@
+//! The RPCs that banks and operators call, and what clients and nodes share to call them.
+//!
+//! Every RPC is idempotent. `Unavailable`, `DeadlineExceeded`, `ResourceExhausted` and a broken
+//! connection mean "retry, here or on another node". A refusal is a response, never a status.
+
+pub mod bank;
+mod download;
+mod files;
+mod hedge;
+pub mod operator;
+pub mod status;
+
+pub use download::download_blob;
+pub use files::{FileError, load_consortium, read_toml};
+pub use hedge::call_hedged;
+use proofgate_core::Member;
+use proofgate_transport::Endpoint;
+
+/// One mebibyte.
+pub const MIB: usize = 1 << 20;
+/// The limit of a message without bulk data.
+pub const SMALL_MESSAGE_BYTES: usize = 4_096;
+/// The limit on the size of a model, an optimizer state or any other blob.
+pub const MAX_BLOB_BYTES: usize = 256 * MIB;
+
+/// Implements [`Rpc`](proofgate_transport::Rpc) for request types, one row each:
+/// request, response, permitted roles, and the size limits of request and response.
+/// It also defines `ACCESS`, the table of paths and roles.
+#[macro_export]
+macro_rules! define_rpcs {
+    ($service:literal: $($request:ident -> $response:ty, [$($role:ident),+], $request_bytes:expr, $response_bytes:expr;)+) => {
+        $(impl proofgate_transport::Rpc for $request {
+            const PATH: &'static str = concat!("/proofgate.v1.", $service, "/", stringify!($request));
+            const ROLES: &'static [proofgate_core::Role] = &[$(proofgate_core::Role::$role),+];
+            const MAX_REQUEST_BYTES: usize = $request_bytes;
+            const MAX_RESPONSE_BYTES: usize = $response_bytes;
+            type Response = $response;
+        })+
+
+        /// The path of each RPC of this service, with the roles that may call it.
+        pub const ACCESS: &[(&str, &[proofgate_core::Role])] =
+            &[$((<$request as proofgate_transport::Rpc>::PATH, <$request as proofgate_transport::Rpc>::ROLES)),+];
+    };
+}
+
+/// Returns the endpoint of a coordinator.
+pub fn get_endpoint(member: &Member) -> Endpoint {
+    Endpoint {
+        principal: member.id.into(),
+        address: member.address.clone(),
+    }
+}

@@ -1,0 +1,90 @@
+//! One coordinator's view of the cluster, for operators.
+
+use std::collections::BTreeMap;
+
+use proofgate_core::{AbortReason, CoordinatorId, Digest, Principal, state::Phase};
+use serde::{Deserialize, Serialize};
+
+/// One coordinator's view of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The cluster.
+    pub cluster_id: Digest,
+    /// The coordinator that answers.
+    pub coordinator: CoordinatorId,
+    /// The leader, as far as it knows.
+    pub leader: Option<CoordinatorId>,
+    /// The Raft term.
+    pub term: u64,
+    /// The index of its latest applied log entry.
+    pub applied_index: u64,
+    /// Whether it votes and is in contact with a leader that has a majority.
+    pub is_ready: bool,
+    /// The coordinators that vote.
+    pub voters: Vec<CoordinatorId>,
+    /// Whether the opening of rounds is paused.
+    pub is_paused: bool,
+    /// The number of enrolled banks.
+    pub bank_count: u32,
+    /// The hash of the latest certified model.
+    pub model_hash: Option<Digest>,
+    /// The current round and the retained ones, newest first.
+    pub rounds: Vec<RoundStatus>,
+    /// The coordinators, and the other nodes that the leader has heard from.
+    pub nodes: Vec<NodeStatus>,
+    /// The conditions that need an operator's attention.
+    pub alarms: Vec<Alarm>,
+}
+
+/// The progress of one round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundStatus {
+    /// The round number.
+    pub round: u64,
+    /// The phase.
+    pub phase: Phase,
+    /// The scheduled duration.
+    pub duration_ms: u64,
+    /// The time until the deadline.
+    pub remaining_ms: u64,
+    /// The sum of the extensions.
+    pub extension_ms: u64,
+    /// The on-time submissions that await a body or a decision.
+    pub pending_count: u32,
+    /// The accepted submissions.
+    pub accepted_count: u32,
+    /// The logged refusals by reason. A header that is late or for another round is not logged.
+    pub refusals: BTreeMap<String, u32>,
+    /// The model hash after the round, once it has ended.
+    pub model_hash: Option<Digest>,
+    /// The reason, if the round was aborted.
+    pub abort_reason: Option<AbortReason>,
+}
+
+/// The health of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub node: Principal,
+    /// Its address; verifiers have none.
+    pub address: Option<String>,
+    /// Whether the leader has heard from it recently.
+    pub is_up: bool,
+    /// Whether it gets no new work.
+    pub is_drained: bool,
+    /// Whether it stores bodies.
+    pub is_ingest: bool,
+    /// The number of uploads and replica writes in progress.
+    pub upload_count: u32,
+}
+
+/// A condition that needs an operator's attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// The node that raised it.
+    pub node: Principal,
+    /// The stable name of the condition, such as `verdict_disagreement`.
+    pub kind: String,
+    /// The details of its latest occurrence.
+    pub message: String,
+}
