@@ -1,0 +1,115 @@
+//! A node's configuration file.
+
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Context;
+use proofgate_proto::{FileError, read_toml};
+use proofgate_transport::BankLimits;
+use serde::{Deserialize, Serialize};
+
+/// The configuration of a coordinator, an ingest node or a verifier.
+/// Relative paths start at the directory of the configuration file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The cluster's `consortium.toml`.
+    pub consortium: PathBuf,
+    /// The node's keys and certificates, and a coordinator's write counter. It must not be restored
+    /// from a backup together with `data_directory`.
+    pub identity_directory: PathBuf,
+    /// The log, the models and the bodies. Verifiers store nothing.
+    pub data_directory: PathBuf,
+    /// The socket on which a coordinator or an ingest node accepts connections.
+    pub listen_address: Option<SocketAddr>,
+    /// The `host:port` at which others reach an ingest node; `listen_address` by default.
+    /// A coordinator's address is part of the committee.
+    pub advertised_address: Option<String>,
+    /// The socket of the read-only page, the metrics and the health checks; none by default.
+    pub monitor_address: Option<SocketAddr>,
+    /// The `host:port` of an HTTP CONNECT proxy for all outgoing connections.
+    pub proxy: Option<String>,
+    /// The number of proof batches that a verifier checks at once; the number of cores by default.
+    pub verifier_threads: Option<NonZeroUsize>,
+    /// The memory, in MiB, for bodies that an ingest role is receiving from banks.
+    pub upload_memory_mib: u32,
+    /// The time without a leader's message after which a coordinator may start an election.
+    #[serde(with = "humantime_serde")]
+    pub election_timeout: Duration,
+    /// The limits on each bank.
+    pub bank_limits: BankLimits,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            consortium: "consortium.toml".into(),
+            identity_directory: "identity".into(),
+            data_directory: "data".into(),
+            listen_address: None,
+            advertised_address: None,
+            monitor_address: None,
+            proxy: None,
+            verifier_threads: None,
+            upload_memory_mib: 256,
+            election_timeout: Duration::from_millis(600),
+            bank_limits: BankLimits::default(),
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and checks the file at `path`, and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        if !(Duration::from_millis(100)..=Duration::from_secs(60))
+            .contains(&config.election_timeout)
+        {
+            return Err(FileError::new(
+                path,
+                format!(
+                    "election_timeout is {:?}; expected 100ms to 60s",
+                    config.election_timeout
+                ),
+            ));
+        }
+        if !(64..=65_536).contains(&config.upload_memory_mib) {
+            return Err(FileError::new(
+                path,
+                format!(
+                    "upload_memory_mib is {}; expected 64 to 65536",
+                    config.upload_memory_mib
+                ),
+            ));
+        }
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        for relative in [
+            &mut config.consortium,
+            &mut config.identity_directory,
+            &mut config.data_directory,
+        ] {
+            *relative = base_directory.join(&relative);
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn get_listen_address(&self) -> anyhow::Result<SocketAddr> {
+        self.listen_address
+            .context("listen_address is required for coordinators and ingest nodes")
+    }
+
+    pub(crate) fn get_advertised_address(&self) -> anyhow::Result<String> {
+        let listen_address = self.get_listen_address()?;
+        let default = (!listen_address.ip().is_unspecified()).then(|| listen_address.to_string());
+        self.advertised_address
+            .clone()
+            .or(default)
+            .with_context(|| {
+                format!("advertised_address is required when listen_address is {listen_address}")
+            })
+    }
+}

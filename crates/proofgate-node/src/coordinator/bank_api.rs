@@ -1,0 +1,227 @@
+//! What banks and operators read: rounds, outcomes and certificates.
+
+use std::sync::Arc;
+
+use proofgate_core::{Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role};
+use proofgate_proto::bank::{
+    AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
+    MAX_CERTIFICATE_COUNT, MAX_INLINE_MODEL_BYTES, RoundEnd, RoundInfo,
+};
+use proofgate_transport::{Endpoint, Peer, Router, Status};
+use rand::seq::SliceRandom;
+use tokio::time::timeout_at;
+
+use super::{Coordinator, intake::get_wait_end};
+use crate::node::to_retry;
+
+/// The sources that come with a certificate: enough to fail over, without listing every node to every bank.
+const MAX_SOURCES: usize = 4;
+
+pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router
+        .route(coordinator, get_round)
+        .route(coordinator, get_outcomes)
+        .route(coordinator, get_announcement)
+        .route(coordinator, await_certificate)
+        .route(coordinator, list_certificates)
+}
+
+async fn get_round(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: GetRound,
+) -> Result<RoundInfo, Status> {
+    coordinator.check_member(&peer).await?;
+    let announced = coordinator
+        .applied
+        .wait_for_milestone(|milestone| milestone.announced >= request.min_round);
+    _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
+    coordinator.replica.catch_up().await?;
+    let sources = coordinator.list_sources();
+    let state = coordinator.applied.read();
+    let enrollment = state
+        .roster
+        .find_bank(BankId(peer.principal.id), peer.public_key);
+    let current = state
+        .round
+        .as_ref()
+        .filter(|round| round.is_endorsed(&round.announcement))
+        .map(|round| CurrentRound {
+            announcement: round.announcement.clone(),
+            phase: round.phase,
+            remaining_ms: coordinator.applied.get_remaining_ms(round),
+            extension_ms: round.clock.get_extension_ms(),
+            is_on_roster: enrollment
+                .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
+        });
+    Ok(RoundInfo {
+        committee_changes: state
+            .committees
+            .get_changes_after(request.committee_version)
+            .to_vec(),
+        current,
+        latest_certificate: state.certificates.last().cloned(),
+        sources,
+    })
+}
+
+async fn get_outcomes(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: GetOutcomes,
+) -> Result<Result<Vec<(Digest, Option<Outcome>)>, Refusal>, Status> {
+    coordinator.replica.catch_up().await?;
+    Ok(coordinator
+        .applied
+        .read()
+        .get_round(request.round)
+        .map(|round| {
+            let attempts = round.ledger.get_attempts(BankId(peer.principal.id));
+            attempts
+                .iter()
+                .map(|attempt| (attempt.id.digest, round.ledger.get_outcome(attempt)))
+                .collect()
+        }))
+}
+
+async fn get_announcement(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: GetAnnouncement,
+) -> Result<Result<Arc<Endorsed<Announcement>>, Refusal>, Status> {
+    coordinator.check_member(&peer).await?;
+    coordinator.replica.catch_up().await?;
+    match coordinator.applied.read().get_round(request.round) {
+        Ok(round) if !round.is_endorsed(&round.announcement) => {
+            Err(to_retry("a majority has not signed the announcement yet"))
+        }
+        round => Ok(round.map(|round| round.announcement.clone())),
+    }
+}
+
+async fn list_certificates(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: ListCertificates,
+) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
+    coordinator.check_member(&peer).await?;
+    coordinator.replica.catch_up().await?;
+    let skipped_count = request.first_round.saturating_sub(1) as usize;
+    Ok(coordinator
+        .applied
+        .read()
+        .certificates
+        .iter()
+        .skip(skipped_count)
+        .take(MAX_CERTIFICATE_COUNT)
+        .cloned()
+        .collect())
+}
+
+async fn await_certificate(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: AwaitCertificate,
+) -> Result<RoundEnd, Status> {
+    let (wait_end, applied, bank) = (
+        get_wait_end(request.wait_ms),
+        &coordinator.applied,
+        BankId(peer.principal.id),
+    );
+    coordinator.check_member(&peer).await?;
+    applied.wait_for_index(request.min_log_index).await?;
+    let certificate = loop {
+        let changed = applied.watch_bank(bank);
+        if let Some(certificate) = applied.read().get_certificate(request.round) {
+            break certificate.clone();
+        }
+        let upload_targets = applied.inspect_round(request.round, |round| {
+            let attempt = round
+                .ledger
+                .find_accepted(bank)
+                .filter(|_| peer.principal.role == Role::Bank)?;
+            coordinator.request_upload(round, attempt).ok()?
+        });
+        if let Some(targets) = upload_targets.flatten() {
+            return Ok(RoundEnd::NeedsBody(targets));
+        }
+        tokio::select! {
+            () = changed => {}
+            certified = timeout_at(wait_end, applied.wait_for_milestone(|milestone| milestone.certified >= request.round.max(1))) => {
+                if certified.is_err() || request.round == 0 {
+                    // A coordinator that is cut off must send the bank to another one.
+                    return coordinator.replica.catch_up().await.map(|()| RoundEnd::Pending);
+                }
+            }
+        }
+    };
+    let model = certificate.statement.state.model;
+    let is_inline = model.length <= MAX_INLINE_MODEL_BYTES as u64 && coordinator.is_public(model);
+    let model = if is_inline {
+        coordinator.get_blob(model).await.ok()
+    } else {
+        None
+    };
+    let mut sources = coordinator.list_sources();
+    sources.truncate(MAX_SOURCES);
+    let committee_changes = applied
+        .read()
+        .committees
+        .get_changes_after(request.committee_version)
+        .to_vec();
+    Ok(RoundEnd::Certified {
+        committee_changes,
+        certificate,
+        model,
+        sources,
+    })
+}
+
+impl Coordinator {
+    /// Denies a bank that has a certificate but is not enrolled.
+    pub(super) async fn check_member(&self, peer: &Peer) -> Result<(), Status> {
+        let is_member = || {
+            peer.principal.role != Role::Bank
+                || self
+                    .applied
+                    .read()
+                    .roster
+                    .find_bank(BankId(peer.principal.id), peer.public_key)
+                    .is_some()
+        };
+        if !is_member() {
+            self.replica.catch_up().await?;
+        }
+        is_member().then_some(()).ok_or_else(|| {
+            Status::permission_denied(format!(
+                "{} with key {} is not enrolled",
+                peer.principal, peer.public_key
+            ))
+        })
+    }
+
+    /// Lists the nodes that serve blobs: those that take uploads first, in random order.
+    fn list_sources(&self) -> Vec<Endpoint> {
+        let link_state = self.link.get_state();
+        let view = &link_state.view;
+        let mut sources: Vec<_> = view
+            .list_upload_targets()
+            .into_iter()
+            .map(|target| target.endpoint.clone())
+            .collect();
+        let mut others: Vec<_> = view
+            .ingest
+            .iter()
+            .map(|ingest| &ingest.endpoint)
+            .chain(&view.coordinators)
+            .collect();
+        others.shuffle(&mut rand::rng());
+        others.sort_by_key(|endpoint| view.find_live_ingest(endpoint.principal).is_none());
+        for endpoint in others {
+            if !sources.contains(endpoint) {
+                sources.push(endpoint.clone());
+            }
+        }
+        sources
+    }
+}

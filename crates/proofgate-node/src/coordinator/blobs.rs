@@ -1,0 +1,290 @@
+//! Models, optimizer states, sums and audit data: files named by their hash, and copied between
+//! coordinators on demand. Every read checks the hash, so a corrupt file is fetched again.
+
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::{BlobRef, Digest, Role};
+use proofgate_proto::{bank::ReadBlob, call_hedged, download_blob};
+use proofgate_transport::{Endpoint, Peer, Status};
+use tokio::time::{sleep, timeout};
+
+use super::Coordinator;
+use crate::{
+    blob_cache::{BlobCache, slice_range},
+    files::{list_file_names, prepare_directory, write_durably},
+    node::{run_blocking, to_retry},
+    rpc::StoreBlob,
+};
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// Keeps maintenance out of the time in which banks download the model.
+const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct BlobStore {
+    directory: PathBuf,
+    cache: BlobCache,
+    /// The files that the previous collection found unreferenced, and that were not written since.
+    garbage: Mutex<HashSet<Digest>>,
+}
+
+impl BlobStore {
+    pub fn open(data_directory: &Path) -> anyhow::Result<Arc<Self>> {
+        let directory = data_directory.join("blobs");
+        prepare_directory(&directory)
+            .with_context(|| format!("cannot open {}", directory.display()))?;
+        Ok(Arc::new(Self {
+            directory,
+            cache: BlobCache::default(),
+            garbage: Mutex::default(),
+        }))
+    }
+
+    fn get_path(&self, hash: Digest) -> PathBuf {
+        self.directory.join(hash.to_string())
+    }
+
+    fn write_file(&self, blob: BlobRef, bytes: &[u8]) -> io::Result<()> {
+        self.garbage.lock().remove(&blob.hash);
+        write_durably(&self.get_path(blob.hash), &[bytes])
+    }
+
+    async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<Bytes> {
+        run_blocking(move || {
+            fs::read(self.get_path(blob.hash))
+                .ok()
+                .filter(|bytes| BlobRef::compute(bytes) == blob)
+                .map(Bytes::from)
+        })
+        .await
+    }
+
+    /// Deletes the files of `stored` that this call and the previous one both find unreferenced.
+    /// A whole round lies between two calls, so a blob whose log entry is still on its way survives.
+    fn collect_garbage(&self, stored: Vec<Digest>, referenced: &HashSet<Digest>) -> io::Result<()> {
+        let mut garbage = self.garbage.lock();
+        let unreferenced = stored.into_iter().filter(|hash| !referenced.contains(hash));
+        let (expired, candidates): (HashSet<_>, _) =
+            unreferenced.partition(|hash| garbage.contains(hash));
+        *garbage = candidates;
+        expired
+            .into_iter()
+            .try_for_each(|hash| fs::remove_file(self.get_path(hash)))
+    }
+}
+
+pub(super) async fn handle_read(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    ReadBlob { blob, offset }: ReadBlob,
+) -> Result<Bytes, Status> {
+    let not_found = || {
+        Status::not_found(format!(
+            "coordinator {} does not serve blob {}",
+            coordinator.id, blob.hash
+        ))
+    };
+    let bytes = if peer.principal.role == Role::Coordinator {
+        // A peer gets only what is here, or two coordinators could wait for each other.
+        match coordinator.blobs.cache.get(blob) {
+            Some(bytes) => bytes,
+            None => coordinator.blobs.cache.insert(
+                blob,
+                coordinator
+                    .blobs
+                    .clone()
+                    .read_file(blob)
+                    .await
+                    .ok_or_else(not_found)?,
+            ),
+        }
+    } else {
+        coordinator.check_member(&peer).await?;
+        if !coordinator.is_public(blob) {
+            coordinator.replica.catch_up().await?;
+        }
+        if coordinator.is_public(blob) {
+            coordinator.get_blob(blob).await?
+        } else {
+            return Err(not_found());
+        }
+    };
+    slice_range(&bytes, offset)
+}
+
+pub(super) async fn handle_store(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    StoreBlob(blob): StoreBlob,
+) -> Result<(), Status> {
+    let mut sources = coordinator.list_peers();
+    sources.sort_by_key(|source| source.principal != peer.principal);
+    // The copy completes even after the caller has its majority, since this coordinator needs the blob too.
+    let copy = tokio::spawn(async move {
+        coordinator
+            .write_blob(blob, coordinator.get_blob_from(blob, sources).await?)
+            .await
+    });
+    copy.await.map_err(to_retry)?
+}
+
+impl Coordinator {
+    pub(super) fn is_public(&self, blob: BlobRef) -> bool {
+        self.applied
+            .read()
+            .list_public_blobs()
+            .any(|public| public == blob)
+    }
+
+    /// Returns `blob` from memory, from the disk or from another coordinator.
+    pub(super) async fn get_blob(&self, blob: BlobRef) -> Result<Bytes, Status> {
+        match self.blobs.cache.get(blob) {
+            Some(bytes) => Ok(bytes),
+            None => self.get_blob_from(blob, self.list_peers()).await,
+        }
+    }
+
+    async fn get_blob_from(
+        &self,
+        blob: BlobRef,
+        mut sources: Vec<Endpoint>,
+    ) -> Result<Bytes, Status> {
+        let load = async {
+            let link_state = self.link.get_state();
+            sources
+                .sort_by_key(|source| link_state.view.find_live_ingest(source.principal).is_none());
+            match self.blobs.clone().read_file(blob).await {
+                Some(bytes) => Ok(bytes),
+                None => download_blob(&self.node.client, &sources, blob)
+                    .await
+                    .map_err(|status| to_retry(status.message())),
+            }
+        };
+        self.blobs.cache.get_or_load(blob, load).await
+    }
+
+    /// Makes `bytes` durable here.
+    pub(super) async fn store_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
+        let blob = self.cache_blob(bytes.clone()).await;
+        self.write_blob(blob, bytes).await.map(|()| blob)
+    }
+
+    /// Makes `bytes` durable on a majority of coordinators.
+    pub(super) async fn replicate_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
+        let (blob, peers) = (self.cache_blob(bytes.clone()).await, self.list_peers());
+        let attempts: Vec<_> = peers
+            .iter()
+            .map(|peer| self.node.client.call(peer, StoreBlob(blob), STORE_TIMEOUT))
+            .collect();
+        tokio::try_join!(
+            self.write_blob(blob, bytes),
+            call_hedged(attempts, peers.len() / 2, Duration::ZERO)
+        )?;
+        Ok(blob)
+    }
+
+    async fn cache_blob(&self, bytes: Bytes) -> BlobRef {
+        let (blob, bytes) = run_blocking(move || (BlobRef::compute(&bytes), bytes)).await;
+        self.blobs.cache.insert(blob, bytes);
+        blob
+    }
+
+    async fn write_blob(&self, blob: BlobRef, bytes: Bytes) -> Result<(), Status> {
+        let blobs = self.blobs.clone();
+        run_blocking(move || blobs.write_file(blob, &bytes))
+            .await
+            .map_err(|error| {
+                let message = format!("cannot write blob {}: {error}", blob.hash);
+                self.node.monitor.raise_alarm("disk_error", message.clone());
+                to_retry(message)
+            })
+    }
+
+    /// Copies the blobs that this coordinator lacks. Those that the next round builds on are read
+    /// and checked; the others only have to exist.
+    pub(super) async fn restore_blobs(&self) -> Result<(), Status> {
+        let (essential, retained) = {
+            let state = self.applied.read();
+            let sealed_sum = state.round.as_ref().and_then(|round| round.masked_sum);
+            let essential: Vec<_> = state
+                .model
+                .iter()
+                .flat_map(|(model, _)| model.list_blobs())
+                .chain(sealed_sum)
+                .collect();
+            (essential, state.list_public_blobs().collect::<Vec<_>>())
+        };
+        for blob in essential {
+            if self.blobs.clone().read_file(blob).await.is_none() {
+                self.write_blob(blob, self.get_blob(blob).await?).await?;
+            }
+        }
+        for blob in retained
+            .into_iter()
+            .filter(|blob| !self.blobs.get_path(blob.hash).exists())
+        {
+            if let Ok(bytes) = self.get_blob(blob).await {
+                self.write_blob(blob, bytes).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn maintain_blobs(self: Arc<Self>) -> Infallible {
+        let mut collected_at = 0;
+        loop {
+            _ = timeout(
+                MAINTENANCE_INTERVAL,
+                self.applied
+                    .wait_for_milestone(|milestone| milestone.certified > collected_at),
+            )
+            .await;
+            sleep(MAINTENANCE_DELAY).await;
+            match self.maintain_once(collected_at).await {
+                Ok(certified) => collected_at = certified,
+                Err(status) => {
+                    tracing::warn!(cause = status.message(), "cannot maintain the stored blobs")
+                }
+            }
+        }
+    }
+
+    /// Restores missing blobs and, if a round was certified after `collected_at`, collects garbage.
+    async fn maintain_once(&self, collected_at: u64) -> Result<u64, Status> {
+        let file_names = list_file_names(&self.blobs.directory).map_err(to_retry)?;
+        self.replica.catch_up().await?;
+        let (certified, referenced) = {
+            let state = self.applied.read();
+            (
+                state.certificates.len() as u64,
+                state.list_public_blobs().map(|blob| blob.hash).collect(),
+            )
+        };
+        if certified > collected_at {
+            let (blobs, stored) = (
+                self.blobs.clone(),
+                file_names
+                    .iter()
+                    .filter_map(|name| name.parse().ok())
+                    .collect(),
+            );
+            run_blocking(move || blobs.collect_garbage(stored, &referenced))
+                .await
+                .map_err(to_retry)?;
+        }
+        if let Err(status) = self.restore_blobs().await {
+            tracing::warn!(cause = status.message(), "cannot restore a blob");
+        }
+        Ok(certified)
+    }
+}

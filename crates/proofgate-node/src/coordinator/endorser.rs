@@ -1,0 +1,74 @@
+//! Signs the statements that this coordinator has applied.
+
+use std::{convert::Infallible, sync::Arc};
+
+use ed25519_dalek::Signer;
+use proofgate_core::{
+    Digest, RoundResult,
+    state::{ClusterState, Command, Subject},
+};
+use tokio::time::sleep;
+
+use super::{Coordinator, RETRY_DELAY};
+
+impl Coordinator {
+    pub(super) async fn endorse_statements(self: Arc<Self>) -> Infallible {
+        let mut attestations = self.attestation.subscribe();
+        loop {
+            let unsigned = tokio::select! {
+                unsigned = self.applied.wait_for(|state| Some(self.list_signable(state)).filter(|unsigned| !unsigned.is_empty())) => unsigned,
+                _ = attestations.changed() => continue,
+            };
+            let signing_key = self.node.identity.signing_key();
+            let signatures = unsigned
+                .into_iter()
+                .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
+                .collect();
+            if self
+                .replica
+                .propose(Command::Endorse {
+                    coordinator: self.id,
+                    signatures,
+                })
+                .await
+                .is_err()
+            {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// A published model is signed only if this coordinator's own audit and server step gave the same result.
+    fn list_signable(&self, state: &ClusterState) -> Vec<(Subject, Digest)> {
+        let mut unsigned = state.list_unsigned(self.id);
+        if let Some(round) = &state.round
+            && let Some(certificate) = round
+                .certificate
+                .as_ref()
+                .map(|certificate| &certificate.statement)
+            && let RoundResult::Published(publication) = certificate.result
+        {
+            let computed = self
+                .attestation
+                .borrow()
+                .filter(|(number, _)| *number == certificate.round)
+                .map(|(_, attestation)| attestation);
+            let own = computed.or(round.attestations.get(&self.id).copied());
+            let is_confirmed = own.is_some_and(|own| {
+                (own.state, own.publication) == (certificate.state, publication)
+            });
+            if own.is_some() && !is_confirmed {
+                self.node.monitor.raise_alarm(
+                    "result_mismatch",
+                    format!(
+                        "this coordinator computed another result for round {} than the majority",
+                        certificate.round
+                    ),
+                );
+            }
+            unsigned
+                .retain(|(subject, _)| is_confirmed || !matches!(subject, Subject::Certificate(_)));
+        }
+        unsigned
+    }
+}

@@ -1,0 +1,264 @@
+//! Logs banks' commitments and headers, and answers with their progress.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    BankId, BankSigned, Body, Digest, Outcome, Principal, Refusal, Statement, SubmissionId,
+    state::{Attempt, ClusterState, Command, Round},
+};
+use proofgate_proto::bank::{Commit, MAX_WAIT_MS, Progress, Submit};
+use proofgate_transport::{Endpoint, Peer, Status};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Coordinator;
+use crate::{node::to_retry, rpc::FlushHeaders};
+
+/// A coordinator that takes this long to log a header, or to run a ready task, is overloaded.
+const SLOW_HEADER: Duration = Duration::from_millis(750);
+const SLOW_SCHEDULING: Duration = Duration::from_millis(250);
+const SCHEDULING_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// An overload is reported for this long after its latest sign.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(400);
+const MAX_UPLOAD_TARGETS: usize = 4;
+/// A body up to this size goes to the coordinator that the bank is connected to, if that takes bodies.
+const SMALL_BODY_BYTES: usize = 256 * 1_024;
+
+#[derive(Default)]
+pub(super) struct Intake {
+    /// Held shared while a header is on its way to the log, so that taking it exclusively flushes them all.
+    headers_in_flight: tokio::sync::RwLock<()>,
+    last_overload: Mutex<Option<Instant>>,
+}
+
+impl Intake {
+    pub fn is_overloaded(&self) -> bool {
+        self.last_overload
+            .lock()
+            .is_some_and(|instant| instant.elapsed() < OVERLOAD_MEMORY)
+    }
+
+    fn observe_delay(&self, start: Instant, limit: Duration) {
+        if start.elapsed() > limit {
+            *self.last_overload.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Waits until the headers received so far are in the log, and returns whether this coordinator is overloaded.
+    pub async fn flush_headers(&self) -> bool {
+        drop(self.headers_in_flight.write().await);
+        self.is_overloaded()
+    }
+}
+
+pub(super) async fn handle_flush(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    _: FlushHeaders,
+) -> Result<bool, Status> {
+    Ok(coordinator.intake.flush_headers().await)
+}
+
+pub(super) async fn handle_commit(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    Commit(commitment): Commit,
+) -> Result<Result<(), Refusal>, Status> {
+    let statement = &commitment.statement;
+    if let Err(refusal) = check_signer(&commitment, statement.bank, &peer) {
+        return Ok(Err(refusal));
+    }
+    let digest = Digest::compute(&statement.bytes);
+    let is_logged = |state: &ClusterState| {
+        Ok(state
+            .check_commitment(&commitment)?
+            .ledger
+            .get_commitment_digest(statement.bank)
+            == Some(digest))
+    };
+    coordinator
+        .log_command(is_logged, Command::Commit(commitment.clone()))
+        .await
+}
+
+pub(super) async fn handle_submit(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    submit: Submit,
+) -> Result<Progress, Status> {
+    let wait_end = get_wait_end(submit.wait_ms);
+    let (round, id) = (
+        submit.header.statement.round,
+        submit.header.statement.compute_id(),
+    );
+    coordinator
+        .applied
+        .wait_for_index(submit.min_log_index)
+        .await?;
+    let is_known = Principal::from(id.bank) == peer.principal
+        && find_attempt(&coordinator.applied.read(), round, id).is_some();
+    if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
+        return Ok(Progress::Decided(Outcome::Refused(refusal)));
+    }
+    loop {
+        let changed = coordinator.applied.watch_bank(id.bank);
+        let progress = coordinator.get_progress(round, id)?;
+        if !matches!(progress, Progress::Pending) || timeout_at(wait_end, changed).await.is_err() {
+            return Ok(progress);
+        }
+    }
+}
+
+pub(super) fn get_wait_end(wait_ms: u32) -> Instant {
+    Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into())
+}
+
+fn find_attempt(state: &ClusterState, round: u64, id: SubmissionId) -> Option<(&Round, &Attempt)> {
+    let round = state.get_round(round).ok()?;
+    Some((round, round.ledger.find_attempt(id)?))
+}
+
+/// Only the bank itself can send in its name, so nobody else can have its submission refused.
+fn check_signer<T: Statement>(
+    signed: &BankSigned<T>,
+    bank: BankId,
+    peer: &Peer,
+) -> Result<(), Refusal> {
+    if (Principal::from(bank), signed.key) != (peer.principal, peer.public_key) {
+        let (expected, key) = (peer.principal, peer.public_key);
+        return Err(Refusal::from_malformed(format!(
+            "expected a message of {expected} with key {key}, received one of bank-{bank} with key {}",
+            signed.key
+        )));
+    }
+    signed.verify().map_err(Refusal::from_malformed)
+}
+
+impl Coordinator {
+    /// Detects a saturated process, in which headers wait before any handler sees them.
+    pub(super) async fn watch_scheduling_delay(self: Arc<Self>) -> Infallible {
+        loop {
+            let start = Instant::now();
+            sleep(SCHEDULING_PROBE_INTERVAL).await;
+            self.intake
+                .observe_delay(start, SCHEDULING_PROBE_INTERVAL + SLOW_SCHEDULING);
+        }
+    }
+
+    async fn log_header(
+        &self,
+        peer: &Peer,
+        Submit {
+            header, commitment, ..
+        }: Submit,
+        id: SubmissionId,
+    ) -> Result<Result<(), Refusal>, Status> {
+        let (_in_flight, start) = (self.intake.headers_in_flight.read().await, Instant::now());
+        let round = header.statement.round;
+        let checked = check_signer(&header, id.bank, peer).and_then(|()| match &commitment {
+            Some(commitment) if commitment.statement.round != round => {
+                Err(Refusal::from_malformed(format!(
+                    "expected a commitment for round {round}, received one for round {}",
+                    commitment.statement.round
+                )))
+            }
+            Some(commitment) => check_signer(commitment, commitment.statement.bank, peer),
+            None => Ok(()),
+        });
+        if checked.is_err() {
+            return Ok(checked);
+        }
+        let is_logged = |state: &ClusterState| match find_attempt(state, round, id) {
+            Some(_) => Ok(true),
+            None => state.check_header(&header).map(|_| false),
+        };
+        let logged = self
+            .log_command(
+                is_logged,
+                Command::Submit {
+                    header: header.clone(),
+                    commitment,
+                },
+            )
+            .await?;
+        self.intake.observe_delay(start, SLOW_HEADER);
+        Ok(logged)
+    }
+
+    /// Proposes `command` unless `is_logged` finds it in the state or refuses it. A refusal is
+    /// returned only from a state that is at least as recent as the request.
+    async fn log_command(
+        &self,
+        is_logged: impl Fn(&ClusterState) -> Result<bool, Refusal>,
+        command: Command,
+    ) -> Result<Result<(), Refusal>, Status> {
+        let check = || is_logged(&self.applied.read());
+        if check().is_err() {
+            self.replica.catch_up().await?;
+            if let Err(refusal) = check() {
+                return Ok(Err(refusal));
+            }
+        }
+        if check() != Ok(true) {
+            self.replica.propose(command).await?;
+        }
+        match check() {
+            Ok(true) => Ok(Ok(())),
+            Ok(false) => Err(to_retry(
+                "the round changed while the request was being logged",
+            )),
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    fn get_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
+        let state = self.applied.read();
+        let (round, attempt) = find_attempt(&state, round, id)
+            .ok_or_else(|| to_retry("the round is no longer retained"))?;
+        Ok(match round.ledger.get_outcome(attempt) {
+            Some(outcome) => Progress::Decided(outcome),
+            None => self
+                .request_upload(round, attempt)?
+                .map_or(Progress::Pending, Progress::NeedsBody),
+        })
+    }
+
+    /// Returns the nodes to which the bank should upload, if the round needs the body and no holder is reachable.
+    pub(super) fn request_upload(
+        &self,
+        round: &Round,
+        attempt: &Attempt,
+    ) -> Result<Option<Vec<Endpoint>>, Status> {
+        let link_state = self.link.get_state();
+        let view = &link_state.view;
+        if !round.is_deciding()
+            || attempt
+                .holders
+                .iter()
+                .any(|holder| !view.is_abandoned(holder.node))
+        {
+            return Ok(None);
+        }
+        let mut targets = view.list_upload_targets();
+        if targets.len() < view.get_copy_count() {
+            return Err(to_retry(format!(
+                "{} ingest roles are up; a body needs {}",
+                targets.len(),
+                view.get_copy_count()
+            )));
+        }
+        // Loads are a heartbeat old, so the choice is among a random few rather than among all.
+        let is_small = Body::get_length(&round.to_context().parameters) <= SMALL_BODY_BYTES;
+        let is_preferred =
+            |endpoint: &Endpoint| is_small && endpoint.principal == self.node.principal;
+        targets.sort_by_key(|target| !is_preferred(&target.endpoint));
+        targets.truncate(MAX_UPLOAD_TARGETS);
+        targets.sort_by_key(|target| (!is_preferred(&target.endpoint), target.upload_count));
+        Ok(Some(
+            targets
+                .into_iter()
+                .map(|target| target.endpoint.clone())
+                .collect(),
+        ))
+    }
+}

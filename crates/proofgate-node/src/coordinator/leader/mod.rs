@@ -1,0 +1,181 @@
+//! What only the leader does: keep round time, direct verification, repair bodies and seal. All of
+//! its state is soft, and a new leader rebuilds it from the log and from heartbeats.
+
+mod claims;
+mod pool;
+mod repair;
+mod sealing;
+mod ticker;
+mod verification;
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use proofgate_core::{
+    SubmissionId,
+    state::{Command, RoundCommand},
+};
+use proofgate_transport::{Peer, Router, Status};
+use tokio::time::sleep;
+
+use self::{pool::Pool, verification::Verification};
+use super::{Coordinator, RETRY_DELAY};
+use crate::{
+    node::{Tasks, to_retry},
+    rpc::{Heartbeat, HeartbeatResponse, ListAccepted, ReportBodies},
+};
+
+pub(super) struct Leader {
+    coordinator: Arc<Coordinator>,
+    pool: Mutex<Pool>,
+    verification: Verification,
+}
+
+pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router
+        .route(coordinator, handle_heartbeat)
+        .route(coordinator, handle_body_reports)
+        .route(coordinator, handle_list_accepted)
+        .route(coordinator, verification::handle_lease)
+        .route(coordinator, verification::handle_verdicts)
+}
+
+impl Coordinator {
+    pub(super) async fn lead_when_elected(self: Arc<Self>) -> anyhow::Result<()> {
+        let mut vote = None;
+        loop {
+            let lead = async {
+                if vote.is_some() {
+                    self.clone().lead().await
+                } else {
+                    std::future::pending().await
+                }
+            };
+            vote = tokio::select! {
+                vote = self.replica.wait_for_leadership(vote) => vote,
+                error = lead => return Err(error),
+            };
+            *self.leader.write() = None;
+        }
+    }
+
+    async fn lead(self: Arc<Self>) -> anyhow::Error {
+        while self.replica.catch_up().await.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+        tracing::info!(term = self.replica.get_leadership().0, "leading");
+        let (verification, agreements) = Verification::new();
+        let pool = Mutex::new(Pool::from_view(&self.link.get_state()));
+        let leader = Arc::new(Leader {
+            coordinator: self.clone(),
+            pool,
+            verification,
+        });
+        let mut tasks = Tasks::default();
+        tasks.spawn(leader.clone().keep_time());
+        tasks.spawn(leader.clone().queue_submissions());
+        tasks.spawn(leader.clone().decide_agreements(agreements));
+        tasks.spawn(leader.clone().repair_bodies());
+        tasks.spawn(leader.clone().seal_rounds());
+        *self.leader.write() = Some(leader);
+        tasks.wait_for_failure().await
+    }
+
+    /// Returns the leader's state if this coordinator leads and is not cut off.
+    fn get_leader(&self) -> Result<Arc<Leader>, Status> {
+        let leader = self
+            .leader
+            .read()
+            .clone()
+            .filter(|_| self.replica.has_quorum());
+        leader.ok_or_else(|| to_retry(format!("coordinator {} is not the leader", self.id)))
+    }
+}
+
+impl Leader {
+    /// Commits `command` of round `number`, and retries until it has or the round has ended.
+    async fn commit_persistently(&self, number: u64, command: RoundCommand) {
+        let coordinator = &self.coordinator;
+        while coordinator
+            .replica
+            .commit_as_leader(vec![Command::Round(number, command.clone())])
+            .await
+            .is_err()
+            && coordinator.applied.inspect_round(number, |_| ()).is_some()
+        {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+async fn handle_heartbeat(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    heartbeat: Heartbeat,
+) -> Result<HeartbeatResponse, Status> {
+    let leader = coordinator.get_leader()?;
+    let known_version = heartbeat.exclusions_version;
+    leader
+        .pool
+        .lock()
+        .record_heartbeat(peer.principal, heartbeat);
+    let view = leader.build_view();
+    let state = coordinator.applied.read();
+    // Only operator actions and committee changes alter the exclusions.
+    let version =
+        1 + state.operations.len() as u64 + u64::from(state.committees.get_latest().version);
+    Ok(HeartbeatResponse {
+        view,
+        exclusions: (version > known_version).then(|| (version, state.roster.exclusions.clone())),
+    })
+}
+
+async fn handle_body_reports(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    ReportBodies(reports): ReportBodies,
+) -> Result<u64, Status> {
+    coordinator.get_leader()?;
+    let proposals = reports.into_iter().map(|(round, submission, report)| {
+        coordinator.replica.propose(Command::Round(
+            round,
+            RoundCommand::Body {
+                node: peer.principal,
+                submission,
+                report,
+            },
+        ))
+    });
+    Ok(try_join_all(proposals)
+        .await?
+        .into_iter()
+        .max()
+        .unwrap_or(0))
+}
+
+async fn handle_list_accepted(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: ListAccepted,
+) -> Result<(u32, Vec<SubmissionId>), Status> {
+    coordinator.get_leader()?;
+    let link_state = coordinator.link.get_state();
+    let listed = coordinator.applied.inspect_round(request.round, |round| {
+        let assigned = round
+            .ledger
+            .list_accepted(request.cursor as usize)
+            .filter(|attempt| {
+                link_state
+                    .view
+                    .list_live_holders(&attempt.holders)
+                    .next()
+                    .is_some_and(|holder| holder.endpoint.principal == peer.principal)
+            });
+        (
+            round.ledger.get_accepted_count(),
+            assigned.map(|attempt| attempt.id).collect(),
+        )
+    });
+    listed.ok_or_else(|| to_retry(format!("round {} is not in progress", request.round)))
+}

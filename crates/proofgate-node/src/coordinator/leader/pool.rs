@@ -1,0 +1,198 @@
+//! The nodes that the leader hears from, and the view that it sends back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use proofgate_core::{Principal, Role, state::UploadCondition};
+use proofgate_proto::get_endpoint;
+use proofgate_transport::Endpoint;
+use tokio::time::Instant;
+
+use super::Leader;
+use crate::{
+    link::LinkState,
+    rpc::{Heartbeat, IngestLoad},
+    view::{IngestView, View, is_up},
+};
+
+/// A node that has been silent for this long is no longer listed.
+const FORGET_AFTER: Duration = Duration::from_secs(3_600);
+
+pub(super) struct Pool {
+    started_at: Instant,
+    /// A coordinator appears once for itself and once, as a verifier, for its stand-in.
+    nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Ingest,
+    Verifier,
+}
+
+impl Pool {
+    /// Starts from the previous leader's view, so that nodes count as up while they find this leader.
+    pub fn from_view(link_state: &LinkState) -> Self {
+        let mut pool = Self {
+            started_at: Instant::now(),
+            nodes: BTreeMap::new(),
+        };
+        let create_heartbeat = |incarnation, ingest| Heartbeat {
+            incarnation,
+            ingest,
+            is_overloaded: false,
+            alarms: Vec::new(),
+            exclusions_version: 0,
+        };
+        for ingest in link_state
+            .view
+            .ingest
+            .iter()
+            .filter(|ingest| is_up(ingest.silent_ms))
+        {
+            let load = IngestLoad {
+                address: Some(ingest.endpoint.address.clone()),
+                upload_count: ingest.upload_count,
+                is_backlogged: false,
+            };
+            pool.record_heartbeat(
+                ingest.endpoint.principal,
+                create_heartbeat(ingest.incarnation, Some(load)),
+            );
+        }
+        for &(node, _) in link_state
+            .view
+            .verifiers
+            .iter()
+            .filter(|(_, silent_ms)| is_up(*silent_ms))
+        {
+            pool.record_heartbeat(node, create_heartbeat(0, None));
+        }
+        pool
+    }
+
+    pub fn record_heartbeat(&mut self, node: Principal, heartbeat: Heartbeat) {
+        let kind = if heartbeat.ingest.is_some() && node.role != Role::Verifier {
+            Kind::Ingest
+        } else {
+            Kind::Verifier
+        };
+        self.nodes.insert((node, kind), (Instant::now(), heartbeat));
+        self.nodes
+            .retain(|_, (heard_at, _)| heard_at.elapsed() < FORGET_AFTER);
+    }
+
+    fn list_recent(&self) -> impl Iterator<Item = (Principal, &Heartbeat)> {
+        self.nodes
+            .iter()
+            .filter(|(_, (heard_at, _))| is_up(get_elapsed_ms(*heard_at)))
+            .map(|((node, _), (_, heartbeat))| (*node, heartbeat))
+    }
+
+    pub fn is_any_overloaded(&self) -> bool {
+        self.list_recent()
+            .any(|(node, heartbeat)| node.role == Role::Coordinator && heartbeat.is_overloaded)
+    }
+}
+
+fn get_elapsed_ms(instant: Instant) -> u64 {
+    instant.elapsed().as_millis() as u64
+}
+
+impl Leader {
+    pub(super) fn build_view(&self) -> View {
+        let voters = self.coordinator.replica.list_voters().into_keys().collect();
+        let pool = self.pool.lock();
+        let state = self.coordinator.applied.read();
+        let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
+        let aggregate = state
+            .certificates
+            .last()
+            .and_then(|latest| latest.statement.get_publication())
+            .map(|publication| publication.aggregate);
+        let mut view = View {
+            coordinators: committee.members.iter().map(get_endpoint).collect(),
+            voters,
+            announcement: state.round.as_ref().map(|round| round.announcement.clone()),
+            certified_count: state.certificates.len() as u64,
+            proof_rounds: state
+                .archive
+                .iter()
+                .filter(|round| round.settings.retain_proofs)
+                .map(|round| round.get_number())
+                .collect(),
+            public_blobs: state.list_public_blobs().collect(),
+            latest_blobs: aggregate
+                .into_iter()
+                .chain(state.model.map(|(model_state, _)| model_state.model))
+                .collect(),
+            leader_uptime_ms: get_elapsed_ms(pool.started_at),
+            ..View::default()
+        };
+        for (&(node, kind), (heard_at, heartbeat)) in pool
+            .nodes
+            .iter()
+            .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node))
+        {
+            let silent_ms = get_elapsed_ms(*heard_at);
+            view.alarms.extend(heartbeat.alarms.iter().cloned());
+            match (kind, &heartbeat.ingest) {
+                (Kind::Ingest, Some(load)) => {
+                    let member = view
+                        .coordinators
+                        .iter()
+                        .find(|member| member.principal == node)
+                        .cloned();
+                    let endpoint = member.or_else(|| {
+                        load.address.clone().map(|address| Endpoint {
+                            principal: node,
+                            address,
+                        })
+                    });
+                    let is_drained = exclusions.drained_nodes.contains(&node);
+                    view.ingest.extend(endpoint.map(|endpoint| IngestView {
+                        endpoint,
+                        incarnation: heartbeat.incarnation,
+                        upload_count: load.upload_count,
+                        silent_ms,
+                        is_drained,
+                    }));
+                }
+                _ if node.role == Role::Verifier => view.verifiers.push((node, silent_ms)),
+                _ => {}
+            }
+        }
+        // One verifier beyond the quorum settles a disagreement. A new leader first gives all time to report.
+        let verifier_count = view
+            .verifiers
+            .iter()
+            .filter(|(node, silent_ms)| {
+                is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
+            })
+            .count();
+        let quorum = state
+            .round
+            .as_ref()
+            .map_or(&state.settings, |round| &round.settings)
+            .verdict_quorum as usize;
+        let needs_tie_breaker = self.verification.has_unsettled_dispute();
+        view.needs_stand_ins =
+            (verifier_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
+        view
+    }
+
+    pub(super) fn get_upload_condition(&self) -> UploadCondition {
+        let view = self.build_view();
+        if view.list_upload_targets().len() < view.get_copy_count() {
+            UploadCondition::Unavailable
+        } else if self.pool.lock().list_recent().any(|(_, heartbeat)| {
+            heartbeat
+                .ingest
+                .as_ref()
+                .is_some_and(|load| load.is_backlogged)
+        }) {
+            UploadCondition::Backlog
+        } else {
+            UploadCondition::Normal
+        }
+    }
+}

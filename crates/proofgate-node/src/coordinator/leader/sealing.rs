@@ -1,0 +1,190 @@
+//! Collects the partial sums of a closed round, makes their total durable and seals the round.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use proofgate_core::{
+    Principal, SubmissionId,
+    state::{ClusterState, Phase, Round, RoundCommand},
+};
+use proofgate_proof::{MaskedSum, SumError};
+use proofgate_transport::{Endpoint, Status};
+use tokio::time::sleep;
+
+use super::{Leader, RETRY_DELAY};
+use crate::{
+    node::{run_blocking, to_retry},
+    rpc::SumBodies,
+    view::View,
+};
+
+/// A holder may have to read all of its bodies again. One that goes silent is given up on much sooner.
+const SUM_TIMEOUT: Duration = Duration::from_secs(300);
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The members of each node's partial sum. Together they partition the accepted set.
+type Assignment = BTreeMap<Principal, (Endpoint, Vec<SubmissionId>)>;
+
+impl Leader {
+    pub(super) async fn seal_rounds(self: Arc<Self>) -> Infallible {
+        let coordinator = &self.coordinator;
+        let mut audit_failures = coordinator.audit_failures.subscribe();
+        // The round that this leader has sealed, and the number of failed audits before it did.
+        let mut sealed = (0, 0);
+        loop {
+            let find_unsealed = |state: &ClusterState| {
+                let round = state.round.as_ref()?;
+                let attempt = (
+                    round.get_number(),
+                    coordinator.count_audit_failures(round.get_number()),
+                );
+                // After a failed audit, each holder of a body gets one turn; then the round stalls with its alarm.
+                let needs_recount = round.phase == Phase::Sealed
+                    && (1..=round.committee.get_majority()).contains(&attempt.1)
+                    && attempt != sealed;
+                (round.is_ready_to_seal() || needs_recount).then_some(attempt)
+            };
+            let (number, recount) = tokio::select! {
+                attempt = coordinator.applied.wait_for(find_unsealed) => attempt,
+                _ = audit_failures.changed() => continue,
+            };
+            let mut failed_nodes = BTreeSet::new();
+            while coordinator
+                .applied
+                .inspect_round(number, |round| round.certificate.is_none())
+                == Some(true)
+            {
+                match self.seal_round(number, recount, &mut failed_nodes).await {
+                    Ok(()) => break,
+                    Err(status) => tracing::warn!(
+                        round = number,
+                        cause = status.message(),
+                        "cannot seal the round yet"
+                    ),
+                }
+                sleep(RETRY_DELAY).await;
+            }
+            sealed = (number, recount);
+        }
+    }
+
+    async fn seal_round(
+        &self,
+        number: u64,
+        recount: usize,
+        failed_nodes: &mut BTreeSet<Principal>,
+    ) -> Result<(), Status> {
+        let (coordinator, view) = (&self.coordinator, self.build_view());
+        let planned = coordinator.applied.inspect_round(number, |round| {
+            (
+                round.to_context().parameters,
+                assign_bodies(round, &view, recount, failed_nodes),
+            )
+        });
+        let (parameters, assignment) = planned.ok_or_else(|| to_retry("the round has ended"))?;
+        let assignment = assignment.inspect_err(|_| failed_nodes.clear())?;
+        let participant_count = assignment
+            .values()
+            .map(|(_, submissions)| submissions.len() as u32)
+            .sum();
+        let requests = assignment.into_values().map(async |(holder, submissions)| {
+            let request = SumBodies {
+                round: number,
+                submissions,
+                is_recount: recount > 0,
+            };
+            let decode = async |bytes: Bytes| {
+                run_blocking(move || MaskedSum::decode(&parameters, &bytes))
+                    .await
+                    .map_err(|error: SumError| to_retry(error))
+            };
+            let partial_sum =
+                async { decode(self.fetch_partial_sum(&holder, request).await?).await };
+            partial_sum
+                .await
+                .map_err(|status| (holder.principal, status))
+        });
+        let partial_sums = try_join_all(requests).await.map_err(|(node, status)| {
+            failed_nodes.insert(node);
+            status
+        })?;
+        let total = run_blocking(move || {
+            let mut total = MaskedSum::new(&parameters);
+            partial_sums
+                .iter()
+                .for_each(|partial_sum| total.merge(partial_sum));
+            total.encode()
+        });
+        let masked_sum = coordinator.replicate_blob(total.await.into()).await?;
+        self.commit_persistently(
+            number,
+            RoundCommand::Seal {
+                participant_count,
+                masked_sum,
+            },
+        )
+        .await;
+        Ok(())
+    }
+
+    async fn fetch_partial_sum(
+        &self,
+        holder: &Endpoint,
+        request: SumBodies,
+    ) -> Result<Bytes, Status> {
+        let goes_down = async {
+            while self
+                .build_view()
+                .find_live_ingest(holder.principal)
+                .is_some()
+            {
+                sleep(LIVENESS_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            response = self.coordinator.node.client.call(holder, request, SUM_TIMEOUT) => {
+                response?.map_err(|missing| to_retry(format!("{holder} lacks {} bodies", missing.len())))
+            }
+            () = goes_down => Err(to_retry(format!("{holder} is down"))),
+        }
+    }
+}
+
+/// Assigns each accepted body to its first holder that is up and has not failed. Recount `n` starts at holder `n`.
+fn assign_bodies(
+    round: &Round,
+    view: &View,
+    recount: usize,
+    failed_nodes: &BTreeSet<Principal>,
+) -> Result<Assignment, Status> {
+    let mut assignment = Assignment::new();
+    for attempt in round.ledger.list_accepted(0) {
+        let usable = || {
+            view.list_live_holders(&attempt.holders)
+                .filter(|holder| !failed_nodes.contains(&holder.endpoint.principal))
+        };
+        let holder = recount
+            .checked_rem(usable().count())
+            .and_then(|index| usable().nth(index));
+        let endpoint = &holder
+            .ok_or_else(|| {
+                to_retry(format!(
+                    "no holder of the body of bank {} is up",
+                    attempt.id.bank
+                ))
+            })?
+            .endpoint;
+        assignment
+            .entry(endpoint.principal)
+            .or_insert_with(|| (endpoint.clone(), Vec::new()))
+            .1
+            .push(attempt.id);
+    }
+    Ok(assignment)
+}

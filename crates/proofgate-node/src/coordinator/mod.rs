@@ -1,0 +1,195 @@
+//! The coordinator. Each of its tasks reads the applied state, does what is missing and proposes a
+//! command that is harmless when repeated, so none needs a recovery procedure.
+
+mod bank_api;
+mod blobs;
+mod endorser;
+mod finalizer;
+mod intake;
+mod keys;
+mod leader;
+mod mask_sums;
+mod operator_api;
+mod rejoin;
+mod stand_in;
+mod status;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+pub use keys::create_wrapping_key;
+use parking_lot::RwLock;
+use proofgate_core::{CoordinatorId, Member, Role, state::Attestation};
+use proofgate_proto::get_endpoint;
+use proofgate_transport::{Endpoint, Router};
+use tokio::sync::watch;
+
+use self::{blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader, mask_sums::MaskSums};
+use crate::{
+    NodeConfig,
+    ingest::Ingest,
+    link::Link,
+    node::{Node, Tasks, check_not_revoked},
+    raft::{AppliedState, Replica, format_disk},
+};
+
+/// The pause before a task repeats a step that failed.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Creates the storage of a founding coordinator. Call it once, before the first start.
+pub fn format_coordinator(config: &NodeConfig) -> anyhow::Result<()> {
+    format_disk(&*Node::load(config.clone(), Role::Coordinator)?)
+}
+
+/// Runs a coordinator until SIGTERM or SIGINT, after which a leader hands over, or a fatal error.
+pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
+    let node = Node::load_file(config_path, Role::Coordinator)?;
+    let id = CoordinatorId(node.principal.id);
+    let keys = KeyRing::load(&node.config.identity_directory)?;
+    let founder = node
+        .consortium
+        .coordinators
+        .iter()
+        .find(|member| member.id == id);
+    if let Some(member) = founder {
+        check_member(&node, &keys, member).with_context(|| {
+            format!(
+                "coordinator {id} differs from its entry in {}",
+                node.config.consortium.display()
+            )
+        })?;
+    }
+    let (listener, link, mut tasks) = (
+        node.bind_listener()?,
+        Link::new(node.clone()),
+        Tasks::default(),
+    );
+    // The leader takes a coordinator's address from the committee.
+    let ingest = Ingest::start(&node, &link, None, &mut tasks)?;
+    let replica = Replica::start(&node).await?;
+    let coordinator = Arc::new(Coordinator {
+        id,
+        node: node.clone(),
+        link: link.clone(),
+        applied: replica.applied.clone(),
+        replica: replica.clone(),
+        blobs: BlobStore::open(&node.config.data_directory)?,
+        keys,
+        intake: Intake::default(),
+        mask_sums: MaskSums::default(),
+        attestation: watch::Sender::new(None),
+        audit_failures: watch::Sender::new((0, 0)),
+        leader: RwLock::default(),
+    });
+    let monitored = Arc::downgrade(&coordinator);
+    _ = node
+        .monitor
+        .status_source
+        .set(Box::new(move || Some(monitored.upgrade()?.get_status())));
+
+    tasks.spawn_fallible(replica.clone().wait_for_failure());
+    tasks.spawn_fallible(coordinator.clone().maintain_vote());
+    tasks.spawn_fallible(coordinator.clone().lead_when_elected());
+    tasks.spawn(replica.clone().take_snapshots());
+    tasks.spawn(coordinator.clone().offer_subset_keys());
+    tasks.spawn(coordinator.clone().sum_masks());
+    tasks.spawn(coordinator.clone().finalize_rounds());
+    tasks.spawn(coordinator.clone().endorse_statements());
+    tasks.spawn(coordinator.clone().maintain_blobs());
+    tasks.spawn(coordinator.clone().watch_scheduling_delay());
+    tasks.spawn(
+        coordinator
+            .clone()
+            .supervise_stand_in(config_path.to_owned()),
+    );
+    let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(Router::new())));
+    let applied = replica.applied.clone();
+    tasks.serve(&node, listener, router, move |peer| {
+        check_not_revoked(&applied.read().roster.exclusions, peer)
+    });
+    tasks.spawn(
+        link.send_heartbeats(move || (Some(ingest.get_load()), coordinator.intake.is_overloaded())),
+    );
+
+    node.run_until_signal(&mut tasks).await?;
+    replica.hand_over().await;
+    Ok(())
+}
+
+/// Checks that the keys of this coordinator are those that the committee lists for it.
+fn check_member(node: &Node, keys: &KeyRing, member: &Member) -> anyhow::Result<()> {
+    let (signing_key, wrapping_key) = (node.identity.public_key(), keys.get_wrapping_key());
+    ensure!(
+        member.signing_key == signing_key,
+        "expected signing_key {}, found {signing_key}",
+        member.signing_key
+    );
+    ensure!(
+        member.wrapping_key == wrapping_key,
+        "expected wrapping_key {}, found {wrapping_key}",
+        member.wrapping_key
+    );
+    Ok(())
+}
+
+struct Coordinator {
+    id: CoordinatorId,
+    node: Arc<Node>,
+    link: Arc<Link>,
+    replica: Arc<Replica>,
+    applied: Arc<AppliedState>,
+    blobs: Arc<BlobStore>,
+    keys: KeyRing,
+    intake: Intake,
+    mask_sums: MaskSums,
+    /// The latest round that this coordinator has audited and stored, with its result.
+    attestation: watch::Sender<Option<(u64, Attestation)>>,
+    /// The latest round whose audit failed here, and how often.
+    audit_failures: watch::Sender<(u64, usize)>,
+    /// Set while this coordinator leads.
+    leader: RwLock<Option<Arc<Leader>>>,
+}
+
+impl Coordinator {
+    fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        let router = router
+            .route(self, intake::handle_commit)
+            .route(self, intake::handle_submit)
+            .route(self, intake::handle_flush)
+            .route(self, keys::handle_claims)
+            .route(self, mask_sums::handle_release)
+            .route(self, blobs::handle_read)
+            .route(self, blobs::handle_store);
+        leader::add_routes(
+            operator_api::add_routes(bank_api::add_routes(router, self), self),
+            self,
+        )
+    }
+
+    /// Lists the other members of the latest committee.
+    fn list_peers(&self) -> Vec<Endpoint> {
+        self.applied
+            .read()
+            .committees
+            .get_latest()
+            .members
+            .iter()
+            .filter(|member| member.id != self.id)
+            .map(get_endpoint)
+            .collect()
+    }
+
+    /// Orders `members` by whether they are up, and otherwise from index `rotation` on.
+    fn order_members(&self, members: &[&Member], rotation: usize) -> Vec<Endpoint> {
+        let mut endpoints: Vec<_> = members.iter().copied().map(get_endpoint).collect();
+        endpoints.rotate_left(rotation % members.len());
+        let link_state = self.link.get_state();
+        endpoints.sort_by_key(|endpoint| {
+            link_state
+                .view
+                .find_live_ingest(endpoint.principal)
+                .is_none()
+        });
+        endpoints
+    }
+}

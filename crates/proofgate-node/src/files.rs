@@ -1,0 +1,49 @@
+//! Durable file operations.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
+
+/// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
+pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+    let mut file = tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .tempfile_in(get_parent(path))?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
+    sync_parent(path)
+}
+
+const TEMPORARY_PREFIX: &str = ".partial-";
+
+/// Creates `directory` durably, and removes what interrupted calls of [`write_durably`] left in it.
+pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    sync_parent(directory)?;
+    let partial = list_file_names(directory)?
+        .into_iter()
+        .filter(|name| name.starts_with(TEMPORARY_PREFIX));
+    partial
+        .into_iter()
+        .try_for_each(|name| fs::remove_file(directory.join(name)))
+}
+
+/// Makes the creation or renaming of `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+pub(crate) fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(directory)?
+        .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+        .collect()
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
+}

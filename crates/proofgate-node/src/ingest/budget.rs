@@ -1,0 +1,161 @@
+//! Bounds the memory of bodies in transit, and takes it back from streams that are too slow.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::state::MIN_UPLOAD_RATE;
+use proofgate_transport::{ChunkReader, Status};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout},
+};
+
+/// After this long in the queue, the sender is told to try another node.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that a stream gets before its rate counts.
+const RATE_GRACE: Duration = Duration::from_secs(2);
+const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A backlog is reported for this long after the latest wait.
+const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
+
+pub(super) struct Budget {
+    kibibytes: Arc<Semaphore>,
+    capacity_kib: u32,
+    /// The streams that wait for memory or hold it.
+    stream_count: Arc<AtomicU32>,
+    waiting_count: Arc<AtomicU32>,
+    last_delay: Mutex<Option<Instant>>,
+}
+
+/// The memory of one body. It is returned on drop.
+pub(super) struct Reservation {
+    _permit: OwnedSemaphorePermit,
+    _stream: CountGuard,
+}
+
+impl Budget {
+    pub fn new(mebibytes: u32) -> Self {
+        let capacity_kib = mebibytes * 1_024;
+        let kibibytes = Arc::new(Semaphore::new(capacity_kib as usize));
+        Self {
+            kibibytes,
+            capacity_kib,
+            stream_count: Arc::default(),
+            waiting_count: Arc::default(),
+            last_delay: Mutex::default(),
+        }
+    }
+
+    pub fn count_streams(&self) -> u32 {
+        self.stream_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the service is making uploads wait.
+    pub fn is_backlogged(&self) -> bool {
+        self.waiting_count.load(Ordering::Relaxed) > 0
+            || self
+                .last_delay
+                .lock()
+                .is_some_and(|instant| instant.elapsed() < BACKLOG_MEMORY)
+    }
+
+    /// Notes that the service has delayed an upload.
+    pub fn record_delay(&self) {
+        *self.last_delay.lock() = Some(Instant::now());
+    }
+
+    /// Reserves memory, then reads exactly `length` bytes from `chunks`.
+    pub async fn receive(
+        &self,
+        mut chunks: ChunkReader,
+        length: usize,
+    ) -> Result<(Bytes, Reservation), Status> {
+        let reservation = self.reserve(length).await?;
+        let mut body = Vec::with_capacity(length);
+        let (start, mut last_chunk) = (Instant::now(), Instant::now());
+        loop {
+            match timeout(RATE_CHECK_INTERVAL, chunks.read_chunk())
+                .await
+                .ok()
+                .transpose()?
+            {
+                Some(Some(chunk)) if body.len() + chunk.len() <= length => {
+                    body.extend_from_slice(&chunk);
+                    last_chunk = Instant::now();
+                }
+                Some(None) if body.len() == length => return Ok((body.into(), reservation)),
+                Some(Some(_)) => {
+                    return Err(Status::out_of_range(format!(
+                        "the body is longer than the announced {length} bytes"
+                    )));
+                }
+                Some(None) => {
+                    return Err(Status::out_of_range(format!(
+                        "the body ended after {} of {length} bytes",
+                        body.len()
+                    )));
+                }
+                None => {}
+            }
+            let allowance =
+                RATE_GRACE + Duration::from_secs_f64(body.len() as f64 / MIN_UPLOAD_RATE as f64);
+            let is_contended = self.waiting_count.load(Ordering::Relaxed) > 0;
+            if (is_contended && start.elapsed() > allowance) || last_chunk.elapsed() > IDLE_TIMEOUT
+            {
+                return Err(Status::deadline_exceeded(format!(
+                    "the upload is slower than {MIN_UPLOAD_RATE} bytes per second"
+                )));
+            }
+        }
+    }
+
+    async fn reserve(&self, length: usize) -> Result<Reservation, Status> {
+        let stream = CountGuard::new(&self.stream_count);
+        let needed_kib = (length.div_ceil(1_024) as u32).min(self.capacity_kib);
+        if let Ok(permit) = self.kibibytes.clone().try_acquire_many_owned(needed_kib) {
+            return Ok(Reservation {
+                _permit: permit,
+                _stream: stream,
+            });
+        }
+        let _waiting = CountGuard::new(&self.waiting_count);
+        let permit = timeout(
+            QUEUE_TIMEOUT,
+            self.kibibytes.clone().acquire_many_owned(needed_kib),
+        )
+        .await;
+        self.record_delay();
+        let permit = permit
+            .ok()
+            .and_then(Result::ok)
+            .ok_or_else(|| Status::resource_exhausted("this node is busy with other uploads"))?;
+        Ok(Reservation {
+            _permit: permit,
+            _stream: stream,
+        })
+    }
+}
+
+/// Adds one to a counter for as long as it lives.
+pub(super) struct CountGuard(Arc<AtomicU32>);
+
+impl CountGuard {
+    pub fn new(count: &Arc<AtomicU32>) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count.clone())
+    }
+}
+
+impl Drop for CountGuard {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}

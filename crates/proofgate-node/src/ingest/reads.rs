@@ -1,0 +1,130 @@
+//! Serves proofs to verifiers and auditors, and models to banks.
+
+use std::{convert::Infallible, sync::Arc};
+
+use bytes::Bytes;
+use proofgate_core::{BlobRef, Body, Refusal, SubmissionId};
+use proofgate_proof::project;
+use proofgate_proto::{
+    bank::{ReadBlob, ReadProof},
+    download_blob,
+};
+use proofgate_transport::{Peer, Status};
+
+use super::{Ingest, store::RoundBodies};
+use crate::{
+    blob_cache::slice_range,
+    node::{run_blocking, to_retry},
+    rpc::{FetchProofs, FetchedProof},
+};
+
+pub(super) async fn handle_fetch(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    fetch: FetchProofs,
+) -> Result<Vec<Option<FetchedProof>>, Status> {
+    let bodies = ingest.open_round(fetch.round).await?;
+    let ids = fetch.submissions.clone();
+    let proofs: Vec<_> = ingest
+        .read_bodies(move || ids.into_iter().map(|id| read_proof(&bodies, id)).collect())
+        .await;
+    let missing: Vec<_> = fetch
+        .submissions
+        .iter()
+        .zip(&proofs)
+        .filter(|(_, proof)| proof.is_none())
+        .map(|(&id, _)| id)
+        .collect();
+    ingest.report_lost(fetch.round, &missing).await;
+    Ok(proofs)
+}
+
+fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
+    let (_, body) = bodies.read(id)?;
+    let parameters = &bodies.context.parameters;
+    let (head, masked_update) = body.split_at(Body::get_proof_end(parameters));
+    let (commitment, proof) = head.split_at(parameters.commitment_len());
+    let projection = project(&bodies.context, id.bank.0, commitment, proof, masked_update)
+        .map_err(Refusal::from);
+    Some(FetchedProof {
+        bytes: Bytes::copy_from_slice(head),
+        projection,
+    })
+}
+
+pub(super) async fn handle_read_proof(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    ReadProof { round, submission }: ReadProof,
+) -> Result<Bytes, Status> {
+    let store = ingest.store.clone();
+    let proof = ingest
+        .read_bodies(move || store.read_proof(round, submission))
+        .await
+        .map_err(to_retry)?;
+    proof.ok_or_else(|| {
+        Status::not_found(format!(
+            "this node stores no proof of bank {} in round {round}",
+            submission.bank
+        ))
+    })
+}
+
+pub(super) async fn handle_read_blob(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    ReadBlob { blob, offset }: ReadBlob,
+) -> Result<Bytes, Status> {
+    let is_public = ingest
+        .link
+        .wait_for_state(|state| state.view.public_blobs.contains(&blob))
+        .await
+        .is_some();
+    if !is_public {
+        return Err(Status::not_found(format!(
+            "blob {} is not published or no longer retained",
+            blob.hash
+        )));
+    }
+    slice_range(&ingest.get_blob(blob).await?, offset)
+}
+
+impl Ingest {
+    /// Runs `read`, which holds one body in memory at a time, once a core is free.
+    async fn read_bodies<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
+        let permit = self.readers.clone().acquire_owned().await;
+        run_blocking(move || (read(), permit).0).await
+    }
+
+    /// Returns `blob`. Its download goes on if the caller goes away, since other banks wait for it.
+    async fn get_blob(self: Arc<Self>, blob: BlobRef) -> Result<Bytes, Status> {
+        let load = tokio::spawn(async move {
+            let download = async {
+                let mut sources = self.link.get_state().view.coordinators.clone();
+                let first_source = self.node.principal.id as usize % sources.len();
+                sources.rotate_left(first_source);
+                download_blob(&self.node.client, &sources, blob).await
+            };
+            self.blobs.get_or_load(blob, download).await
+        });
+        load.await.map_err(to_retry)?
+    }
+
+    /// Downloads each new aggregate and model before the banks ask for them.
+    pub(super) async fn prefetch_blobs(self: Arc<Self>) -> Infallible {
+        let (mut states, mut prefetched) = (self.link.subscribe(), Vec::new());
+        loop {
+            let changed = states
+                .wait_for(|state| state.view.latest_blobs != prefetched)
+                .await;
+            prefetched = changed
+                .expect("the link holds the sender")
+                .view
+                .latest_blobs
+                .clone();
+            for &blob in &prefetched {
+                _ = self.clone().get_blob(blob).await;
+            }
+        }
+    }
+}

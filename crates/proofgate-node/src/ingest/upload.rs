@@ -1,0 +1,124 @@
+//! Receives bodies from banks and from other ingest roles.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use proofgate_core::{
+    Body, Header, Principal, Refusal,
+    state::{BodyReport, Holder, MAX_ATTEMPTS},
+};
+use proofgate_proto::bank::{Upload, Uploaded};
+use proofgate_transport::{ChunkReader, Peer, Status};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::{Ingest, store::RoundBodies};
+use crate::{
+    node::{run_blocking, to_retry},
+    rpc::StoreReplica,
+};
+
+/// Storing a received body for longer than this counts as a backlog, which pauses the body window.
+const SLOW_STORE: Duration = Duration::from_millis(500);
+
+pub(super) async fn handle_upload(
+    ingest: Arc<Ingest>,
+    peer: Peer,
+    upload: Upload,
+    chunks: ChunkReader,
+) -> Result<Uploaded, Status> {
+    let header = upload.header;
+    if Principal::from(header.bank) != peer.principal {
+        return Err(Status::permission_denied(format!(
+            "the header is of bank {}; the caller is {}",
+            header.bank, peer.principal
+        )));
+    }
+    let bodies = ingest.open_round_for(&header).await?;
+    let length = Body::get_length(&bodies.context.parameters);
+    if let Err(refusal) = Refusal::check_length("body", length, upload.length) {
+        return Err(ingest.report_mismatch(&header, refusal).await);
+    }
+    // Replacing the bank's sender drops the previous one, which ends the previous upload.
+    let (sender, superseded) = oneshot::channel();
+    ingest.bank_uploads.lock().insert(header.bank, sender);
+    let (body, reservation) = tokio::select! {
+        received = ingest.upload_budget.receive(chunks, length) => received?,
+        _ = superseded => return Err(Status::aborted("a newer upload of this bank replaced this one")),
+    };
+    // A received body is stored even if the bank disconnects.
+    let monitored = ingest.clone();
+    let mut storing = tokio::spawn(async move {
+        if let Err(refusal) = check_body(&bodies, &header, &body).await {
+            return Err(ingest.report_mismatch(&header, refusal).await);
+        }
+        let holders = ingest.store_copies(&bodies, &header, body, &[]).await?;
+        drop(reservation);
+        let log_index = ingest
+            .report_body(
+                header.round,
+                header.compute_id(),
+                BodyReport::Stored(holders),
+            )
+            .await?;
+        Ok(Uploaded { log_index })
+    });
+    loop {
+        match timeout(SLOW_STORE, &mut storing).await {
+            Ok(result) => return result.map_err(to_retry)?,
+            Err(_elapsed) => monitored.upload_budget.record_delay(),
+        }
+    }
+}
+
+pub(super) async fn handle_replica(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    StoreReplica(header): StoreReplica,
+    chunks: ChunkReader,
+) -> Result<Holder, Status> {
+    let bodies = ingest.open_round_for(&header).await?;
+    let (body, _reservation) = ingest
+        .replica_budget
+        .receive(chunks, Body::get_length(&bodies.context.parameters))
+        .await?;
+    check_body(&bodies, &header, &body)
+        .await
+        .map_err(|refusal| Status::data_loss(refusal.to_string()))?;
+    bodies.store(header, body).await?;
+    Ok(ingest.get_holder())
+}
+
+async fn check_body(bodies: &RoundBodies, header: &Header, body: &Bytes) -> Result<(), Refusal> {
+    let (parameters, header, body) = (bodies.context.parameters, header.clone(), body.clone());
+    run_blocking(move || header.open_body(&parameters, &body).map(drop)).await
+}
+
+impl Ingest {
+    /// Opens the round of `header`. A bank can fill no more of the disk than its attempts allow.
+    async fn open_round_for(&self, header: &Header) -> Result<Arc<RoundBodies>, Status> {
+        let bodies = self.open_round(header.round).await?;
+        if bodies.segment.count_records(header.bank) >= MAX_ATTEMPTS as usize
+            && !bodies.segment.contains(header.compute_id())
+        {
+            return Err(Status::resource_exhausted(format!(
+                "a node stores {MAX_ATTEMPTS} bodies per bank and round at most"
+            )));
+        }
+        Ok(bodies)
+    }
+
+    async fn report_mismatch(&self, header: &Header, refusal: Refusal) -> Status {
+        let message = refusal.to_string();
+        match self
+            .report_body(
+                header.round,
+                header.compute_id(),
+                BodyReport::Mismatch(Box::new(refusal)),
+            )
+            .await
+        {
+            Ok(_) => Status::invalid_argument(message),
+            Err(status) => status,
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! The nodes of proofgate: coordinator, ingest and verifier. `docs/architecture.md` describes them.
+
+mod batcher;
+mod blob_cache;
+mod config;
+mod coordinator;
+mod files;
+mod ingest;
+mod link;
+mod monitor;
+mod node;
+mod raft;
+pub mod rpc;
+mod verifier;
+mod view;
+
+pub use config::NodeConfig;
+pub use coordinator::{create_wrapping_key, format_coordinator, run_coordinator};
+pub use ingest::run_ingest;
+pub use verifier::{run_stand_in, run_verifier};

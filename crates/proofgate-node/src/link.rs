@@ -1,0 +1,231 @@
+//! A node's link to the leader: it finds the leader, sends heartbeats and holds the latest view.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+use proofgate_core::state::Exclusions;
+use proofgate_proof::RoundContext;
+use proofgate_proto::{call_hedged, get_endpoint};
+use proofgate_transport::{Endpoint, Peer, Rpc, Status};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    node::{Node, check_not_revoked},
+    rpc::{Heartbeat, IngestLoad},
+    view::View,
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between heartbeats, however often a fresh view is requested.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The silence of the leader after which the other coordinators are asked too.
+const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(300);
+const LEADER_SEARCH_INTERVAL: Duration = Duration::from_millis(30);
+const LEADER_SEARCH_ATTEMPTS: usize = 40;
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The latest view, with what follows from it.
+#[derive(Default)]
+pub(crate) struct LinkState {
+    pub view: View,
+    /// The public inputs of the round that is not yet certified.
+    pub context: Option<Arc<RoundContext>>,
+    pub received_at: Option<Instant>,
+}
+
+impl LinkState {
+    pub fn is_fresh(&self) -> bool {
+        self.received_at
+            .is_some_and(|instant| instant.elapsed() < HEARTBEAT_TIMEOUT)
+    }
+}
+
+pub(crate) struct Link {
+    node: Arc<Node>,
+    state: watch::Sender<Arc<LinkState>>,
+    leader: watch::Sender<Option<Endpoint>>,
+    /// The exclusions and their version; `None` until the first heartbeat succeeds.
+    exclusions: RwLock<Option<(u64, Exclusions)>>,
+    refresh: Notify,
+}
+
+impl Link {
+    /// Creates a link that looks for the leader among the founding coordinators.
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        let view = View {
+            coordinators: node
+                .consortium
+                .coordinators
+                .iter()
+                .map(get_endpoint)
+                .collect(),
+            ..View::default()
+        };
+        let state = watch::Sender::new(Arc::new(LinkState {
+            view,
+            ..LinkState::default()
+        }));
+        Arc::new(Self {
+            node,
+            state,
+            leader: watch::Sender::new(None),
+            exclusions: RwLock::default(),
+            refresh: Notify::new(),
+        })
+    }
+
+    pub fn get_state(&self) -> Arc<LinkState> {
+        self.state.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<LinkState>> {
+        self.state.subscribe()
+    }
+
+    /// Denies a revoked peer, and every peer until the revocations are known.
+    pub fn authorize(&self, peer: &Peer) -> Result<(), Status> {
+        match &*self.exclusions.read() {
+            Some((_, exclusions)) => check_not_revoked(exclusions, peer),
+            None => Err(Status::unavailable(
+                "this node has not reached the leader yet",
+            )),
+        }
+    }
+
+    /// Returns the first state for which `is_recent` holds, asking the leader at once if needed.
+    pub async fn wait_for_state(
+        &self,
+        is_recent: impl Fn(&LinkState) -> bool,
+    ) -> Option<Arc<LinkState>> {
+        let mut states = self.subscribe();
+        if !is_recent(&states.borrow()) {
+            self.refresh.notify_one();
+        }
+        Some(
+            timeout(VIEW_TIMEOUT, states.wait_for(|state| is_recent(state)))
+                .await
+                .ok()?
+                .ok()?
+                .clone(),
+        )
+    }
+
+    /// Returns the public inputs of `round` if it is in progress.
+    pub async fn get_context(&self, round: u64) -> Result<Arc<RoundContext>, Status> {
+        let is_recent = |state: &LinkState| {
+            state.view.certified_count >= round
+                || state
+                    .context
+                    .as_ref()
+                    .is_some_and(|context| context.round == round)
+        };
+        let context = self
+            .wait_for_state(is_recent)
+            .await
+            .and_then(|state| state.context.clone());
+        context
+            .filter(|context| context.round == round)
+            .ok_or_else(|| {
+                Status::unavailable(format!(
+                    "round {round} is not in progress on {}",
+                    self.node.principal
+                ))
+            })
+    }
+
+    /// Calls the leader. The call ends early if another coordinator becomes the leader.
+    pub async fn call_leader<R: Rpc>(
+        &self,
+        request: R,
+        call_timeout: Duration,
+    ) -> Result<R::Response, Status> {
+        let mut leaders = self.leader.subscribe();
+        let leader = leaders
+            .borrow_and_update()
+            .clone()
+            .ok_or_else(|| Status::unavailable("no leader is known"))?;
+        tokio::select! {
+            result = self.node.client.call(&leader, request, call_timeout) => result,
+            _ = leaders.changed() => Err(Status::unavailable("the leader changed")),
+        }
+    }
+
+    /// Sends heartbeats. `get_load` returns the load of the ingest role, and whether a coordinator is overloaded.
+    pub async fn send_heartbeats(
+        self: Arc<Self>,
+        get_load: impl Fn() -> (Option<IngestLoad>, bool),
+    ) -> Infallible {
+        loop {
+            let (ingest, is_overloaded) = get_load();
+            let heartbeat = Heartbeat {
+                incarnation: self.node.incarnation,
+                ingest,
+                is_overloaded,
+                alarms: self.node.monitor.list_alarms(),
+                exclusions_version: self
+                    .exclusions
+                    .read()
+                    .as_ref()
+                    .map_or(0, |(version, _)| *version),
+            };
+            if let Err(status) = self.send_heartbeat(heartbeat).await {
+                tracing::warn!(cause = status.message(), "no leader answered the heartbeat");
+            }
+            sleep(MIN_HEARTBEAT_INTERVAL).await;
+            _ = timeout(
+                HEARTBEAT_INTERVAL - MIN_HEARTBEAT_INTERVAL,
+                self.refresh.notified(),
+            )
+            .await;
+        }
+    }
+
+    async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
+        let leader = self.leader.borrow().clone();
+        let coordinators = self.get_state().view.coordinators.clone();
+        let candidates: Vec<_> = leader
+            .into_iter()
+            .chain(coordinators.into_iter().cycle())
+            .take(LEADER_SEARCH_ATTEMPTS)
+            .collect();
+        let mut attempts = Vec::new();
+        for (index, endpoint) in candidates.into_iter().enumerate() {
+            let heartbeat = &heartbeat;
+            attempts.push(async move {
+                if index > 0 {
+                    sleep(LEADER_SEARCH_INTERVAL).await;
+                }
+                let response = self
+                    .node
+                    .client
+                    .call(&endpoint, heartbeat.clone(), HEARTBEAT_TIMEOUT)
+                    .await?;
+                Ok((endpoint, response))
+            });
+        }
+        let result = call_hedged(attempts, 1, LEADER_SEARCH_DELAY).await;
+        self.node.monitor.set_connected(result.is_ok());
+        let (leader, response) = result?.remove(0);
+        if response.exclusions.is_some() {
+            *self.exclusions.write() = response.exclusions;
+        }
+        self.leader
+            .send_if_modified(|known| known.replace(leader.clone()) != Some(leader));
+        let view = response.view;
+        let context = view
+            .announcement
+            .as_ref()
+            .and_then(|announcement| announcement.statement.to_context().ok())
+            .map(Arc::new);
+        self.state.send_replace(Arc::new(LinkState {
+            view,
+            context,
+            received_at: Some(Instant::now()),
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,156 @@
+//! What every node process has: its configuration, identity, connections and monitor.
+
+use std::{convert::Infallible, fmt::Display, path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use futures::FutureExt;
+use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
+use proofgate_proto::load_consortium;
+use proofgate_transport::{Client, Identity, Peer, Router, Status};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+
+use crate::{NodeConfig, monitor::Monitor};
+
+pub(crate) struct Node {
+    pub config: NodeConfig,
+    pub consortium: Consortium,
+    pub identity: Identity,
+    pub principal: Principal,
+    /// Random for each start of the process.
+    pub incarnation: u64,
+    pub client: Client,
+    pub monitor: Arc<Monitor>,
+}
+
+impl Node {
+    /// Loads the files that `config` names. The certificate must be for `role`.
+    pub fn load(config: NodeConfig, role: Role) -> anyhow::Result<Arc<Self>> {
+        let consortium = load_consortium(&config.consortium)?;
+        let identity = Identity::load(&config.identity_directory)?;
+        let principal = identity.principal();
+        ensure!(
+            principal.role == role,
+            "the certificate in {} is for {principal}; expected the role {}",
+            config.identity_directory.display(),
+            role.as_str()
+        );
+        let client = Client::new(&identity, config.proxy.as_deref());
+        let monitor = Arc::new(Monitor::new(principal));
+        Ok(Arc::new(Self {
+            config,
+            consortium,
+            identity,
+            principal,
+            incarnation: rand::random(),
+            client,
+            monitor,
+        }))
+    }
+
+    pub fn load_file(config_path: &Path, role: Role) -> anyhow::Result<Arc<Self>> {
+        Self::load(NodeConfig::load(config_path)?, role)
+    }
+
+    pub fn bind_listener(&self) -> anyhow::Result<TcpListener> {
+        let address = self.config.get_listen_address()?;
+        proofgate_transport::bind(address).with_context(|| format!("cannot listen on {address}"))
+    }
+
+    /// Serves the monitor, if it is configured, and runs `tasks` until one fails or a signal arrives.
+    pub async fn run_until_signal(&self, tasks: &mut Tasks) -> anyhow::Result<()> {
+        if let Some(address) = self.config.monitor_address {
+            tasks.spawn_fallible(crate::monitor::serve(address, self.monitor.clone()));
+        }
+        tracing::info!(node = %self.principal, "started");
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
+        tokio::select! {
+            error = tasks.wait_for_failure() => Err(error),
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    }
+}
+
+/// Background tasks that never end by themselves. Dropping the set cancels them.
+#[derive(Default)]
+pub(crate) struct Tasks(JoinSet<anyhow::Error>);
+
+impl Tasks {
+    pub fn spawn(&mut self, task: impl Future<Output = Infallible> + Send + 'static) {
+        self.0.spawn(async { match task.await {} });
+    }
+
+    pub fn spawn_fallible<T>(
+        &mut self,
+        task: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+    ) {
+        self.0.spawn(async {
+            task.await
+                .err()
+                .unwrap_or_else(|| anyhow::anyhow!("a background task ended"))
+        });
+    }
+
+    /// Serves `router` to the peers that `authorize` admits.
+    pub fn serve(
+        &mut self,
+        node: &Node,
+        listener: TcpListener,
+        router: Router,
+        authorize: impl Fn(&Peer) -> Result<(), Status> + Send + Sync + 'static,
+    ) {
+        let authorizer = Arc::new(move |peer: &Peer, _: &'static str| authorize(peer));
+        let server = proofgate_transport::serve(
+            listener,
+            node.identity.clone(),
+            router,
+            node.config.bank_limits.clone(),
+            authorizer,
+        );
+        self.spawn_fallible(server.map(Ok));
+    }
+
+    pub async fn wait_for_failure(&mut self) -> anyhow::Error {
+        match self.0.join_next().await {
+            Some(result) => result.unwrap_or_else(anyhow::Error::from),
+            None => std::future::pending().await,
+        }
+    }
+}
+
+/// Runs CPU-bound or blocking `work` off the threads that serve RPCs and Raft.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work)
+        .await
+        .map_err(tokio::task::JoinError::try_into_panic)
+    {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Turns a failure of this node into the status that asks the caller to retry.
+pub(crate) fn to_retry(cause: impl Display) -> Status {
+    Status::unavailable(format!("{cause:#}"))
+}
+
+pub(crate) fn check_not_revoked(exclusions: &Exclusions, peer: &Peer) -> Result<(), Status> {
+    if exclusions.is_revoked(peer.principal, peer.public_key) {
+        return Err(Status::permission_denied(format!(
+            "{} with key {} is revoked",
+            peer.principal, peer.public_key
+        )));
+    }
+    Ok(())
+}

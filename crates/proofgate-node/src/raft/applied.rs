@@ -1,0 +1,160 @@
+//! The applied state, and the ways to wait for it to change.
+
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use proofgate_core::{
+    BankId,
+    state::{Changes, ClusterState, MAX_TICK_MS, Round},
+};
+use proofgate_transport::Status;
+use tokio::{
+    sync::{Notify, futures::Notified, watch},
+    time::{Instant, timeout},
+};
+
+/// Thousands of banks wait at once, so an entry wakes only the shards of the banks that it concerns.
+const BANK_SHARD_COUNT: usize = 1 << 15;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The numbers of the latest announced round and of the latest certified round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Milestone {
+    pub announced: u64,
+    pub certified: u64,
+}
+
+pub(crate) struct AppliedState {
+    state: RwLock<ClusterState>,
+    index: watch::Sender<u64>,
+    milestone: watch::Sender<Milestone>,
+    bank_shards: Box<[Notify]>,
+    /// When the round clock last started or changed.
+    clock_changed_at: Mutex<Instant>,
+}
+
+impl AppliedState {
+    pub(super) fn new(state: ClusterState, index: u64) -> Self {
+        Self {
+            milestone: watch::Sender::new(get_milestone(&state)),
+            state: RwLock::new(state),
+            index: watch::Sender::new(index),
+            bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
+            clock_changed_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Locks the state. Hold the guard briefly, and never take a second one.
+    pub fn read(&self) -> RwLockReadGuard<'_, ClusterState> {
+        self.state.read()
+    }
+
+    /// Returns the result of `inspect` on round `number`, if that round is not yet certified.
+    pub fn inspect_round<T>(&self, number: u64, inspect: impl FnOnce(&Round) -> T) -> Option<T> {
+        self.read()
+            .round
+            .as_ref()
+            .filter(|round| round.get_number() == number)
+            .map(inspect)
+    }
+
+    pub fn get_index(&self) -> u64 {
+        *self.index.borrow()
+    }
+
+    /// Returns the time until the deadline of the current `round`, which runs on between ticks.
+    pub fn get_remaining_ms(&self, round: &Round) -> u64 {
+        let since_tick_ms = self.clock_changed_at.lock().elapsed().as_millis() as u64;
+        round
+            .clock
+            .get_remaining_ms()
+            .saturating_sub(since_tick_ms.min(MAX_TICK_MS))
+    }
+
+    /// Waits until `find` returns a value. It runs after every applied entry.
+    pub async fn wait_for<T>(&self, mut find: impl FnMut(&ClusterState) -> Option<T>) -> T {
+        let mut indexes = self.index.subscribe();
+        loop {
+            if let Some(found) = find(&self.read()) {
+                return found;
+            }
+            indexes.changed().await.expect("self holds the sender");
+        }
+    }
+
+    pub async fn wait_for_index(&self, index: u64) -> Result<(), Status> {
+        let mut indexes = self.index.subscribe();
+        let is_applied = timeout(
+            CATCH_UP_TIMEOUT,
+            indexes.wait_for(|&applied| applied >= index),
+        )
+        .await
+        .is_ok();
+        is_applied.then_some(()).ok_or_else(|| {
+            Status::unavailable(format!(
+                "this coordinator has not applied log index {index} yet"
+            ))
+        })
+    }
+
+    pub async fn wait_for_milestone(&self, is_reached: impl Fn(Milestone) -> bool) -> Milestone {
+        *self
+            .milestone
+            .subscribe()
+            .wait_for(|&milestone| is_reached(milestone))
+            .await
+            .expect("self holds the sender")
+    }
+
+    /// Returns a future that ends when the state of `bank` may have changed. Call it before reading.
+    pub fn watch_bank(&self, bank: BankId) -> Notified<'_> {
+        self.get_shard(bank).notified()
+    }
+
+    /// Applies the entry at `index` through `change`, then wakes those who wait.
+    pub(super) fn update(&self, index: u64, change: impl FnOnce(&mut ClusterState, &mut Changes)) {
+        let get_clock = |state: &ClusterState| {
+            (
+                get_milestone(state),
+                state.round.as_ref().map(|round| round.clock.clone()),
+            )
+        };
+        let mut changes = Changes::default();
+        let mut state = self.state.write();
+        let clock_before = get_clock(&state);
+        change(&mut state, &mut changes);
+        if get_clock(&state) != clock_before {
+            *self.clock_changed_at.lock() = Instant::now();
+        }
+        let milestone = get_milestone(&state);
+        drop(state);
+        self.index.send_replace(index);
+        self.milestone
+            .send_if_modified(|known| std::mem::replace(known, milestone) != milestone);
+        changes
+            .banks
+            .into_iter()
+            .for_each(|bank| self.get_shard(bank).notify_waiters());
+    }
+
+    pub(super) fn replace(&self, index: u64, replacement: ClusterState) {
+        self.update(index, |state, _| *state = replacement);
+        self.bank_shards.iter().for_each(Notify::notify_waiters);
+    }
+
+    fn get_shard(&self, bank: BankId) -> &Notify {
+        &self.bank_shards[bank.0 as usize % BANK_SHARD_COUNT]
+    }
+}
+
+fn get_milestone(state: &ClusterState) -> Milestone {
+    let certified = state.certificates.len() as u64;
+    let is_announced = state
+        .round
+        .as_ref()
+        .is_some_and(|round| round.is_endorsed(&round.announcement));
+    Milestone {
+        announced: certified + u64::from(is_announced),
+        certified,
+    }
+}

@@ -1,0 +1,99 @@
+//! The replicated log: openraft with its storage and transport.
+
+mod applied;
+mod disk;
+mod log_store;
+mod network;
+mod replica;
+mod snapshot;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+mod write_counter;
+
+use std::fmt;
+
+pub(crate) use applied::AppliedState;
+pub(crate) use disk::format_disk;
+use openraft::type_config::alias;
+use proofgate_core::{CoordinatorId, Member, state::Command};
+use proofgate_transport::Endpoint;
+pub(crate) use replica::Replica;
+use serde::{Deserialize, Serialize};
+
+/// The commands of one log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommandBatch(pub Vec<Command>);
+
+impl fmt::Display for CommandBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} commands", self.0.len())
+    }
+}
+
+/// The coordinator that owns a disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskOwner {
+    id: u32,
+    address: String,
+}
+
+impl DiskOwner {
+    fn new(member: &Member) -> Self {
+        Self {
+            id: member.id.0,
+            address: member.address.clone(),
+        }
+    }
+
+    fn get_id(&self) -> CoordinatorId {
+        CoordinatorId(self.id)
+    }
+
+    fn to_endpoint(&self) -> Endpoint {
+        Endpoint {
+            principal: self.get_id().into(),
+            address: self.address.clone(),
+        }
+    }
+}
+
+openraft::declare_raft_types!(
+    /// A Raft id names one disk.
+    pub RaftTypes: D = CommandBatch, R = (), Node = DiskOwner
+);
+
+pub type LogId = alias::LogIdOf<RaftTypes>;
+pub type Vote = alias::VoteOf<RaftTypes>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<RaftTypes>;
+type Entry = alias::EntryOf<RaftTypes>;
+type Snapshot = alias::SnapshotOf<RaftTypes, bytes::Bytes>;
+type Raft = openraft::Raft<RaftTypes, state_machine::StateMachine>;
+
+/// Why stored data cannot be used.
+#[derive(Debug, thiserror::Error)]
+enum OpenError {
+    /// The data is missing, corrupt or old. The node sets it aside and rejoins.
+    #[error("{0}")]
+    Unusable(String),
+    /// The data may be intact. The node stops and leaves it alone.
+    #[error(transparent)]
+    Failed(#[from] anyhow::Error),
+}
+
+impl From<std::io::Error> for OpenError {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        match error.kind() {
+            NotFound | InvalidData | UnexpectedEof => Self::Unusable(error.to_string()),
+            _ => Self::Failed(error.into()),
+        }
+    }
+}
+
+impl From<proofgate_core::encoding::DecodeError> for OpenError {
+    /// Stored bytes are decoded after their checksum has passed, so this is a format of another release.
+    fn from(error: proofgate_core::encoding::DecodeError) -> Self {
+        Self::Failed(error.into())
+    }
+}

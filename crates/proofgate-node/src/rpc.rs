@@ -1,0 +1,269 @@
+//! The RPCs between nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use proofgate_core::{
+    BankSigned, BlobRef, Header, Principal, Refusal, SubmissionId,
+    decision::Verdict,
+    state::{BodyReport, Command, Exclusions, Holder},
+};
+use proofgate_proof::{MaskClaim, Projection};
+use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{LogId, RaftTypes, SnapshotMeta, Vote};
+pub use crate::view::{IngestView, View};
+
+/// The limit of a message that holds a sum or a batch of log entries.
+const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
+
+define_rpcs! { "Node":
+    Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
+    ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
+    ListAccepted -> (u32, Vec<SubmissionId>), [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 64 * MIB;
+    LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
+    ReportVerdicts -> (), [Coordinator, Verifier], 16 * MIB, SMALL_MESSAGE_BYTES;
+
+    StoreReplica -> Holder, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RepairBody -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
+    SumBodies -> Result<Bytes, Vec<SubmissionId>>, [Coordinator], 64 * MIB, LARGE_MESSAGE_BYTES;
+
+    Propose -> u64, [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    CheckMaskClaims -> Vec<bool>, [Coordinator], 4 * MIB, MIB;
+    ReleaseMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
+    StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+
+    GetRecordedWriteCount -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftAppend -> (AppendResponse, u64), [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftVote -> (VoteResponse<RaftTypes>, u64), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftTransfer -> (TransferLeaderResponse<RaftTypes>, u64), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftSnapshot -> (SnapshotResponse<RaftTypes>, u64), [Coordinator], 64 * 1_024, SMALL_MESSAGE_BYTES;
+}
+
+/// Tells the leader that a node is up. Any other coordinator answers `Unavailable`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's incarnation.
+    pub incarnation: u64,
+    /// The sender's load, or `None` from a verifier.
+    pub ingest: Option<IngestLoad>,
+    /// Whether the sender is a coordinator that is slow to log headers.
+    pub is_overloaded: bool,
+    /// The sender's alarms.
+    pub alarms: Vec<Alarm>,
+    /// The version of the exclusions that the sender holds.
+    pub exclusions_version: u64,
+}
+
+/// The load of an ingest role.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestLoad {
+    /// The address at which others reach it. A coordinator's is in the committee.
+    pub address: Option<String>,
+    /// The number of uploads and replica writes in progress.
+    pub upload_count: u32,
+    /// Whether uploads are waiting for the service.
+    pub is_backlogged: bool,
+}
+
+/// The leader's answer to a [`Heartbeat`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatResponse {
+    /// The leader's view.
+    pub view: View,
+    /// The exclusions and their version, if they are newer than the sender's.
+    pub exclusions: Option<(u64, Exclusions)>,
+}
+
+/// Logs an ingest role's findings, each with its round. The response is the log index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportBodies(pub Vec<(u64, SubmissionId, BodyReport)>);
+
+/// Asks which newly accepted bodies the caller should add to its partial sum. The response
+/// starts with the next cursor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAccepted {
+    /// The round.
+    pub round: u64,
+    /// The number of acceptances that the caller has seen.
+    pub cursor: u32,
+}
+
+/// Waits briefly for submissions to verify.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseWork {
+    /// The verifier's incarnation.
+    pub incarnation: u64,
+}
+
+/// Submissions to verify.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lease {
+    /// Their round.
+    pub round: u64,
+    /// Each header, with the holders of its body in the order in which to try them.
+    pub submissions: Vec<(Arc<BankSigned<Header>>, Vec<Principal>)>,
+    /// Whether more submissions are waiting.
+    pub has_backlog: bool,
+}
+
+/// Returns the result of a lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportVerdicts {
+    /// The round.
+    pub round: u64,
+    /// The verdicts.
+    pub verdicts: Vec<Verdict>,
+    /// The submissions whose bodies could not be fetched.
+    pub released: Vec<SubmissionId>,
+}
+
+/// Starts the copy of a body to another ingest role; the body follows in chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReplica(pub Header);
+
+/// Asks a holder to check its copy, to bring the copies back to `f + 1`, and to report them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairBody {
+    /// The round.
+    pub round: u64,
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The nodes whose copies count already.
+    pub intact: Vec<Principal>,
+}
+
+/// Asks a holder for what a verifier needs of each body. A missing or corrupt body gives `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchProofs {
+    /// The round.
+    pub round: u64,
+    /// The submissions.
+    pub submissions: Vec<SubmissionId>,
+}
+
+/// What a verifier needs of one body.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedProof {
+    /// The commitment and the proof.
+    pub bytes: Bytes,
+    /// The projection of the masked update, unless the body is malformed.
+    pub projection: Result<Projection, Refusal>,
+}
+
+/// Asks a holder for the sum of exactly these masked updates. The error lists those that it lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumBodies {
+    /// The round.
+    pub round: u64,
+    /// The submissions.
+    pub submissions: Vec<SubmissionId>,
+    /// Whether to discard the partial sum and read every body again.
+    pub is_recount: bool,
+}
+
+/// Asks the leader to commit commands. The response is the log index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Propose(pub Vec<Command>);
+
+/// Asks the leader for the index that a linearizable read must wait for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReadIndex;
+
+/// Waits until the headers that a coordinator has received are in the log. The response says
+/// whether it is overloaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlushHeaders;
+
+/// Asks a holder of a subset key whether each claim matches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckMaskClaims {
+    /// The round.
+    pub round: u64,
+    /// The subset.
+    pub subset: u32,
+    /// The claims.
+    pub claims: Vec<MaskClaim>,
+}
+
+/// Asks a holder of a subset key for the sum of the masks of the set sealed in its own log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseMaskSum {
+    /// The round.
+    pub round: u64,
+    /// The subset.
+    pub subset: u32,
+}
+
+/// Asks a coordinator to copy a blob from the caller and make it durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreBlob(pub BlobRef);
+
+/// Asks the leader to replicate the log to a new disk, and then to make it the caller's vote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    /// The Raft id of the disk.
+    pub raft_id: u64,
+    /// Whether the caller has the log and the model.
+    pub has_caught_up: bool,
+}
+
+/// Asks for the highest write count that a peer has seen from the disk with this Raft id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecordedWriteCount(pub u64);
+
+/// Binds a Raft message to two disks. Each response ends with the responder's write count.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The sender's Raft id.
+    pub sender: u64,
+    /// The sender's write count.
+    pub sender_write_count: u64,
+    /// The Raft id that the message is for.
+    pub target: u64,
+    /// The highest write count that the sender has seen from `target`.
+    pub target_write_count: u64,
+}
+
+/// Raft's AppendEntries.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftAppend(pub Envelope, pub AppendEntriesRequest<RaftTypes>);
+
+/// The answer to [`RaftAppend`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum AppendResponse {
+    /// The log matches up to this entry.
+    Matched(Option<LogId>),
+    /// The log does not hold this entry.
+    Conflict(LogId),
+    /// The responder has seen a higher vote.
+    HigherVote(Vote),
+}
+
+/// Raft's RequestVote.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftVote {
+    /// The disks.
+    pub envelope: Envelope,
+    /// The request.
+    pub request: VoteRequest<RaftTypes>,
+    /// Whether it only asks if a vote would be granted.
+    pub is_pre_vote: bool,
+}
+
+/// Hands over leadership.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftTransfer(pub Envelope, pub TransferLeaderRequest<RaftTypes>);
+
+/// Starts Raft's InstallSnapshot; the snapshot follows in chunks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftSnapshot(pub Envelope, pub Vote, pub SnapshotMeta);

@@ -1,0 +1,282 @@
+//! The verifier: it leases submissions from the leader, fetches their proofs from the holders and
+//! checks them in batches. It keeps no state.
+
+use std::{
+    collections::BTreeMap, convert::Infallible, panic::AssertUnwindSafe, path::Path, sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use proofgate_core::{
+    BankSigned, Header, Principal, Refusal, Role, SubmissionId, decision::Verdict,
+};
+use proofgate_proof::{ProofInput, RoundContext, prepare_verifier, verify_batch};
+use proofgate_proto::call_hedged;
+use proofgate_transport::Status;
+use tokio::time::sleep;
+
+use crate::{
+    NodeConfig,
+    link::Link,
+    node::{Node, Tasks, run_blocking},
+    rpc::{FetchProofs, FetchedProof, LeaseWork, ReportVerdicts},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A fetch that reads bodies at fewer bytes per second than this is hedged to another holder.
+const MIN_FETCH_RATE: f64 = 100e6;
+const STAND_IN_NICENESS: i32 = 10;
+
+/// Runs a dedicated verifier until SIGTERM or SIGINT.
+pub async fn run_verifier(config_path: &Path) -> anyhow::Result<()> {
+    run_workers(Node::load_file(config_path, Role::Verifier)?).await
+}
+
+/// Runs a coordinator's stand-in verifier at a low priority, until its standard input is closed.
+pub async fn run_stand_in(config_path: &Path) -> anyhow::Result<()> {
+    let config = NodeConfig {
+        monitor_address: None,
+        ..NodeConfig::load(config_path)?
+    };
+    let node = Node::load(config, Role::Coordinator)?;
+    let (sender, parent_exited) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        sender.send(std::io::copy(&mut std::io::stdin(), &mut std::io::sink()))
+    });
+    tokio::select! {
+        result = run_workers(node) => result,
+        _ = parent_exited => Ok(()),
+    }
+}
+
+async fn run_workers(node: Arc<Node>) -> anyhow::Result<()> {
+    let (link, mut tasks) = (Link::new(node.clone()), Tasks::default());
+    let verifier = Arc::new(Verifier {
+        node: node.clone(),
+        link: link.clone(),
+    });
+    tasks.spawn(link.send_heartbeats(|| (None, false)));
+    tasks.spawn(verifier.clone().prepare_rounds());
+    for _ in 0..node
+        .config
+        .verifier_threads
+        .map_or_else(std::thread::available_parallelism, Ok)?
+        .get()
+    {
+        tasks.spawn(verifier.clone().run_worker());
+    }
+    node.run_until_signal(&mut tasks).await
+}
+
+struct Verifier {
+    node: Arc<Node>,
+    link: Arc<Link>,
+}
+
+/// A lease with its proofs.
+struct Work {
+    context: Arc<RoundContext>,
+    proofs: Vec<(Arc<BankSigned<Header>>, Option<FetchedProof>)>,
+    has_backlog: bool,
+}
+
+impl Verifier {
+    /// Derives the generators of each round before its first proof arrives.
+    async fn prepare_rounds(self: Arc<Self>) -> Infallible {
+        let (mut states, mut prepared) = (self.link.subscribe(), None);
+        loop {
+            states.changed().await.expect("the link holds the sender");
+            let parameters = self
+                .link
+                .get_state()
+                .context
+                .as_ref()
+                .map(|context| context.parameters);
+            if let Some(parameters) = parameters.filter(|_| parameters != prepared) {
+                run_blocking(move || prepare_verifier(&parameters)).await;
+                prepared = Some(parameters);
+            }
+        }
+    }
+
+    /// Keeps one core busy. Under a backlog, it fetches the next batch while it verifies this one.
+    async fn run_worker(self: Arc<Self>) -> Infallible {
+        let mut prefetched = None;
+        loop {
+            let Some(work) = (if prefetched.is_some() {
+                prefetched.take()
+            } else {
+                self.fetch_work().await
+            }) else {
+                continue;
+            };
+            let (has_backlog, verifier) = (work.has_backlog, self.clone());
+            let verify = async {
+                let report = run_blocking(move || verifier.verify_work(&work)).await;
+                // If the report is lost, the lease expires.
+                let link = self.link.clone();
+                tokio::spawn(async move { link.call_leader(report, CALL_TIMEOUT).await });
+            };
+            let prefetch = async {
+                if has_backlog {
+                    self.fetch_work().await
+                } else {
+                    None
+                }
+            };
+            ((), prefetched) = tokio::join!(verify, prefetch);
+        }
+    }
+
+    async fn fetch_work(&self) -> Option<Work> {
+        let work = self.try_fetch_work().await;
+        if work.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+        work.ok()?
+    }
+
+    async fn try_fetch_work(&self) -> Result<Option<Work>, Status> {
+        let Some(lease) = self
+            .link
+            .call_leader(
+                LeaseWork {
+                    incarnation: self.node.incarnation,
+                },
+                CALL_TIMEOUT,
+            )
+            .await?
+        else {
+            return Ok(None);
+        };
+        let context = self.link.get_context(lease.round).await?;
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (header, holders) in lease.submissions {
+            groups.entry(holders).or_default().push(header);
+        }
+        let fetches = groups.into_iter().map(async |(holders, headers)| {
+            let ids = headers
+                .iter()
+                .map(|header| header.statement.compute_id())
+                .collect();
+            let proofs = self
+                .fetch_proofs(&context, &holders, ids)
+                .await
+                .unwrap_or_default();
+            headers
+                .into_iter()
+                .zip(proofs.into_iter().chain(std::iter::repeat(None)))
+        });
+        let proofs = join_all(fetches).await.into_iter().flatten().collect();
+        Ok(Some(Work {
+            context,
+            proofs,
+            has_backlog: lease.has_backlog,
+        }))
+    }
+
+    async fn fetch_proofs(
+        &self,
+        context: &RoundContext,
+        holders: &[Principal],
+        submissions: Vec<SubmissionId>,
+    ) -> Result<Vec<Option<FetchedProof>>, Status> {
+        let byte_count = submissions.len() * context.parameters.masked_update_len();
+        let request = FetchProofs {
+            round: context.round,
+            submissions,
+        };
+        let state = self.link.get_state();
+        let holders = holders
+            .iter()
+            .filter_map(|&holder| state.view.find_ingest(holder));
+        let attempts: Vec<_> = holders
+            .map(|holder| {
+                self.node
+                    .client
+                    .call(&holder.endpoint, request.clone(), CALL_TIMEOUT)
+            })
+            .collect();
+        Ok(call_hedged(
+            attempts,
+            1,
+            MIN_HEDGE_DELAY + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE),
+        )
+        .await?
+        .remove(0))
+    }
+
+    fn verify_work(&self, work: &Work) -> ReportVerdicts {
+        if self.node.principal.role == Role::Coordinator {
+            // On Linux this lowers only the calling thread, so the stand-in's heartbeats stay on time.
+            _ = rustix::process::setpriority_process(None, STAND_IN_NICENESS);
+        }
+        let mut report = ReportVerdicts {
+            round: work.context.round,
+            verdicts: Vec::new(),
+            released: Vec::new(),
+        };
+        let (mut ids, mut inputs) = (Vec::new(), Vec::new());
+        for (header, fetched) in &work.proofs {
+            let id = header.statement.compute_id();
+            let opened = fetched.as_ref().and_then(|fetched| {
+                Some((
+                    header
+                        .statement
+                        .open_proof(&work.context.parameters, &fetched.bytes)
+                        .ok()?,
+                    &fetched.projection,
+                ))
+            });
+            match opened {
+                // Bytes that are not the bank's are fetched again, never judged.
+                None => report.released.push(id),
+                Some((_, Err(refusal))) => report
+                    .verdicts
+                    .push(Verdict::from_refusal(id, refusal.clone())),
+                Some(((commitment, proof), Ok(projection))) => {
+                    ids.push(id);
+                    inputs.push(ProofInput {
+                        bank: id.bank.0,
+                        commitment,
+                        proof,
+                        projection,
+                    });
+                }
+            }
+        }
+        report
+            .verdicts
+            .extend(verify_isolating_panics(&work.context, &ids, &inputs));
+        report
+    }
+}
+
+/// Verifies `inputs` as one batch. If that panics, each is verified alone to find the cause.
+fn verify_isolating_panics(
+    context: &RoundContext,
+    ids: &[SubmissionId],
+    inputs: &[ProofInput],
+) -> Vec<Verdict> {
+    match (
+        std::panic::catch_unwind(AssertUnwindSafe(|| verify_batch(context, inputs))),
+        ids,
+    ) {
+        (Ok(results), _) => {
+            let verdicts = ids.iter().zip(inputs).zip(results);
+            verdicts
+                .map(|((&id, input), result)| {
+                    Verdict::from_verification(id, input.projection.clone(), result)
+                })
+                .collect()
+        }
+        (Err(_), &[id]) => vec![Verdict::from_refusal(id, Refusal::Unverifiable)],
+        (Err(_), _) => ids
+            .chunks(1)
+            .zip(inputs.chunks(1))
+            .flat_map(|(id, input)| verify_isolating_panics(context, id, input))
+            .collect(),
+    }
+}

@@ -1,0 +1,115 @@
+//! The leader's view of the cluster, which every node receives with its heartbeats.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use proofgate_core::{Announcement, BlobRef, Endorsed, Principal, Role, state::Holder};
+use proofgate_proto::status::Alarm;
+use proofgate_transport::Endpoint;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+/// A node that has been silent for this long gets no new work.
+const DOWN_AFTER_MS: u64 = 1_500;
+/// The bodies of a node that has been silent for this long are copied or uploaded again.
+const ABANDONED_AFTER_MS: u64 = 3_000;
+
+/// What the leader knows. It guides placement and clean-up, and never decides an outcome.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    /// The latest committee.
+    pub coordinators: Vec<Endpoint>,
+    /// The Raft ids that vote in every configuration in force.
+    pub voters: BTreeSet<u64>,
+    /// The announcement of the round that is not yet certified.
+    pub announcement: Option<Arc<Endorsed<Announcement>>>,
+    /// The number of certified rounds.
+    pub certified_count: u64,
+    /// The certified rounds whose proofs are retained.
+    pub proof_rounds: Vec<u64>,
+    /// The blobs that banks may read.
+    pub public_blobs: Vec<BlobRef>,
+    /// The blobs that banks are about to read.
+    pub latest_blobs: Vec<BlobRef>,
+    /// The ingest roles.
+    pub ingest: Vec<IngestView>,
+    /// The dedicated verifiers, with the time since their last heartbeat.
+    pub verifiers: Vec<(Principal, u64)>,
+    /// Whether coordinators should run their stand-in verifiers.
+    pub needs_stand_ins: bool,
+    /// The time since this leader took over.
+    pub leader_uptime_ms: u64,
+    /// The alarms of all nodes.
+    pub alarms: Vec<Alarm>,
+}
+
+/// One ingest role: a dedicated node or a coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestView {
+    /// The node.
+    pub endpoint: Endpoint,
+    /// Its current incarnation.
+    pub incarnation: u64,
+    /// The number of uploads and replica writes in progress.
+    pub upload_count: u32,
+    /// The time since its last heartbeat.
+    pub silent_ms: u64,
+    /// Whether it gets no new bodies.
+    pub is_drained: bool,
+}
+
+/// Returns whether a node that has been silent for `silent_ms` counts as up.
+pub(crate) fn is_up(silent_ms: u64) -> bool {
+    silent_ms < DOWN_AFTER_MS
+}
+
+impl View {
+    /// Returns the number of copies of a body, `f + 1`.
+    pub(crate) fn get_copy_count(&self) -> usize {
+        self.coordinators.len() / 2 + 1
+    }
+
+    /// Returns the ingest role of `node` if it is up.
+    pub(crate) fn find_live_ingest(&self, node: Principal) -> Option<&IngestView> {
+        self.find_ingest(node)
+            .filter(|ingest| is_up(ingest.silent_ms))
+    }
+
+    pub(crate) fn find_ingest(&self, node: Principal) -> Option<&IngestView> {
+        self.ingest
+            .iter()
+            .find(|ingest| ingest.endpoint.principal == node)
+    }
+
+    /// Lists the ingest roles among `holders` that are up, in the same order.
+    pub(crate) fn list_live_holders<'a>(
+        &'a self,
+        holders: &'a [Holder],
+    ) -> impl Iterator<Item = &'a IngestView> {
+        holders
+            .iter()
+            .filter_map(|holder| self.find_live_ingest(holder.node))
+    }
+
+    /// Returns whether the copies on `node` should no longer be counted on.
+    pub(crate) fn is_abandoned(&self, node: Principal) -> bool {
+        self.find_ingest(node)
+            .map_or(self.leader_uptime_ms, |ingest| ingest.silent_ms)
+            >= ABANDONED_AFTER_MS
+    }
+
+    /// Lists the ingest roles that take new bodies, in random order. Coordinators are among them
+    /// only while the dedicated nodes have no node to spare.
+    pub(crate) fn list_upload_targets(&self) -> Vec<&IngestView> {
+        let mut targets: Vec<_> = self
+            .ingest
+            .iter()
+            .filter(|ingest| is_up(ingest.silent_ms) && !ingest.is_drained)
+            .collect();
+        let is_dedicated = |ingest: &&IngestView| ingest.endpoint.principal.role == Role::Ingest;
+        if targets.iter().copied().filter(is_dedicated).count() > self.get_copy_count() {
+            targets.retain(is_dedicated);
+        }
+        targets.shuffle(&mut rand::rng());
+        targets
+    }
+}
