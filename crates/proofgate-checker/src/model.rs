@@ -1,6 +1,6 @@
 //! An implementation of `docs/models.md` for a model with one trained tensor, `weights`, of shape `[dimension]`.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use crate::update::MAX_DIMENSION;
@@ -16,7 +16,12 @@ pub enum InitialModel {
     /// Each weight is a generated integer times 2^-15.
     Generated(UpdateDescriptor),
     /// The weights themselves.
-    Literal(Vec<f32>),
+    Literal(#[serde(serialize_with = "serialize_as_f64")] Vec<f32>),
+}
+
+/// Events are parsed through `f64`, so the shortest decimal form of an `f32` would be rounded twice.
+fn serialize_as_f64<S: Serializer>(weights: &[f32], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(weights.iter().copied().map(f64::from))
 }
 
 /// The optimizer and its parameters.

@@ -34,8 +34,12 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
             report.add_violation(Check::ExactlyOnce, round.number, message);
             model = None;
         }
-        if round.get_outcome() == RoundOutcome::Published {
-            check_exactly_once(round, parameters, &sum, &mut model, report);
+        match round.get_outcome() {
+            RoundOutcome::Published => {
+                check_exactly_once(round, parameters, &sum, &mut model, report)
+            }
+            RoundOutcome::Aborted => {}
+            RoundOutcome::Stalled => model = None,
         }
     }
 }
@@ -149,14 +153,18 @@ fn check_exactly_once(
             *model = None;
         }
     }
-    if round.is_accepted_set_known() {
+    if round.is_accepted_set_known()
+        && accepted
+            .iter()
+            .all(|attempt| attempt.submission.update.is_some())
+    {
         for message in mismatches {
             report.add_violation(Check::ExactlyOnce, round.number, message);
         }
     } else if !mismatches.is_empty() {
         let number = round.number;
         report.invalidate(format!(
-            "round {number}: the model cannot be recomputed, because answers are missing"
+            "round {number}: the model cannot be recomputed, because answers or updates are missing"
         ));
     }
 }

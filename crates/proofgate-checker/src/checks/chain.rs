@@ -108,6 +108,14 @@ pub(super) fn check_strict_order(history: &History, report: &mut Report) {
 }
 
 fn check_succession(history: &History, previous: &Round, round: &Round, report: &mut Report) {
+    // The final outage can begin after a recorder has read an announcement and before it has read the previous certificate.
+    if history.is_stalled()
+        && previous.certificates.is_empty()
+        && round.certificates.is_empty()
+        && previous.number + 1 == round.number
+    {
+        return;
+    }
     let mut add_violation =
         |message| report.add_violation(Check::StrictOrder, round.number, message);
     let Some(previous_certificate) = previous
