@@ -28,11 +28,7 @@ pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> Pro
         .collect();
     prove_packed(context, bank, &clamped, |stage, prover| match stage {
         Stage::MaskUpdate => add_to_masked_update(prover, &excesses),
-        Stage::ProveLink => {
-            for (test, error) in project_errors(prover, &excesses).into_iter().enumerate() {
-                prover.proof.link.update_projections[test] += Scalar::from(error);
-            }
-        }
+        Stage::ProveLink => add_to_update_projections(prover, &excesses),
         _ => {}
     })
 }
@@ -113,6 +109,13 @@ pub(crate) fn add_to_masked_update(prover: &mut Prover, errors: &[(usize, i32)])
             (i64::from(residues[index]) + i64::from(error)).rem_euclid(modulus.value.into()) as u32;
     }
     prover.masked_update = modulus.pack(&residues);
+}
+
+/// Attributes each `(index, error)` to the committed update.
+pub(crate) fn add_to_update_projections(prover: &mut Prover, errors: &[(usize, i32)]) {
+    for (test, error) in project_errors(prover, errors).into_iter().enumerate() {
+        prover.proof.link.update_projections[test] += Scalar::from(error);
+    }
 }
 
 /// Attributes each `(index, error)` to the mask of `subset`.

@@ -13,7 +13,7 @@ use crate::field::{Scalar, encode_scalar};
 use crate::parameters::Parameters;
 
 /// An upper bound on the length of the auxiliary vector over all valid parameters.
-const AUXILIARY_GENERATOR_COUNT: usize = 192;
+pub const AUXILIARY_GENERATOR_COUNT: usize = 192;
 
 /// Independent hash-to-group outputs, so that no discrete logarithm between them is known.
 pub struct Generators {

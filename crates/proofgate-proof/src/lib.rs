@@ -14,10 +14,10 @@
 //! An update is valid only if its proof **and all its mask claims** hold.
 
 mod aggregate;
-#[cfg(feature = "bench")]
+#[cfg(any(test, feature = "bench"))]
 pub mod bench;
 mod claim;
-#[cfg(feature = "dishonest")]
+#[cfg(any(test, feature = "dishonest"))]
 pub mod dishonest;
 mod encoding;
 mod error;
@@ -35,6 +35,8 @@ mod relation;
 mod seed;
 mod stream;
 mod sums;
+#[cfg(test)]
+mod tests;
 mod transcript;
 mod verifier;
 

@@ -1,12 +1,11 @@
 //! Honest rounds from proof to audit, over seeded random parameters and updates.
 
-mod support;
-
-use proofgate_proof::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use support::{Outcome, Round, compute_squared_norm};
+
+use super::support::{Outcome, Round, compute_squared_norm, generate_update};
+use crate::*;
 
 fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
     let round = Round::new(parameters);
@@ -52,12 +51,6 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
         Ok(&aggregate)
     );
     assert_eq!(audit(&parameters, &commitments, &aggregate), Ok(()));
-}
-
-fn generate_update(rng: &mut StdRng, dimension: usize, bound: i16) -> Vec<i16> {
-    (0..dimension)
-        .map(|_| rng.random_range(-bound..=bound))
-        .collect()
 }
 
 #[test]
@@ -160,4 +153,15 @@ fn dishonest_provers_fail_their_documented_checks() {
     );
     let wrong_mask = dishonest::prove_with_wrong_mask(context, 1, &[1; 1000]);
     assert_eq!(round.check(1, &wrong_mask), Outcome::ClaimMismatch(vec![0]));
+}
+
+#[test]
+fn benchmark_reports_the_sizes_of_its_parameters() {
+    let report = bench::run(300, 127, 1).unwrap();
+    assert_eq!(
+        report.proof_bytes,
+        Parameters::new(300, 127, 0, 3000, 3).unwrap().proof_len()
+    );
+    assert!(bench::run(0, 127, 1).is_err());
+    assert!(bench::run(300, 127, 0).is_err());
 }

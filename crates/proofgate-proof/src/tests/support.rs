@@ -1,8 +1,10 @@
 //! A round with all its subset keys, driven through the public API.
 
-#![allow(dead_code, reason = "each test binary uses a part of this module")]
+use rand::RngExt;
+use rand::rngs::StdRng;
 
-use proofgate_proof::*;
+use crate::stream::StreamKey;
+use crate::*;
 
 pub struct Round {
     pub context: RoundContext,
@@ -132,4 +134,14 @@ pub fn compute_squared_norm(update: &[i16]) -> u64 {
         .iter()
         .map(|value| u64::from(value.unsigned_abs()).pow(2))
         .sum()
+}
+
+pub fn generate_update(rng: &mut StdRng, dimension: usize, bound: i16) -> Vec<i16> {
+    (0..dimension)
+        .map(|_| rng.random_range(-bound..=bound))
+        .collect()
+}
+
+pub fn create_stream_key(seed: u8) -> StreamKey {
+    StreamKey([seed; 32].into())
 }

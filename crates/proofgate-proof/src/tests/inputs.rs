@@ -1,0 +1,328 @@
+//! Malformed and altered inputs, limits, and keys.
+
+use std::collections::HashSet;
+
+use ark_ff::{BigInteger, Field, PrimeField};
+use rayon::prelude::*;
+
+use super::support::{Outcome, Round, create_input};
+use crate::field::{Scalar, decode_integer, encode_integer};
+use crate::messages::{Commitment, Proof};
+use crate::transcript::{Challenges, Transcript};
+use crate::*;
+
+fn create_submission() -> (Round, ProvenUpdate) {
+    let round = Round::new(Parameters::new(300, 3, 1000, 10, 3).unwrap());
+    let update = prove(&round.context, 0, &[1; 300]).unwrap();
+    (round, update)
+}
+
+fn select_part(update: &mut ProvenUpdate, part: usize) -> &mut Vec<u8> {
+    match part {
+        0 => &mut update.commitment,
+        1 => &mut update.proof,
+        _ => &mut update.masked_update,
+    }
+}
+
+#[test]
+fn flipped_bit_in_any_field_is_rejected() {
+    let (round, update) = create_submission();
+    for part in 0..3 {
+        let len = select_part(&mut update.clone(), part).len();
+        (0..len).into_par_iter().step_by(3).for_each(|index| {
+            let mut altered = update.clone();
+            select_part(&mut altered, part)[index] ^= 1 << (index / 32 % 8);
+            assert_ne!(
+                round.check(0, &altered),
+                Outcome::Accepted,
+                "part {part}, byte {index}"
+            );
+        });
+    }
+}
+
+#[test]
+fn wrong_lengths_and_versions_are_malformed() {
+    let (round, update) = create_submission();
+    for (part, name) in ["commitment", "proof", "masked update"]
+        .into_iter()
+        .enumerate()
+    {
+        let expected = select_part(&mut update.clone(), part).len();
+        for actual in [0, 1, expected - 1, expected + 1] {
+            let mut altered = update.clone();
+            select_part(&mut altered, part).resize(actual, 0);
+            let error = round.verify(0, &altered).unwrap_err();
+            assert!(error.is_malformed());
+            assert_eq!(
+                error,
+                VerifyError::Length {
+                    name,
+                    expected,
+                    actual
+                }
+            );
+        }
+    }
+    for (part, name) in ["commitment", "proof"].into_iter().enumerate() {
+        let mut altered = update.clone();
+        select_part(&mut altered, part)[0] = 0;
+        assert_eq!(
+            round.verify(0, &altered),
+            Err(VerifyError::Version { name, version: 0 })
+        );
+    }
+    assert!(read_masked_update_digest(&round.context.parameters, &update.commitment[1..]).is_err());
+    assert!(!VerifyError::BoundsEquation.is_malformed());
+}
+
+#[test]
+fn scalar_plus_the_group_order_is_malformed() {
+    let (round, update) = create_submission();
+    // From the end: three tags, three opening blinders, then the opening.
+    for index_from_end in [3, 6] {
+        let mut altered = update.clone();
+        let bytes = altered
+            .proof
+            .as_rchunks_mut()
+            .1
+            .iter_mut()
+            .nth_back(index_from_end)
+            .unwrap();
+        let mut integer = decode_integer(bytes).unwrap();
+        integer.add_with_carry(&Scalar::MODULUS);
+        *bytes = encode_integer(&integer);
+        assert_eq!(
+            round.verify(0, &altered),
+            Err(VerifyError::NonCanonicalScalar)
+        );
+    }
+}
+
+#[test]
+fn every_message_changes_the_next_challenge() {
+    let (round, update) = create_submission();
+    let parameters = &round.context.parameters;
+    let commitment = Commitment::decode(parameters, &update.commitment).unwrap();
+    let proof = Proof::decode(parameters, &update.proof).unwrap();
+    let original = Transcript::replay(&round.context, 0, &commitment, &proof);
+    let replay = |alter: &dyn Fn(&mut Commitment, &mut Proof)| -> Challenges {
+        let (mut commitment, mut proof) = (commitment.clone(), proof.clone());
+        alter(&mut commitment, &mut proof);
+        Transcript::replay(&round.context, 0, &commitment, &proof)
+    };
+    let one = Scalar::ONE;
+    for altered in [
+        replay(&|commitment, _| commitment.rows[1][0] ^= 1),
+        replay(&|commitment, _| commitment.encapsulations[2][0] ^= 1),
+        replay(&|commitment, _| commitment.masked_update_digest[0] ^= 1),
+        replay(&|_, proof| proof.header.nonce[0] ^= 1),
+        replay(&|_, proof| proof.header.planes[3][0] ^= 1),
+        replay(&|_, proof| proof.header.auxiliary[0] ^= 1),
+    ] {
+        assert_ne!(altered.link_seed, original.link_seed);
+    }
+    assert_ne!(
+        replay(&|_, proof| proof.link.update_projections[4] += one).tau,
+        original.tau
+    );
+    assert_ne!(
+        replay(&|_, proof| proof.link.mask_projections[2][4] ^= 1).tau,
+        original.tau
+    );
+    for index in 0..3 * proof.rounds.len() {
+        let altered = replay(&|_, proof| proof.rounds[index / 3][index % 3] += one);
+        assert_ne!(altered.point[index / 3], original.point[index / 3]);
+        let precedes_alpha = parameters.plane_rounds().contains(&(index / 3));
+        assert_eq!(
+            [
+                altered.alpha != original.alpha,
+                altered.betas != original.betas
+            ],
+            [precedes_alpha; 2]
+        );
+    }
+    for index in 0..2 {
+        let altered = replay(&|_, proof| proof.evaluations[index] += one);
+        assert!(altered.gamma != original.gamma && altered.delta != original.delta);
+    }
+    for altered in [
+        replay(&|_, proof| proof.announcement.auxiliary_mask[0] ^= 1),
+        replay(&|_, proof| proof.announcement.opening_mask[0] ^= 1),
+        replay(&|_, proof| proof.announcement.linear_term += one),
+        replay(&|_, proof| proof.announcement.constant_term += one),
+        replay(&|_, proof| proof.announcement.evaluation_mask += one),
+    ] {
+        assert_ne!(altered.sigma, original.sigma);
+    }
+}
+
+#[test]
+fn proofs_of_the_zero_update_repeat_no_bytes() {
+    let round = Round::new(Parameters::new(512, 3, 0, 10, 3).unwrap());
+    let mut seen = HashSet::new();
+    for _ in 0..2 {
+        let update = prove(&round.context, 0, &[0; 512]).unwrap();
+        for window in [update.commitment, update.proof, update.masked_update]
+            .concat()
+            .windows(16)
+        {
+            assert!(seen.insert(window.to_vec()));
+        }
+    }
+}
+
+#[test]
+fn altered_claims_and_projections_are_rejected() {
+    let (round, update) = create_submission();
+    let claim = round.verify(0, &update).unwrap().remove(1);
+    assert!(!claim.check(&round.context, &round.keys[0]));
+    assert!(!claim.check(
+        &RoundContext {
+            model_hash: [0; 32],
+            ..round.context.clone()
+        },
+        &round.keys[1]
+    ));
+    let bytes = postcard::to_stdvec(&claim).unwrap();
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        if let Ok(altered) = postcard::from_bytes::<MaskClaim>(&altered) {
+            assert!(
+                !altered.check(&round.context, &round.keys[1]),
+                "byte {index}"
+            );
+        }
+    }
+    // A bank can compute the tag of any claim.
+    let seed =
+        seed::MaskSeed::decapsulate(&round.context, 0, 1, &claim.encapsulation, &round.keys[1])
+            .unwrap();
+    for challenges in [vec![], vec![[255; 32]; claim.challenges.len()]] {
+        let mut altered = MaskClaim {
+            challenges,
+            ..claim.clone()
+        };
+        altered.tag = altered.compute_tag(&round.context, &seed);
+        assert!(!altered.check(&round.context, &round.keys[1]));
+    }
+    let mut projection = round.project(0, &update).unwrap();
+    while projection.residues.pop().is_some() {
+        let result =
+            verify_batch(&round.context, &[create_input(0, &update, &projection)]).remove(0);
+        assert_eq!(result.err(), Some(VerifyError::LinkEquation));
+    }
+}
+
+#[test]
+fn parameters_are_checked_at_their_limits() {
+    assert!(Parameters::new(1 << 23, 32767, i64::MAX as u64, 32769, 128).is_ok());
+    assert!(Parameters::new(1, 1, 0, 1, 1).is_ok());
+    for (result, name) in [
+        (Parameters::new(0, 1, 1, 1, 1), "dimension"),
+        (Parameters::new((1 << 23) + 1, 1, 1, 1, 1), "dimension"),
+        (Parameters::new(1, 0, 1, 1, 1), "coordinate_bound"),
+        (Parameters::new(1, 32768, 1, 1, 1), "coordinate_bound"),
+        (Parameters::new(1, 1, 1 << 63, 1, 1), "squared_norm_bound"),
+        (Parameters::new(1, 1, 1, 0, 1), "max_participants"),
+        (
+            Parameters::new(1, 32767, 1, 32770, 1),
+            "max_participants * coordinate_bound",
+        ),
+        (Parameters::new(1, 1, 1, 1, 0), "subset_count"),
+        (Parameters::new(1, 1, 1, 1, 129), "subset_count"),
+    ] {
+        assert!(result.unwrap_err().to_string().starts_with(name), "{name}");
+    }
+}
+
+#[test]
+fn auxiliary_generators_cover_the_largest_layouts() {
+    for (bound, max_participants) in [(1, 1), (128, 1), (32767, 1), (32767, 32769)] {
+        let parameters = Parameters::new(1 << 23, bound, 0, max_participants, 3).unwrap();
+        assert!(
+            relation::AuxiliaryLayout::new(&parameters).len
+                <= generators::AUXILIARY_GENERATOR_COUNT
+        );
+    }
+}
+
+#[test]
+fn prover_refuses_invalid_input() {
+    let mut context = Round::new(Parameters::new(3, 32767, 25, 10, 3).unwrap()).context;
+    assert!(prove(&context, 0, &[3, -4, 0]).is_ok());
+    assert_eq!(
+        prove(&context, 0, &[3, -4, 1]),
+        Err(ProveError::NormBound { bound: 25 })
+    );
+    assert_eq!(
+        prove(&context, 0, &[0, i16::MIN, 0]),
+        Err(ProveError::CoordinateBound {
+            index: 1,
+            bound: 32767
+        })
+    );
+    assert_eq!(
+        prove(&context, 0, &[0; 4]),
+        Err(ProveError::Dimension {
+            expected: 3,
+            actual: 4
+        })
+    );
+    context.subset_keys[1] = [0; 32];
+    assert_eq!(
+        prove(&context, 0, &[0; 3]),
+        Err(ProveError::InvalidSubsetKey { subset: 1 })
+    );
+    context.subset_keys.pop();
+    assert_eq!(
+        prove(&context, 0, &[0; 3]),
+        Err(ProveError::SubsetKeyCount {
+            expected: 3,
+            actual: 2
+        })
+    );
+}
+
+#[test]
+fn wrapped_key_opens_for_its_recipient_and_info_only() {
+    let [key, recipient, other] = [(); 3].map(|()| SecretKey::generate());
+    let public_key = key.public_key();
+    let wrapped = key.wrap(&recipient.public_key(), b"info").unwrap();
+    assert_eq!(
+        recipient
+            .unwrap_key(&wrapped, b"info", &public_key)
+            .unwrap()
+            .to_bytes(),
+        key.to_bytes()
+    );
+    assert_eq!(
+        other.unwrap_key(&wrapped, b"info", &public_key).err(),
+        Some(KeyError::Decryption)
+    );
+    assert_eq!(
+        recipient.unwrap_key(&wrapped, b"other", &public_key).err(),
+        Some(KeyError::Decryption)
+    );
+    assert_eq!(
+        recipient
+            .unwrap_key(&wrapped, b"info", &other.public_key())
+            .err(),
+        Some(KeyError::PublicKeyMismatch)
+    );
+    for len in 0..wrapped.len() {
+        assert_eq!(
+            recipient
+                .unwrap_key(&wrapped[..len], b"info", &public_key)
+                .err(),
+            Some(KeyError::Decryption)
+        );
+    }
+    assert_eq!(key.wrap(&[0; 32], b"info"), Err(KeyError::InvalidPublicKey));
+    assert_eq!(
+        SecretKey::from_bytes(&key.to_bytes()).public_key(),
+        public_key
+    );
+}

@@ -1,0 +1,10 @@
+//! The tests of the crate. Dishonest provers need its private items.
+
+mod arithmetic;
+mod dense;
+mod inputs;
+mod round_trip;
+mod soundness;
+mod sums;
+mod support;
+mod vectors;

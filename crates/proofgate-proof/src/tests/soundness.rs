@@ -1,0 +1,570 @@
+//! Dishonest provers. Each follows the protocol but for one deviation, so one check rejects it.
+
+use ark_ff::{AdditiveGroup, Field};
+
+use super::dense::DenseWitness;
+use super::support::{Outcome, Round, create_input, create_stream_key};
+use crate::VerifyError::*;
+use crate::dishonest::*;
+use crate::field::{Scalar, encode_scalar};
+use crate::generators::{Generators, decompress_point, sum_multiples};
+use crate::link::{LinkTests, RESPONSE_BITS};
+use crate::multilinear::Evaluator;
+use crate::prover::stages::{Prover, Stage};
+use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
+use crate::seed::MaskSeed;
+use crate::*;
+
+const DIMENSION: usize = 700;
+const BOUND: i32 = 100;
+const BANK: u32 = 0;
+/// The squared norm of `create_update(&[])` is 700.
+const NORM_BOUND: u64 = 20_699;
+const OVER_NORM: [(usize, i32); 3] = [(1, 100), (2, 100), (3, 2)];
+
+fn create_round() -> Round {
+    let round = Round::new(Parameters::new(DIMENSION, BOUND as u16, NORM_BOUND, 100, 3).unwrap());
+    assert!(round.context.parameters.row_count() > 1);
+    round
+}
+
+/// Returns the all-ones update with `changes`, which may reach the first index of the tail.
+fn create_update(changes: &[(usize, i32)]) -> Vec<i32> {
+    let mut update = vec![1; DIMENSION];
+    update.push(0);
+    changes
+        .iter()
+        .for_each(|&(index, value)| update[index] = value);
+    update
+}
+
+fn prove_dense(
+    bank: u32,
+    seed: u8,
+    changes: &[(usize, i32)],
+    alter: impl FnMut(Stage, &mut Prover),
+) -> ProvenUpdate {
+    let context = create_round().context;
+    let witness = DenseWitness::new(&context.parameters, &create_update(changes));
+    prove_altered(&context, bank, &witness, create_stream_key(seed), alter)
+}
+
+fn check_altered(changes: &[(usize, i32)], alter: impl FnMut(Stage, &mut Prover)) -> Outcome {
+    create_round().check(BANK, &prove_dense(BANK, 0, changes, alter))
+}
+
+/// Returns an alteration that runs `alter` after `target` only.
+fn run_after(target: Stage, mut alter: impl FnMut(&mut Prover)) -> impl FnMut(Stage, &mut Prover) {
+    move |stage, prover| {
+        if stage == target {
+            alter(prover);
+        }
+    }
+}
+
+fn get_layout() -> AuxiliaryLayout {
+    AuxiliaryLayout::new(&create_round().context.parameters)
+}
+
+fn evaluate_relation(prover: &Prover) -> Scalar {
+    let (parameters, challenges) = (&prover.context.parameters, &prover.transcript.challenges);
+    let columns = Evaluator::new(&challenges.point[parameters.column_rounds()]);
+    Relation::new(
+        parameters,
+        &prover.proof,
+        challenges,
+        &prover.expand_link_tests(),
+        &columns,
+    )
+    .evaluate(&prover.auxiliary, Scalar::ONE)
+}
+
+fn clear_slack(stage: Stage, prover: &mut Prover) {
+    if stage == Stage::SampleAuxiliary {
+        prover.auxiliary[get_layout().slack_bits].fill(Scalar::ZERO);
+    }
+}
+
+#[test]
+fn updates_at_both_bounds_are_accepted() {
+    let changes = [(0, BOUND), (DIMENSION - 1, -BOUND), (5, 2), (6, 0), (7, 0)];
+    assert_eq!(
+        create_update(&changes)
+            .iter()
+            .map(|value| value * value)
+            .sum::<i32>(),
+        NORM_BOUND as i32
+    );
+    assert_eq!(check_altered(&changes, |_, _| {}), Outcome::Accepted);
+}
+
+#[test]
+fn digit_that_is_not_a_bit_is_rejected() {
+    for index in [0, DIMENSION / 2, DIMENSION - 1] {
+        for value in [BOUND + 1, -BOUND - 1] {
+            assert_eq!(
+                check_altered(&[(index, value)], |_, _| {}),
+                Outcome::Rejected(BoundsEquation)
+            );
+        }
+    }
+}
+
+#[test]
+fn squared_norm_one_over_the_bound_is_rejected() {
+    let changes = [&OVER_NORM[..], &[(4, 0)]].concat();
+    assert_eq!(
+        create_update(&changes)
+            .iter()
+            .map(|value| value * value)
+            .sum::<i32>(),
+        NORM_BOUND as i32 + 1
+    );
+    assert_eq!(
+        check_altered(&changes, |_, _| {}),
+        Outcome::Rejected(BoundsEquation)
+    );
+    for lowest_slack_digit in [Scalar::ZERO, -Scalar::ONE] {
+        let outcome = check_altered(
+            &changes,
+            run_after(Stage::SampleAuxiliary, |prover| {
+                clear_slack(Stage::SampleAuxiliary, prover);
+                prover.auxiliary[0] = lowest_slack_digit;
+            }),
+        );
+        assert_eq!(outcome, Outcome::Rejected(BoundsEquation));
+    }
+}
+
+#[test]
+fn link_response_that_is_not_the_projection_is_rejected() {
+    let modulus = create_round().context.parameters.modulus;
+    for test in 0..modulus.link_test_count() {
+        let alter = run_after(Stage::ProveLink, |prover| {
+            prover.proof.link.update_projections[test] += Scalar::from(modulus.value)
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Rejected(BoundsEquation));
+    }
+    let outcome = check_altered(&[], |stage, prover| match stage {
+        Stage::MaskUpdate => add_to_masked_update(prover, &[(3, 1)]),
+        Stage::ProveLink => add_to_update_projections(prover, &[(3, 1)]),
+        _ => {}
+    });
+    assert_eq!(outcome, Outcome::Rejected(BoundsEquation));
+}
+
+#[test]
+fn evaluation_solved_to_satisfy_the_relation_is_rejected() {
+    for changes in [&[(0, BOUND + 1)][..], &OVER_NORM] {
+        for evaluation in 0..2 {
+            // The relation is quadratic in the evaluation, and has a root for every second seed.
+            let forge = |seed| {
+                let mut is_solved = false;
+                let update = prove_dense(BANK, seed, changes, |stage, prover| {
+                    if changes.len() > 1 {
+                        clear_slack(stage, prover);
+                    }
+                    if stage == Stage::RunSumcheck {
+                        let [below, center, above] = [-1, 0, 1].map(|value| {
+                            prover.proof.evaluations[evaluation] = value.into();
+                            evaluate_relation(prover)
+                        });
+                        let two = Scalar::from(2);
+                        let (linear, leading) =
+                            ((above - below) / two, (above + below) / two - center);
+                        if let Some(root) =
+                            (linear.square() - (leading * center).double().double()).sqrt()
+                        {
+                            prover.proof.evaluations[evaluation] =
+                                (root - linear) / leading.double();
+                            is_solved = true;
+                        }
+                    }
+                });
+                is_solved.then_some(update)
+            };
+            let update = (0..64).find_map(forge).unwrap();
+            assert_eq!(
+                create_round().check(BANK, &update),
+                Outcome::Rejected(EvaluationEquation)
+            );
+        }
+    }
+}
+
+#[test]
+fn auxiliary_response_patched_after_the_challenge_is_rejected() {
+    let alter = run_after(Stage::Respond, |prover| {
+        let error = prover.transcript.challenges.sigma.square() * evaluate_relation(prover);
+        prover.proof.response.auxiliary[get_layout().relation_pad] -= error;
+    });
+    assert_eq!(
+        check_altered(&[(0, BOUND + 1)], alter),
+        Outcome::Rejected(GroupEquation)
+    );
+}
+
+#[test]
+fn commitment_to_another_update_is_rejected() {
+    // The squares of these two huge coordinates sum to zero modulo the group order.
+    let large = Scalar::from(u128::MAX);
+    let errors = [large, large * (-Scalar::ONE).sqrt().unwrap()];
+    let alter = run_after(Stage::CommitRows, |prover| {
+        let error = sum_multiples(
+            errors
+                .iter()
+                .zip(&Generators::get(&prover.context.parameters).columns),
+        );
+        prover.commitment.rows[0] = (decompress_point(&prover.commitment.rows[0]).unwrap() + error)
+            .compress()
+            .0;
+    });
+    assert_eq!(
+        check_altered(&[(0, 0), (1, 0)], alter),
+        Outcome::Rejected(GroupEquation)
+    );
+    let alter = run_after(Stage::CommitRows, |prover| {
+        add_blinding_generator(&mut prover.commitment.rows[0])
+    });
+    let (context, update) = (create_round().context, prove_dense(BANK, 0, &[], alter));
+    assert_eq!(
+        create_round().check(BANK, &update),
+        Outcome::Rejected(GroupEquation)
+    );
+    assert_eq!(
+        verify_bounds(&context, BANK, &update.commitment, &update.proof),
+        Err(GroupEquation)
+    );
+}
+
+#[test]
+fn private_row_blinder_fails_the_mask_claim() {
+    for subset in 0..3 {
+        let outcome = check_altered(&[], |stage, prover| match stage {
+            Stage::CommitRows => add_blinding_generator(&mut prover.commitment.rows[0]),
+            Stage::Respond => {
+                let challenges = &prover.transcript.challenges;
+                let weights = OpeningWeights::new(
+                    &prover.context.parameters,
+                    &challenges.point,
+                    challenges.delta,
+                    challenges.sigma,
+                );
+                prover.proof.response.opening_blinders[subset] += weights.rows[0];
+            }
+            _ => {}
+        });
+        assert_eq!(outcome, Outcome::ClaimMismatch(vec![subset]));
+    }
+}
+
+#[test]
+fn wrong_mask_projection_fails_the_mask_claim() {
+    let modulus = create_round().context.parameters.modulus;
+    for test in 0..modulus.link_test_count() {
+        let subset = test % 3;
+        let outcome = check_altered(&[], |stage, prover| match stage {
+            Stage::SampleAuxiliary => prover.auxiliary[get_layout().link_pads][test] -= Scalar::ONE,
+            Stage::ProveLink => modulus.add_vector(
+                &mut prover.proof.link.mask_projections[subset][test..],
+                &[1],
+            ),
+            _ => {}
+        });
+        assert_eq!(outcome, Outcome::ClaimMismatch(vec![subset]));
+        let outcome = check_altered(&[], |stage, prover| match stage {
+            Stage::MaskUpdate => add_to_masked_update(prover, &[(DIMENSION - 1, 1)]),
+            Stage::ProveLink => add_to_mask_projections(prover, subset, &[(DIMENSION - 1, 1)]),
+            _ => {}
+        });
+        assert_eq!(outcome, Outcome::ClaimMismatch(vec![subset]));
+    }
+}
+
+#[test]
+fn masked_update_of_another_update_fails_the_link() {
+    for index in get_layout().link_pads {
+        let alter = run_after(Stage::SampleAuxiliary, |prover| {
+            prover.auxiliary[index] += Scalar::ONE
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkEquation));
+    }
+    for index in [0, DIMENSION - 1] {
+        let alter = run_after(Stage::MaskUpdate, |prover| {
+            add_to_masked_update(prover, &[(index, 1)])
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkEquation));
+    }
+    assert_eq!(
+        check_altered(&[(DIMENSION, 1)], |_, _| {}),
+        Outcome::Rejected(LinkEquation)
+    );
+}
+
+#[test]
+fn masked_update_changed_within_the_kernel_of_the_link_is_rejected() {
+    let alter = run_after(Stage::TagClaims, |prover| {
+        let modulus = i128::from(prover.context.parameters.modulus.value);
+        let test_count = prover.context.parameters.modulus.link_test_count();
+        let create_unit_vector = |unit| {
+            (0..=test_count)
+                .map(|index| (index, i32::from(index == unit)))
+                .collect()
+        };
+        let mut basis: Vec<Vec<(usize, i32)>> = (0..=test_count).map(create_unit_vector).collect();
+        for test in 0..test_count {
+            let pivot = basis.pop().unwrap();
+            for vector in &mut basis {
+                let [pivot_image, image] =
+                    [&pivot, &*vector].map(|vector| project_errors(prover, vector)[test] % modulus);
+                for ((_, value), &(_, pivot_value)) in vector.iter_mut().zip(&pivot) {
+                    *value = ((pivot_image * i128::from(*value) - image * i128::from(pivot_value))
+                        % modulus) as i32;
+                }
+            }
+        }
+        assert!(
+            project_errors(prover, &basis[0])
+                .iter()
+                .all(|image| image % modulus == 0)
+        );
+        add_to_masked_update(prover, &basis[0]);
+    });
+    assert_eq!(check_altered(&[], alter), Outcome::Rejected(Digest));
+}
+
+#[test]
+fn link_pad_beyond_the_integer_range_is_rejected() {
+    let modulus = create_round().context.parameters.modulus;
+    let excess = Scalar::from(modulus.value)
+        * Scalar::from(2).pow([u64::from(RESPONSE_BITS + 1 - modulus.bit_len())]);
+    let alter = run_after(Stage::SampleAuxiliary, |prover| {
+        prover.auxiliary[get_layout().link_pads][0] += excess
+    });
+    assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkRange));
+}
+
+#[test]
+fn unreduced_residues_and_padding_are_rejected() {
+    let modulus = create_round().context.parameters.modulus;
+    for (index, residue, expected) in [
+        (DIMENSION - 1, modulus.value, NonCanonicalResidue),
+        (DIMENSION, 1, NonZeroPadding),
+    ] {
+        let alter = run_after(Stage::MaskUpdate, |prover| {
+            let mut residues = vec![0; DIMENSION + 1];
+            modulus
+                .unpack(&prover.masked_update, 0, &mut residues)
+                .unwrap();
+            residues[index] = residue;
+            prover.masked_update = modulus.pack(&residues);
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Rejected(expected));
+    }
+    let alter = run_after(Stage::ProveLink, |prover| {
+        prover.proof.link.mask_projections[2][0] += modulus.value
+    });
+    assert_eq!(
+        check_altered(&[], alter),
+        Outcome::Rejected(NonCanonicalResidue)
+    );
+}
+
+#[test]
+fn invalid_points_are_rejected() {
+    type Alteration = fn(&mut Prover);
+    let alterations: [(Stage, Alteration); 5] = [
+        (Stage::CommitRows, |prover| {
+            prover.commitment.rows[1] = [255; 32]
+        }),
+        (Stage::CommitRows, |prover| {
+            prover.proof.header.planes[1][0] |= 1
+        }),
+        (Stage::CommitAuxiliary, |prover| {
+            prover.proof.header.auxiliary[31] |= 128
+        }),
+        (Stage::Announce, |prover| {
+            prover.proof.announcement.auxiliary_mask[0] |= 1
+        }),
+        (Stage::Announce, |prover| {
+            prover.proof.announcement.opening_mask[0] |= 1
+        }),
+    ];
+    for (stage, alter) in alterations {
+        assert_eq!(
+            check_altered(&[], run_after(stage, alter)),
+            Outcome::Rejected(InvalidPoint)
+        );
+    }
+}
+
+#[test]
+fn errors_that_cancel_under_equal_batch_weights_are_rejected() {
+    let prove_with_errors = |bank, [auxiliary_error, opening_error]: [i32; 2]| {
+        prove_dense(
+            bank,
+            0,
+            &[],
+            run_after(Stage::Respond, |prover| {
+                prover.proof.response.auxiliary_blinder += Scalar::from(auxiliary_error);
+                prover.proof.response.opening_blinders[0] += Scalar::from(opening_error);
+            }),
+        )
+    };
+    for errors in [&[[1, 0], [-1, 0]][..], &[[0, 1], [0, -1]], &[[1, -1]]] {
+        let updates: Vec<_> = (0..)
+            .zip(errors)
+            .map(|(bank, &errors)| prove_with_errors(bank, errors))
+            .collect();
+        assert_eq!(
+            create_round().verify_all(&updates),
+            vec![Err(GroupEquation); errors.len()]
+        );
+    }
+}
+
+#[test]
+fn batch_results_identify_every_invalid_proof() {
+    let round = create_round();
+    let update = vec![1; DIMENSION];
+    let prove_variants = |bank| {
+        let valid = prove(&round.context, bank, &update).unwrap();
+        let wrong_blinder = prove_with_wrong_blinder(&round.context, bank, &update);
+        [
+            (valid, None),
+            (wrong_blinder, Some(GroupEquation)),
+            (
+                prove_unchecked(&round.context, bank, &[9; DIMENSION]),
+                Some(BoundsEquation),
+            ),
+        ]
+    };
+    let variants: Vec<_> = (0..5).map(prove_variants).collect();
+    for pattern in 0..3usize.pow(5) {
+        let (updates, expected): (Vec<_>, Vec<_>) = (0..)
+            .zip(&variants)
+            .map(|(bank, variants)| variants[pattern / 3usize.pow(bank) % 3].clone())
+            .unzip();
+        assert_eq!(
+            Vec::from_iter(round.verify_all(&updates).into_iter().map(Result::err)),
+            expected
+        );
+    }
+    assert!(round.verify_all(&[]).is_empty());
+}
+
+#[test]
+fn altered_claim_with_correct_values_fails_on_its_tag() {
+    let round = create_round();
+    let parameters = &round.context.parameters;
+    let claim = round
+        .verify(BANK, &prove_dense(BANK, 0, &[], |_, _| {}))
+        .unwrap()
+        .remove(0);
+    let seed = MaskSeed::decapsulate(
+        &round.context,
+        BANK,
+        0,
+        &claim.encapsulation,
+        &round.keys[0],
+    )
+    .unwrap();
+    let mask_projections = LinkTests::new(parameters, &[1; 32]).project_mask(&seed, &claim.nonce);
+    let point = vec![Scalar::ONE; claim.challenges.len()];
+    let blinder = OpeningWeights::new(parameters, &point, Scalar::ONE, Scalar::ONE)
+        .compute_blinder(parameters, &seed, &claim.nonce);
+    for mut altered in [
+        MaskClaim {
+            link_seed: [1; 32],
+            mask_projections,
+            ..claim.clone()
+        },
+        MaskClaim {
+            challenges: point.iter().map(encode_scalar).collect(),
+            opening_blinder: encode_scalar(&blinder),
+            ..claim.clone()
+        },
+    ] {
+        assert!(!altered.check(&round.context, &round.keys[0]));
+        altered.tag = altered.compute_tag(&round.context, &seed);
+        assert!(altered.check(&round.context, &round.keys[0]));
+    }
+}
+
+#[test]
+fn seed_of_another_bank_round_cluster_or_subset_fails_the_mask_claim() {
+    let mut context = create_round().context;
+    context.subset_keys[1] = context.subset_keys[0];
+    for (context, bank, subset) in [
+        (context.clone(), BANK + 1, 0),
+        (context.clone(), BANK, 1),
+        (
+            RoundContext {
+                round: 6,
+                ..context.clone()
+            },
+            BANK,
+            0,
+        ),
+        (
+            RoundContext {
+                cluster_id: [0; 32],
+                ..context.clone()
+            },
+            BANK,
+            0,
+        ),
+    ] {
+        let alter = run_after(Stage::MaskUpdate, |prover| {
+            let mut randomness = create_stream_key(1).open_stream();
+            (prover.commitment.encapsulations[0], prover.seeds[0]) =
+                MaskSeed::encapsulate(&context, bank, subset, &mut randomness).unwrap();
+            prover.run_stage(Stage::MaskUpdate);
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::ClaimMismatch(vec![0]));
+    }
+    let low_order = run_after(Stage::MaskUpdate, |prover| {
+        prover.commitment.encapsulations[2] = [0; 32]
+    });
+    assert_eq!(
+        check_altered(&[], low_order),
+        Outcome::ClaimMismatch(vec![2])
+    );
+}
+
+#[test]
+fn proof_holds_for_one_statement_only() {
+    let update = prove_dense(BANK, 0, &[], |_, _| {});
+    let alterations: [fn(&mut RoundContext, &mut u32); 8] = [
+        |_, bank| *bank += 1,
+        |context, _| context.cluster_id[31] ^= 1,
+        |context, _| context.round += 1,
+        |context, _| context.model_hash[31] ^= 1,
+        |context, _| context.subset_keys.swap(1, 2),
+        |context, _| {
+            context.parameters =
+                Parameters::new(DIMENSION + 1, BOUND as u16, NORM_BOUND, 100, 3).unwrap()
+        },
+        |context, _| {
+            context.parameters =
+                Parameters::new(DIMENSION, BOUND as u16 + 1, NORM_BOUND, 100, 3).unwrap()
+        },
+        |context, _| {
+            context.parameters =
+                Parameters::new(DIMENSION, BOUND as u16, NORM_BOUND + 1, 100, 3).unwrap()
+        },
+    ];
+    let projection = create_round().project(BANK, &update).unwrap();
+    for alter in alterations {
+        let (mut round, mut bank) = (create_round(), BANK);
+        alter(&mut round.context, &mut bank);
+        assert_eq!(round.check(bank, &update), Outcome::Rejected(LinkEquation));
+        assert_eq!(
+            verify_bounds(&round.context, bank, &update.commitment, &update.proof),
+            Err(BoundsEquation)
+        );
+        let result =
+            verify_batch(&round.context, &[create_input(bank, &update, &projection)]).remove(0);
+        assert_eq!(result.err(), Some(ProjectionMismatch));
+    }
+}

@@ -1,0 +1,249 @@
+//! Sums, unmasking and the audit, with lost, duplicated and altered terms.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::support::{Round, generate_update};
+use crate::modulus::{BLOCK_LEN, pack_block};
+use crate::*;
+
+const DIMENSION: usize = 9000;
+
+fn create_updates() -> (Round, Vec<ProvenUpdate>) {
+    let round = Round::new(Parameters::new(DIMENSION, 1000, 1 << 40, 10, 3).unwrap());
+    let mut rng = StdRng::seed_from_u64(3);
+    let updates = (0..3)
+        .map(|bank| {
+            prove(
+                &round.context,
+                bank,
+                &generate_update(&mut rng, DIMENSION, 1000),
+            )
+            .unwrap()
+        })
+        .collect();
+    (round, updates)
+}
+
+#[test]
+fn audit_fails_when_one_term_is_dropped_doubled_or_replaced() {
+    let (round, updates) = create_updates();
+    let parameters = &round.context.parameters;
+    let replacement = prove(&round.context, 2, &[0; DIMENSION]).unwrap();
+    let run_audit = |masked_sum: &MaskedSum, mask_sums: &[MaskSum], commitments: &CommitmentSum| {
+        audit(
+            parameters,
+            commitments,
+            &unmask(parameters, masked_sum, mask_sums).unwrap(),
+        )
+    };
+    let (masked_sum, mask_sums, commitments) = round.sum_updates(&updates);
+    assert_eq!(run_audit(&masked_sum, &mask_sums, &commitments), Ok(()));
+    let mut doubled = round.sum_updates(&updates);
+    doubled.0.add(&updates[2].masked_update).unwrap();
+    doubled.2.add(&updates[2].commitment).unwrap();
+    for (subset, sum) in doubled.1.iter_mut().enumerate() {
+        sum.add(
+            &round.context,
+            2,
+            subset,
+            &updates[2].commitment,
+            &round.keys[subset],
+        )
+        .unwrap();
+    }
+    for wrong in [
+        round.sum_updates(&updates[..2]),
+        doubled,
+        round.sum_updates(&[&updates[..2], &[replacement]].concat()),
+    ] {
+        assert_eq!(run_audit(&wrong.0, &wrong.1, &wrong.2), Ok(()));
+        assert_eq!(
+            run_audit(&wrong.0, &mask_sums, &commitments),
+            Err(AuditError::Mismatch)
+        );
+        assert_eq!(
+            run_audit(&masked_sum, &mask_sums, &wrong.2),
+            Err(AuditError::Mismatch)
+        );
+        assert_eq!(
+            run_audit(
+                &masked_sum,
+                &[&mask_sums[..2], &wrong.1[2..]].concat(),
+                &commitments
+            ),
+            Err(AuditError::Mismatch)
+        );
+    }
+    // The last pair of errors would cancel if all rows had the same weight.
+    for errors in [
+        &[(0, 1)][..],
+        &[(DIMENSION - 1, 1)],
+        &[(0, 1), (parameters.column_count, -1)],
+    ] {
+        let mut altered = masked_sum.clone();
+        for &(index, error) in errors {
+            parameters.modulus.add_vector(
+                &mut altered.residues[index..],
+                &[parameters.modulus.encode_signed(error)],
+            );
+        }
+        assert_eq!(
+            run_audit(&altered, &mask_sums, &commitments),
+            Err(AuditError::Mismatch)
+        );
+    }
+}
+
+#[test]
+fn partial_sums_merge_and_subtract() {
+    let (round, updates) = create_updates();
+    let parameters = &round.context.parameters;
+    let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&updates[..2]);
+    let mut last = round.sum_updates(&[]);
+    last.0.add(&updates[2].masked_update).unwrap();
+    last.2.add(&updates[2].commitment).unwrap();
+    masked_sum.merge(&last.0);
+    commitments.merge(&last.2);
+    for (subset, sum) in last.1.iter_mut().enumerate() {
+        sum.add(
+            &round.context,
+            2,
+            subset,
+            &updates[2].commitment,
+            &round.keys[subset],
+        )
+        .unwrap();
+        mask_sums[subset].merge(sum);
+    }
+    assert_eq!(
+        audit(
+            parameters,
+            &commitments,
+            &unmask(parameters, &masked_sum, &mask_sums).unwrap()
+        ),
+        Ok(())
+    );
+    assert_eq!(masked_sum.encode(), round.sum_updates(&updates).0.encode());
+    masked_sum.subtract(&updates[2].masked_update).unwrap();
+    assert_eq!(
+        masked_sum.encode(),
+        round.sum_updates(&updates[..2]).0.encode()
+    );
+}
+
+#[test]
+fn rejected_terms_leave_the_sums_unchanged() {
+    let (round, updates) = create_updates();
+    let parameters = &round.context.parameters;
+    let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&updates);
+    let mut residues = vec![1; DIMENSION];
+    residues[DIMENSION - 1] = parameters.modulus.value;
+    let unreduced = parameters.modulus.pack(&residues);
+    assert_eq!(
+        masked_sum.add(&unreduced),
+        Err(VerifyError::NonCanonicalResidue.into())
+    );
+    assert_eq!(
+        masked_sum.subtract(&unreduced),
+        Err(VerifyError::NonCanonicalResidue.into())
+    );
+    assert!(masked_sum.add(&updates[0].masked_update[1..]).is_err());
+
+    let mut commitment = updates[0].commitment.clone();
+    commitment[33] |= 1;
+    assert_eq!(
+        commitments.add(&commitment),
+        Err(VerifyError::InvalidPoint.into())
+    );
+    commitment[33..].fill(0);
+    let mut add_mask =
+        |subset, key| mask_sums[0].add(&round.context, 0, subset, &commitment, &round.keys[key]);
+    assert_eq!(add_mask(0, 0), Err(SumError::Decapsulation { subset: 0 }));
+    assert_eq!(add_mask(0, 1), Err(SumError::SubsetKey { subset: 0 }));
+    assert_eq!(add_mask(3, 0), Err(SumError::SubsetKey { subset: 3 }));
+
+    let aggregate = unmask(parameters, &masked_sum, &mask_sums).unwrap();
+    assert_eq!(audit(parameters, &commitments, &aggregate), Ok(()));
+    assert_eq!(
+        unmask(parameters, &masked_sum, &mask_sums[1..]),
+        Err(SumError::SubsetCount {
+            expected: 3,
+            actual: 2
+        })
+    );
+    let other = Parameters::new(10, 1000, 1 << 40, 10, 3).unwrap();
+    assert_eq!(
+        unmask(&other, &masked_sum, &mask_sums),
+        Err(SumError::ParameterMismatch)
+    );
+    assert_eq!(
+        audit(&other, &commitments, &aggregate),
+        Err(AuditError::ParameterMismatch)
+    );
+    for len in [0, 1, 40] {
+        assert!(MaskedSum::decode(parameters, &masked_sum.encode()[..len]).is_err());
+        assert!(MaskSum::decode(parameters, &mask_sums[0].encode()[..len]).is_err());
+        assert!(Aggregate::decode(parameters, &aggregate.encode()[..len]).is_err());
+    }
+}
+
+#[test]
+fn largest_sums_do_not_wrap() {
+    for (bound, max_participants) in [
+        (1, 1),
+        (1, 32_760),
+        (1, 32_761),
+        (127, 3000),
+        (32767, 3000),
+        (32767, 32769),
+    ] {
+        let parameters =
+            Parameters::new(2, bound as u16, 1 << 40, max_participants as u32, 3).unwrap();
+        let round = Round::new(parameters);
+        let term = round.sum_updates(&[prove(&round.context, 0, &[bound, -bound]).unwrap()]);
+        let mut sums = round.sum_updates(&[]);
+        for _ in 0..max_participants {
+            sums.0.merge(&term.0);
+            sums.1
+                .iter_mut()
+                .zip(&term.1)
+                .for_each(|(sum, term)| sum.merge(term));
+        }
+        let aggregate = unmask(&parameters, &sums.0, &sums.1).unwrap();
+        let expected = max_participants * i32::from(bound);
+        assert_eq!(
+            Aggregate::decode(&parameters, &aggregate.encode())
+                .unwrap()
+                .values(),
+            [expected, -expected]
+        );
+    }
+}
+
+#[test]
+fn aggregate_has_one_encoding() {
+    let parameters = Parameters::new(2, 100, 1 << 40, 10, 3).unwrap();
+    let decode = |width: u8, codes: &[u32]| {
+        let mut block = vec![0; BLOCK_LEN / 8 * usize::from(width)];
+        pack_block(codes, width.min(32), &mut block);
+        Aggregate::decode(&parameters, &[&[1, width][..], &[0; 32], &block].concat())
+    };
+    assert_eq!(decode(3, &[5, 2]).unwrap().values(), [-3, 1]);
+    assert_eq!(decode(0, &[]).unwrap().values(), [0, 0]);
+    assert_eq!(
+        decode(3, &[5, 2, 1]),
+        Err(VerifyError::NonZeroPadding.into())
+    );
+    for (width, code) in [
+        (4, 5),
+        (33, 5),
+        (255, 5),
+        (parameters.modulus.bit_len() as u8, parameters.modulus.value),
+    ] {
+        assert_eq!(
+            decode(width, &[code]),
+            Err(SumError::NonCanonicalBlock { block: 0 })
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! Frozen vectors. A failure here means that a wire format changed and needs a new version.
+
+use super::support::{Outcome, Round, create_stream_key};
+use crate::dishonest::prove_altered;
+use crate::modulus::Modulus;
+use crate::prover::witness::PackedWitness;
+use crate::*;
+
+fn hash_prefix(bytes: &[u8]) -> String {
+    hex::encode(&blake3::hash(bytes).as_bytes()[..8])
+}
+
+#[test]
+fn submissions_and_sums_match_their_frozen_hashes() {
+    let mut hashes = Vec::new();
+    for (dimension, bound) in [(1, 1), (1000, 127), (4096, 32767), (70_000, 1000)] {
+        let parameters = Parameters::new(dimension, bound as u16, 1 << 50, 3000, 3).unwrap();
+        let round = Round::new(parameters);
+        let values: Vec<_> = (0..dimension as i64)
+            .map(|index| (index * 7919 % (2 * bound + 1) - bound) as i16)
+            .collect();
+        let update = prove_altered(
+            &round.context,
+            0,
+            &PackedWitness::new(&parameters, &values),
+            create_stream_key(6),
+            |_, _| {},
+        );
+        assert_eq!(round.check(0, &update), Outcome::Accepted);
+        let claims = postcard::to_stdvec(&round.verify(0, &update).unwrap()).unwrap();
+        let (masked_sum, mask_sums, _) = round.sum_updates(std::slice::from_ref(&update));
+        let sums = [
+            masked_sum.encode(),
+            mask_sums[0].encode(),
+            unmask(&parameters, &masked_sum, &mask_sums)
+                .unwrap()
+                .encode(),
+        ];
+        hashes.push(
+            [update.commitment, update.proof, claims, sums.concat()]
+                .map(|bytes| hash_prefix(&bytes))
+                .join(" "),
+        );
+    }
+    let expected = [
+        "c314624b2f22a5d4 312f3907043ca34f 0662b54b965fe645 a7e1f6438421b4c9",
+        "72cd49b4177ca56c 981b96788d2a4157 72f5cba4565a122a 32da818d35c927b0",
+        "089fde473a250a15 35783f72d06a3261 0b3289060fe8192b 18f5bef7e76c2ab5",
+        "b2336e7bc464dcc7 cf9b8ad9e836bfa2 bd8782218fb2e90b 51568a8f2f1d26ff",
+    ];
+    assert_eq!(hashes, expected);
+}
+
+#[test]
+fn rejected_mask_word_is_replaced_without_shifting_the_stream() {
+    // The low 31 bits of this word of the key stream are all set. The expected values were
+    // computed with the AES of OpenSSL.
+    const INDEX: usize = 31_117_926;
+    let (key, modulus) = (
+        create_stream_key(33),
+        Modulus {
+            value: (1 << 31) - 1,
+        },
+    );
+    let mut residues = [0; 3];
+    key.fill_residues(modulus, INDEX - 1, &mut residues);
+    assert_eq!(residues, [546_269_488, 1_165_168_896, 715_676_095]);
+    let mut single = [0];
+    key.fill_residues(modulus, INDEX, &mut single);
+    assert_eq!(single[0], residues[1]);
+}
+
+#[test]
+fn public_key_matches_rfc_7748() {
+    let secret =
+        hex::decode("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a").unwrap();
+    let public_key = SecretKey::from_bytes(secret.as_array().unwrap()).public_key();
+    assert_eq!(
+        hex::encode(public_key),
+        "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a"
+    );
+}
