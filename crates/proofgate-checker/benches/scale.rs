@@ -32,7 +32,7 @@ fn print_times<T>(label: &str, mut operation: impl FnMut() -> T) -> T {
     result
 }
 
-/// Creates rounds in which every bank is accepted. They have no certificates, which saves one server step per round.
+/// Creates rounds in which every bank is accepted. They have no certificates, so no server step is timed.
 fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Event> {
     let run = Run {
         version: HISTORY_VERSION,

@@ -165,6 +165,12 @@ pub enum Behavior {
     SlowUpload,
     /// Honest; disconnects and then asks for the outcome.
     Disconnect,
+    /// Honest, with a burst of extra requests.
+    Flood,
+    /// Commits with a blinder that does not follow from its seeds.
+    WrongBlinder,
+    /// Masks with values that do not follow from its seeds.
+    WrongMask,
     /// Any other invalid submission. It must be refused, for any reason.
     OtherInvalid,
 }
@@ -172,7 +178,10 @@ pub enum Behavior {
 impl Behavior {
     /// Whether the service must accept an on-time submission with this behavior.
     pub fn is_honest(self) -> bool {
-        matches!(self, Self::Honest | Self::SlowUpload | Self::Disconnect)
+        matches!(
+            self,
+            Self::Honest | Self::SlowUpload | Self::Disconnect | Self::Flood
+        )
     }
 
     /// Whether the service may accept a submission with this behavior.
@@ -350,13 +359,13 @@ pub struct Leak {
     pub encoding: String,
 }
 
-/// What service processes consumed in a round. Several events for a round, one per machine, are added up.
+/// What service processes consumed in a round. A round may have several, such as one per machine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resources {
     /// The round number.
     pub round: u64,
-    /// User and system CPU time.
+    /// User and system CPU time. The report has the sum.
     pub service_cpu_s: f64,
-    /// Peak resident memory.
+    /// Peak resident memory of the largest process. The report has the maximum.
     pub service_peak_rss_bytes: u64,
 }

@@ -76,9 +76,12 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
             .resources
             .iter()
             .fold(0.0, |sum, resources| sum + resources.service_cpu_s),
-        service_peak_rss_bytes: (round.resources.iter()).fold(0, |sum, resources| {
-            resources.service_peak_rss_bytes.saturating_add(sum)
-        }),
+        service_peak_rss_bytes: round
+            .resources
+            .iter()
+            .map(|resources| resources.service_peak_rss_bytes)
+            .max()
+            .unwrap_or(0),
     }
 }
 

@@ -146,6 +146,6 @@ pub struct RoundReport {
     pub accepted_per_s_peak: f64,
     /// The sum of the round's [`Resources`](crate::Resources) events.
     pub service_cpu_s: f64,
-    /// The sum of the round's [`Resources`](crate::Resources) events.
+    /// The maximum of the round's [`Resources`](crate::Resources) events.
     pub service_peak_rss_bytes: u64,
 }

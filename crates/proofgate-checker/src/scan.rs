@@ -2,7 +2,7 @@
 //!
 //! Each update contributes one window per encoding: the shortest that starts at its first nonzero coordinate and has
 //! enough entropy not to occur by chance. Windows have few distinct lengths, so a Rabin-Karp search needs only their
-//! hashes, and its cost does not depend on their number.
+//! hashes, and makes one pass per length.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;

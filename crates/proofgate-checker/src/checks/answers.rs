@@ -137,12 +137,19 @@ fn is_reason_true(
         "model_mismatch" => behavior == StaleModel,
         "replayed" => behavior == Replay,
         "update_mismatch" => behavior == SwappedUpdate,
+        "mask_mismatch" => behavior == WrongMask,
         "malformed" => behavior == CorruptProof,
         "invalid_proof" => {
             attempt.is_out_of_bounds
                 || matches!(
                     behavior,
-                    OverNorm | OverCoordinate | StaleModel | Replay | StolenProof | CorruptProof
+                    OverNorm
+                        | OverCoordinate
+                        | StaleModel
+                        | Replay
+                        | StolenProof
+                        | CorruptProof
+                        | WrongBlinder
                 )
         }
         "commitment_conflict" => behavior == SwappedUpdate || others.next().is_some(),

@@ -90,12 +90,13 @@ pub fn create_refusal(reason: &str) -> Outcome {
 fn get_outcome(behavior: Behavior) -> Option<Outcome> {
     use Behavior::*;
     Some(match behavior {
-        Honest | SlowUpload | Disconnect | Equivocate => create_receipt(),
-        OverNorm | OverCoordinate | StolenProof => create_refusal("invalid_proof"),
+        Honest | SlowUpload | Disconnect | Flood | Equivocate => create_receipt(),
+        OverNorm | OverCoordinate | StolenProof | WrongBlinder => create_refusal("invalid_proof"),
         StaleModel => create_refusal("model_mismatch"),
         Replay => create_refusal("replayed"),
         SwappedUpdate => create_refusal("update_mismatch"),
         CorruptProof => create_refusal("malformed"),
+        WrongMask => create_refusal("mask_mismatch"),
         Late => create_refusal("late"),
         OtherInvalid => create_refusal("unknown_bank"),
         CommitOnly => return None,

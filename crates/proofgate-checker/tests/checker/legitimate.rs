@@ -152,3 +152,13 @@ fn recomputes_a_model_despite_a_lost_receipt_if_the_participants_are_listed() {
     edit!(fixture, Certificate(certificate) if true => certificate.participants = Some(vec![0, 1, 2, 3]));
     assert_eq!(fixture.assert_success().rounds[0].honest_in_aggregate, 4);
 }
+
+#[test]
+fn accepts_the_documented_answer_to_each_further_behavior() {
+    use Behavior::*;
+    let mut fixture =
+        Fixture::new(&[&[Honest, Honest, Flood, WrongBlinder, WrongMask, OtherInvalid]]);
+    assert_eq!(fixture.assert_success().rounds[0].honest_in_aggregate, 3);
+    fixture.record_answer(120.0, 1, 3, "a", create_refusal("mask_mismatch"));
+    fixture.assert_violations(&[Check::RightRefusalReason]);
+}

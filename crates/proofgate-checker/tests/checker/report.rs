@@ -35,7 +35,7 @@ fn measures_a_round() {
             "replayed": 1, "update_mismatch": 1},
         "unanswered": 0, "receipt_latency_s": {"p50": 0.25, "p99": 2.0, "max": 2.0},
         "extension_s": 2.0, "deadline_to_publish_s": 1.0, "turnaround_s": 15.0,
-        "accepted_per_s_peak": 2.0, "service_cpu_s": 3.0, "service_peak_rss_bytes": 20,
+        "accepted_per_s_peak": 2.0, "service_cpu_s": 3.0, "service_peak_rss_bytes": 10,
     });
     assert_eq!(serde_json::to_value(&report.rounds[0]).unwrap(), expected);
 }
@@ -68,7 +68,11 @@ fn measures_turnaround_until_99_percent_of_all_banks_hold_the_model() {
 #[test]
 fn invalidates_a_run_that_did_not_follow_its_workload() {
     type Doctor = fn(&mut Fixture);
-    let cases: [(&str, Doctor); 12] = [
+    let cases: [(&str, Doctor); 13] = [
+        (
+            "has no update",
+            |fixture| edit!(fixture, Submission(sent) if sent.bank == 0 => sent.update = None),
+        ),
         (
             "index 0 did not happen",
             |fixture| edit!(fixture, Run(run) if true => run.planned_fault_count = 1),
