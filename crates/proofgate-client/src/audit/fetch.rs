@@ -1,0 +1,137 @@
+//! Downloads the audit bundle of a round.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofgate_core::{Announcement, Header, Participants, RoundResult};
+use proofgate_proof::Parameters;
+use proofgate_proto::{bank::ReadProof, call_hedged};
+use proofgate_transport::{Code, Endpoint, Status};
+
+use super::{AuditBundle, PublishedData};
+use crate::{Error, Session, failover::compute_backoff};
+
+const CONCURRENT_PROOF_COUNT: usize = 4;
+const PROOF_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Session {
+    /// Downloads the bundle of an ended and retained `round`; `None` is the latest.
+    /// `include_proofs` needs a round that ran with `retain_proofs`.
+    pub async fn fetch_audit_bundle(
+        &self,
+        round: Option<u64>,
+        include_proofs: bool,
+    ) -> Result<AuditBundle, Error> {
+        let sources = self.get_round().await?.sources;
+        let ended_round = self.get_ended_round();
+        let round = round.unwrap_or(ended_round);
+        if !(1..=ended_round).contains(&round) {
+            return Err(Error::NotFound(format!(
+                "round {round} has no certificate; {ended_round} rounds have ended"
+            )));
+        }
+        let announcement = self.get_announcement(round).await?;
+        let certificates = self.list_certificates(1, round).await?;
+        let mut data = None;
+        if let Some(RoundResult::Published(publication)) = certificates
+            .last()
+            .map(|certificate| &certificate.statement.result)
+        {
+            let base = announcement.statement.base;
+            let participants = self.download(&sources, publication.participants).await?;
+            let proofs = match include_proofs {
+                true => Some(
+                    self.fetch_proofs(&announcement.statement, &participants, &sources)
+                        .await?,
+                ),
+                false => None,
+            };
+            data = Some(PublishedData {
+                participants,
+                aggregate: self.download(&sources, publication.aggregate).await?,
+                base_model: self.download(&sources, base.model).await?,
+                base_optimizer_state: self.download(&sources, base.optimizer_state).await?,
+                proofs,
+            });
+        }
+        let committee_changes = self.get_committees().get_changes_after(0).to_vec();
+        Ok(AuditBundle {
+            committee_changes,
+            certificates,
+            announcement,
+            publication: data,
+        })
+    }
+
+    async fn fetch_proofs(
+        &self,
+        announcement: &Announcement,
+        participants: &[u8],
+        sources: &[Endpoint],
+    ) -> Result<Vec<Bytes>, Error> {
+        let parameters = announcement
+            .to_context()
+            .map_err(|error| Error::Inconsistent(error.to_string()))?
+            .parameters;
+        let participants = Participants::decode(participants)
+            .map_err(|error| Error::Inconsistent(error.to_string()))?;
+        let fetches = stream::iter(participants.0).map(|participant| async move {
+            let fetch = self.fetch_proof(&participant.header.statement, &parameters, sources);
+            self.run_with_timeout("request", Some(self.0.timeouts.request), fetch)
+                .await
+        });
+        fetches.buffered(CONCURRENT_PROOF_COUNT).try_collect().await
+    }
+
+    /// Asks every source in turn, until one has the proof or all have answered that they lack it.
+    async fn fetch_proof(
+        &self,
+        header: &Header,
+        parameters: &Parameters,
+        sources: &[Endpoint],
+    ) -> Result<Bytes, Error> {
+        let request = ReadProof {
+            round: header.round,
+            submission: header.compute_id(),
+        };
+        let mut failure_count = 0;
+        loop {
+            let (request, is_retryable) = (&request, &parking_lot::Mutex::new(false));
+            let read_proof = |index: usize| async move {
+                let bytes = self
+                    .0
+                    .client
+                    .call(&sources[index], request.clone(), PROOF_TIMEOUT)
+                    .await;
+                let bytes = bytes.inspect_err(|status| {
+                    if !matches!(status.code(), Code::NotFound | Code::Unimplemented) {
+                        *is_retryable.lock() = true;
+                        self.record_cause(format!(
+                            "cannot read the proof of bank {}: {}",
+                            header.bank,
+                            status.message()
+                        ));
+                    }
+                })?;
+                header
+                    .open_proof(parameters, &bytes)
+                    .map_err(|refusal| Status::data_loss(refusal.to_string()))?;
+                Ok(bytes)
+            };
+            let attempts = (0..sources.len()).map(read_proof);
+            if let Ok(mut proofs) = call_hedged(attempts, 1, PROOF_HEDGE_DELAY).await {
+                return Ok(proofs.remove(0));
+            }
+            if !*is_retryable.lock() {
+                return Err(Error::NotFound(format!(
+                    "no node stores the proof of bank {} in round {}; proofs are kept only for rounds that run with retain_proofs = true",
+                    header.bank, header.round
+                )));
+            }
+            tokio::time::sleep(compute_backoff(failure_count)).await;
+            failure_count += 1;
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The public record of a round, and its offline verification. `docs/audit.md` lists the checks.
+
+mod error;
+mod fetch;
+mod verify;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use error::AuditError;
+use proofgate_core::{Announcement, Certificate, Committee, Endorsed, encoding};
+use serde::{Deserialize, Serialize};
+pub use verify::{AuditReport, verify};
+
+const MAGIC: &[u8] = b"PGAUDIT";
+const FORMAT_VERSION: u8 = 1;
+
+/// Everything that an audit of one round needs, besides `consortium.toml`. It holds no masked update.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AuditBundle {
+    /// Every committee change, oldest first.
+    pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The certificates from round 1 to the audited round.
+    pub certificates: Vec<Arc<Endorsed<Certificate>>>,
+    /// The announcement of the audited round.
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// What the round published; `None` if it was aborted.
+    pub publication: Option<PublishedData>,
+}
+
+/// The inputs of a round's server step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishedData {
+    /// The encoded [`Participants`](proofgate_core::Participants).
+    pub participants: Bytes,
+    /// The encoded [`Aggregate`](proofgate_proof::Aggregate).
+    pub aggregate: Bytes,
+    /// The model before the round.
+    pub base_model: Bytes,
+    /// The optimizer state before the round.
+    pub base_optimizer_state: Bytes,
+    /// The commitment and the proof of each participant, in the order of `participants`.
+    pub proofs: Option<Vec<Bytes>>,
+}
+
+impl AuditBundle {
+    /// Returns the contents of a bundle file.
+    pub fn encode(&self) -> Vec<u8> {
+        [MAGIC, &encoding::encode_versioned(FORMAT_VERSION, self)].concat()
+    }
+
+    /// Decodes the output of [`Self::encode`], without verifying it.
+    pub fn decode(bytes: &[u8]) -> Result<Self, AuditError> {
+        let payload = bytes.strip_prefix(MAGIC).ok_or(AuditError::NotABundle)?;
+        encoding::decode_versioned(FORMAT_VERSION, payload)
+            .map_err(|error| AuditError::from_malformed("bundle", error))
+    }
+}

@@ -1,0 +1,320 @@
+//! Verifies a bundle offline.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use proofgate_core::{
+    Announcement, BankId, BlobRef, Certificate, CommitteeChain, Consortium, Digest, Participant,
+    Participants, Publication, Receipt, RoundResult, Statement,
+};
+use proofgate_model::{Model, OptimizerState};
+use proofgate_proof::{Aggregate, CommitmentSum, RoundContext, verify_bounds};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{AuditBundle, AuditError, PublishedData};
+use crate::{
+    chain::{is_next_announcement, is_successor},
+    delivery::derive_state,
+};
+
+/// What a successful audit has established.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AuditReport {
+    /// The audited round. The chain of certificates is verified from round 1 to it.
+    pub round: u64,
+    /// Whether the round was published, and with how many participants, or aborted.
+    pub result: RoundResult,
+    /// The hash of the model after the round.
+    pub model_hash: Digest,
+    /// The bank whose receipted update is included exactly once, if a receipt was given.
+    pub included_bank: Option<BankId>,
+    /// The number of proofs whose bounds were verified; 0 if the bundle has none.
+    pub verified_proof_count: usize,
+}
+
+/// Checks `bundle` against the keys in `consortium`, and that it includes the update of `receipt`.
+pub fn verify(
+    consortium: &Consortium,
+    bundle: &AuditBundle,
+    receipt: Option<&Receipt>,
+) -> Result<AuditReport, AuditError> {
+    let mut committees = CommitteeChain::new(consortium);
+    for change in &bundle.committee_changes {
+        let version = change.statement.version;
+        committees
+            .extend(change.clone())
+            .map_err(|cause| AuditError::InvalidCommitteeChange { version, cause })?;
+    }
+    let certificate = verify_chain(&committees, bundle)?;
+    let (round, announcement) = (certificate.round, &bundle.announcement.statement);
+    if let Some(receipt) = receipt {
+        receipt
+            .verify(&committees)
+            .map_err(AuditError::InvalidReceipt)?;
+        require(
+            receipt.get_round() == round,
+            AuditError::ReceiptOfOtherRound {
+                expected: round,
+                found: receipt.get_round(),
+            },
+        )?;
+    }
+    let verified_proof_count = match &certificate.result {
+        RoundResult::Aborted(reason) => {
+            require(
+                certificate.state == announcement.base,
+                AuditError::AbortChangedModel { round },
+            )?;
+            require(
+                receipt.is_none(),
+                AuditError::VoidReceipt {
+                    round,
+                    reason: reason.clone(),
+                },
+            )?;
+            0
+        }
+        RoundResult::Published(publication) => {
+            let data = bundle
+                .publication
+                .as_ref()
+                .ok_or(AuditError::MissingPart("published data"))?;
+            verify_publication(announcement, certificate, publication, data, receipt)?;
+            data.proofs.as_ref().map_or(0, Vec::len)
+        }
+    };
+    Ok(AuditReport {
+        round,
+        result: certificate.result.clone(),
+        model_hash: certificate.state.model.hash,
+        included_bank: receipt.map(|receipt| receipt.acceptance.bank),
+        verified_proof_count,
+    })
+}
+
+fn require(condition: bool, error: AuditError) -> Result<(), AuditError> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+/// Verifies the certificates and the announcement, and returns the last certificate.
+fn verify_chain<'a>(
+    committees: &CommitteeChain,
+    bundle: &'a AuditBundle,
+) -> Result<&'a Certificate, AuditError> {
+    let (mut previous, mut last) = (None, None::<&Certificate>);
+    for certificate in &bundle.certificates {
+        let Certificate {
+            round,
+            previous_certificate,
+            ..
+        } = certificate.statement;
+        committees
+            .verify_certificate(certificate)
+            .map_err(|cause| AuditError::InvalidCertificate { round, cause })?;
+        let previous_round = last.map_or(0, |last| last.round);
+        require(
+            is_successor(round, previous_certificate, last),
+            AuditError::BrokenChain {
+                round,
+                previous_round,
+            },
+        )?;
+        previous = last.replace(&certificate.statement);
+    }
+    let certificate = last.ok_or(AuditError::MissingPart("certificate"))?;
+    committees
+        .verify_announcement(&bundle.announcement)
+        .map_err(AuditError::InvalidAnnouncement)?;
+    let (round, announcement) = (certificate.round, &bundle.announcement.statement);
+    require(
+        announcement.compute_digest() == certificate.announcement,
+        AuditError::WrongAnnouncement { round },
+    )?;
+    require(
+        is_next_announcement(announcement, previous),
+        AuditError::WrongBase { round },
+    )?;
+    Ok(certificate)
+}
+
+fn verify_publication(
+    announcement: &Announcement,
+    certificate: &Certificate,
+    publication: &Publication,
+    data: &PublishedData,
+    receipt: Option<&Receipt>,
+) -> Result<(), AuditError> {
+    for (part, bytes, expected) in [
+        (
+            "participant list",
+            &data.participants,
+            publication.participants,
+        ),
+        ("aggregate", &data.aggregate, publication.aggregate),
+        ("base model", &data.base_model, announcement.base.model),
+        (
+            "base optimizer state",
+            &data.base_optimizer_state,
+            announcement.base.optimizer_state,
+        ),
+    ] {
+        let found = BlobRef::compute(bytes);
+        require(
+            found == expected,
+            AuditError::AlteredPart {
+                part,
+                expected: expected.hash,
+                found: found.hash,
+            },
+        )?;
+    }
+    let context = announcement
+        .to_context()
+        .map_err(|error| AuditError::from_malformed("announcement", error))?;
+    let participants = Participants::decode(&data.participants)
+        .map_err(|error| AuditError::from_malformed("participant list", error))?;
+    verify_participants(announcement, publication, &participants)?;
+    if let Some(Receipt { acceptance, .. }) = receipt {
+        let bank = acceptance.bank;
+        let listed = participants
+            .0
+            .iter()
+            .map(Participant::to_acceptance)
+            .find(|listed| listed.bank == bank);
+        require(
+            listed.ok_or(AuditError::UpdateOmitted { bank })? == *acceptance,
+            AuditError::UpdateReplaced { bank },
+        )?;
+    }
+
+    let aggregate = Aggregate::decode(&context.parameters, &data.aggregate)
+        .map_err(|error| AuditError::from_malformed("aggregate", error))?;
+    let commitments = sum_commitments(&context, &participants)?;
+    proofgate_proof::audit(&context.parameters, &commitments, &aggregate)
+        .map_err(|_| AuditError::AggregateMismatch)?;
+
+    let model = Model::decode(data.base_model.clone())
+        .map_err(|error| AuditError::from_malformed("base model", error))?;
+    let state = OptimizerState::decode(data.base_optimizer_state.clone())
+        .map_err(|error| AuditError::from_malformed("base optimizer state", error))?;
+    derive_state(
+        announcement,
+        &model,
+        &state,
+        &aggregate,
+        publication.participant_count,
+        certificate.state,
+    )
+    .map_err(AuditError::ModelMismatch)?;
+    data.proofs.as_ref().map_or(Ok(()), |proofs| {
+        verify_proofs(&context, &participants, proofs)
+    })
+}
+
+fn verify_participants(
+    announcement: &Announcement,
+    publication: &Publication,
+    participants: &Participants,
+) -> Result<(), AuditError> {
+    let plan = &announcement.plan;
+    let round_binding = (
+        announcement.cluster_id,
+        announcement.round,
+        announcement.base.model.hash,
+    );
+    let (mut previous_bank, mut keys) = (None, BTreeSet::new());
+    for Participant { commitment, header } in &participants.0 {
+        let bank = header.statement.bank;
+        require(
+            previous_bank.replace(bank) < Some(bank) && keys.insert(header.key),
+            AuditError::DuplicateParticipant { bank },
+        )?;
+        let is_signed =
+            commitment.key == header.key && commitment.verify().is_ok() && header.verify().is_ok();
+        require(is_signed, AuditError::InvalidParticipantSignature { bank })?;
+        let (commitment, header) = (&commitment.statement, &header.statement);
+        let is_bound = (
+            commitment.cluster_id,
+            commitment.round,
+            commitment.model_hash,
+        ) == round_binding
+            && (header.cluster_id, header.round, header.model_hash) == round_binding
+            && commitment.limits
+                == (
+                    plan.dimension as u64,
+                    plan.coordinate_bound,
+                    plan.squared_norm_bound,
+                )
+            && (commitment.bank, Digest::compute(&commitment.bytes)) == (bank, header.commitment);
+        require(is_bound, AuditError::ForeignParticipant { bank })?;
+    }
+    let (listed, certified, required) = (
+        participants.0.len(),
+        publication.participant_count,
+        announcement.min_participants,
+    );
+    require(
+        listed == certified as usize,
+        AuditError::ParticipantCountMismatch { listed, certified },
+    )?;
+    require(
+        certified >= required,
+        AuditError::TooFewParticipants {
+            found: certified,
+            required,
+        },
+    )?;
+    require(
+        participants.compute_root() == publication.accepted_root,
+        AuditError::AcceptedRootMismatch,
+    )
+}
+
+fn sum_commitments(
+    context: &RoundContext,
+    participants: &Participants,
+) -> Result<CommitmentSum, AuditError> {
+    let create_sum = || CommitmentSum::new(&context.parameters);
+    let partial_sums = participants
+        .0
+        .par_iter()
+        .try_fold(create_sum, |mut sum, participant| {
+            sum.add(&participant.commitment.statement.bytes)
+                .map_err(|error| AuditError::from_malformed("commitment", error))?;
+            Ok(sum)
+        });
+    partial_sums.try_reduce(create_sum, |mut sum, other| {
+        sum.merge(&other);
+        Ok(sum)
+    })
+}
+
+fn verify_proofs(
+    context: &RoundContext,
+    participants: &Participants,
+    proofs: &[Bytes],
+) -> Result<(), AuditError> {
+    let (expected, found) = (participants.0.len(), proofs.len());
+    require(
+        expected == found,
+        AuditError::ProofCountMismatch { expected, found },
+    )?;
+    let verify_proof = |participant: &Participant, bytes: &[u8]| {
+        let (header, bank) = (
+            &participant.header.statement,
+            participant.header.statement.bank,
+        );
+        let (commitment, proof) = header
+            .open_proof(&context.parameters, bytes)
+            .map_err(|_| AuditError::AlteredProof { bank })?;
+        verify_bounds(context, bank.0, commitment, proof)
+            .map_err(|cause| AuditError::InvalidProof { bank, cause })
+    };
+    let first_error = participants
+        .0
+        .par_iter()
+        .zip(proofs)
+        .find_map_first(|(participant, bytes)| verify_proof(participant, bytes).err());
+    first_error.map_or(Ok(()), Err)
+}

@@ -1,0 +1,459 @@
+//! A bank: one durable submission per round, and the verified model before and after it.
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    AbortReason, Announcement, BankId, Certificate, Endorsed, Header, Outcome, Receipt, Refusal,
+    Role, RoundResult, Submission, state::Phase,
+};
+use proofgate_model::{ClipReport, Model, quantize};
+use proofgate_proto::bank::CurrentRound;
+use zeroize::Zeroizing;
+
+use crate::{
+    BankConfig, CertifiedRound, Error, ModelDelivery, SendOptions, Session,
+    delivery::ModelHolder,
+    read_receipt, run_blocking, run_computation,
+    storage::{SavedSubmission, Store},
+    submission::{BodySource, Outgoing},
+};
+
+/// A larger body stays on disk until a node asks for it.
+const MAX_RESIDENT_BODY_BYTES: usize = 256 * 1_024;
+
+/// A member bank. Clones share their state. Every call may be cancelled and repeated.
+#[derive(Clone)]
+pub struct Bank(Arc<BankState>);
+
+struct BankState {
+    session: Session,
+    store: Store,
+    models: Arc<ModelHolder>,
+    history: Mutex<History>,
+}
+
+/// What this process has done. After a restart, the store and the cluster supply the same facts.
+#[derive(Default)]
+struct History {
+    /// The latest round that was returned to the caller, and its deadline.
+    joined: Option<(u64, Instant)>,
+    /// The latest submission that has an outcome.
+    decided: Option<PreparedSubmission>,
+}
+
+/// A verified round that the bank can take part in.
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// The announcement, which a majority of coordinators signed.
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// The model to train from.
+    pub model: Arc<Model>,
+    /// The deadline, as last reported. It can move later, never earlier.
+    pub deadline: Instant,
+}
+
+impl Round {
+    /// Returns the round number.
+    pub fn get_number(&self) -> u64 {
+        self.announcement.statement.round
+    }
+}
+
+/// A bank's change to the model, in canonical coordinate order.
+pub enum Update {
+    /// In model units, as from [`Model::compute_update`]. It is clipped to the bounds and quantized.
+    Floats(Vec<f32>),
+    /// In steps of the round's scale. Values outside the bounds are [`Error::Unprovable`].
+    Quantized(Vec<i16>),
+}
+
+impl From<Vec<f32>> for Update {
+    fn from(values: Vec<f32>) -> Self {
+        Self::Floats(values)
+    }
+}
+
+impl From<Vec<i16>> for Update {
+    fn from(values: Vec<i16>) -> Self {
+        Self::Quantized(values)
+    }
+}
+
+/// A proven submission that is durable in the state directory.
+#[derive(Clone, Debug)]
+pub struct PreparedSubmission {
+    outgoing: Outgoing,
+    /// How the update was clipped; `None` for [`Update::Quantized`].
+    pub clipping: Option<ClipReport>,
+    /// Whether the round already had this submission, so that the given update was not used.
+    pub is_resumed: bool,
+}
+
+impl PreparedSubmission {
+    /// Returns the header, whose digest identifies the submission.
+    pub fn get_header(&self) -> &Header {
+        &self.outgoing.header.statement
+    }
+}
+
+/// An accepted submission.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Accepted {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// How the update was clipped; `None` for [`Update::Quantized`].
+    pub clipping: Option<ClipReport>,
+}
+
+/// The verified end of a round.
+#[derive(Clone, Debug)]
+pub struct EndedRound {
+    /// The certificate.
+    pub certificate: Arc<Endorsed<Certificate>>,
+    /// The model after the round. An aborted round leaves it unchanged.
+    pub model: Arc<Model>,
+}
+
+impl EndedRound {
+    /// Returns the reason if the round was aborted, which voids its receipts.
+    pub fn get_abort_reason(&self) -> Option<&AbortReason> {
+        match &self.certificate.statement.result {
+            RoundResult::Published(_) => None,
+            RoundResult::Aborted(reason) => Some(reason),
+        }
+    }
+}
+
+impl Bank {
+    /// Loads the files that `config` names. It opens no connection.
+    pub fn open(config: &BankConfig) -> Result<Self, Error> {
+        Self::from_session(Session::open(config)?, config.model_delivery)
+    }
+
+    /// Creates a bank that makes its calls through `session`.
+    pub fn from_session(session: Session, delivery: ModelDelivery) -> Result<Self, Error> {
+        let session = session.require_role(Role::Bank)?;
+        let store = Store {
+            directory: session.get_directory().to_owned(),
+        };
+        let models = ModelHolder::new(session.clone(), delivery);
+        Ok(Self(Arc::new(BankState {
+            session,
+            store,
+            models,
+            history: Mutex::default(),
+        })))
+    }
+
+    /// Returns the bank's id.
+    pub fn get_id(&self) -> BankId {
+        BankId(self.0.session.get_identity().principal().id)
+    }
+
+    /// Returns the session, for reads, audits and observation.
+    pub fn get_session(&self) -> &Session {
+        &self.0.session
+    }
+
+    /// Returns the file that holds the receipt of `round`, if the bank has one.
+    pub fn get_receipt_path(&self, round: u64) -> PathBuf {
+        self.0.store.get_receipt_path(round)
+    }
+
+    /// Waits for an open round that was not returned before and has no submission of this bank.
+    pub async fn await_next_round(&self) -> Result<Round, Error> {
+        let saved_round = self.access_store(Store::list_submissions).await?.pop();
+        let joined_round = self.0.history.lock().joined.map(|(round, _)| round);
+        self.await_round(saved_round.max(joined_round).unwrap_or(0) + 1)
+            .await
+    }
+
+    /// Waits for a round numbered at least `min_round` that is open to this bank, or that is in
+    /// progress and has its submission, and obtains its model.
+    ///
+    /// The submissions of earlier rounds are completed first, including those of a process that
+    /// crashed: they are sent, uploaded again on request, and removed once their round has ended.
+    pub async fn await_round(&self, mut min_round: u64) -> Result<Round, Error> {
+        let mut has_missed_roster = false;
+        loop {
+            self.complete_submissions(min_round).await?;
+            let info = self.0.session.await_round(min_round).await?;
+            let Some(CurrentRound {
+                announcement,
+                phase,
+                remaining_ms,
+                is_on_roster,
+                ..
+            }) = info.current
+            else {
+                continue;
+            };
+            let round = announcement.statement.round;
+            // The time is not signed, so it is limited to what the announcement permits.
+            let deadline = Instant::now()
+                + Duration::from_millis(
+                    remaining_ms.min(announcement.statement.duration_ms.saturating_mul(2)),
+                );
+            let has_submission = self.complete_submissions(round).await?.contains(&round);
+            if has_submission || (phase == Phase::Open && is_on_roster) {
+                let certificate = info
+                    .latest_certificate
+                    .as_ref()
+                    .map(|certificate| &certificate.statement);
+                let model = self
+                    .0
+                    .models
+                    .obtain_model(
+                        announcement.statement.base,
+                        certificate,
+                        None,
+                        &info.sources,
+                    )
+                    .await?;
+                self.0.models.begin_round(&announcement, &info.sources);
+                self.0.history.lock().joined = Some((round, deadline));
+                return Ok(Round {
+                    announcement,
+                    model,
+                    deadline,
+                });
+            }
+            // A bank that was enrolled during a round is on the roster of the next.
+            if !is_on_roster && std::mem::replace(&mut has_missed_roster, true) {
+                return Err(Refusal::UnknownBank {
+                    bank: self.get_id(),
+                    round,
+                }
+                .into());
+            }
+            min_round = round + 1;
+        }
+    }
+
+    /// Prepares and sends `update`. If the round already has a submission of this bank, `update` is
+    /// ignored and the result is the outcome of that one.
+    pub async fn submit(
+        &self,
+        round: &Round,
+        update: impl Into<Update>,
+    ) -> Result<Accepted, Error> {
+        match self.find_receipt(round.get_number()).await {
+            Some(accepted) => Ok(accepted),
+            None => self.send(&self.prepare(round, update).await?).await,
+        }
+    }
+
+    /// Clips, quantizes and proves `update`, and saves the submission durably. Nothing is sent.
+    /// A round has one submission: if it exists, it is returned instead.
+    pub async fn prepare(
+        &self,
+        round: &Round,
+        update: impl Into<Update>,
+    ) -> Result<PreparedSubmission, Error> {
+        let (number, update) = (round.get_number(), update.into());
+        if let Some(prepared) = self.load_submission(number).await? {
+            return Ok(prepared);
+        }
+        if self.0.session.get_ended_round() >= number {
+            return Err(Refusal::Late { round: number }.into());
+        }
+        let (bank, announcement) = (self.clone(), round.announcement.clone());
+        let proven =
+            run_computation(move || bank.prove_update(&announcement.statement, update)).await?;
+        let header = proven.submission.header.clone();
+        let saved = self
+            .access_store(|store| store.save_submission(proven))
+            .await?;
+        let is_resumed = saved.submission.header != header;
+        Ok(self.to_prepared(saved, is_resumed))
+    }
+
+    /// Sends `prepared` until it has an outcome, and stores the verified receipt.
+    /// A refusal is [`Error::Refused`].
+    pub async fn send(&self, prepared: &PreparedSubmission) -> Result<Accepted, Error> {
+        self.send_with_options(prepared, SendOptions::default())
+            .await
+    }
+
+    /// Does the same as [`Self::send`], with the deviations in `options`.
+    pub async fn send_with_options(
+        &self,
+        prepared: &PreparedSubmission,
+        options: SendOptions,
+    ) -> Result<Accepted, Error> {
+        let result = match self
+            .0
+            .session
+            .send_outgoing(&prepared.outgoing, options)
+            .await?
+        {
+            Outcome::Accepted(receipt) => {
+                let accepted = Accepted {
+                    receipt: *receipt,
+                    clipping: prepared.clipping,
+                };
+                Ok(self
+                    .access_store(|store| store.save_receipt(&accepted).map(|()| accepted))
+                    .await?)
+            }
+            Outcome::Refused(refusal) => Err(refusal.into()),
+        };
+        self.0.history.lock().decided = Some(prepared.clone());
+        result
+    }
+
+    /// Waits until `round` is published or aborted, and obtains the model after it. Meanwhile it
+    /// sends a submission that has no outcome yet, and uploads its body again on request.
+    pub async fn await_round_end(&self, round: &Round) -> Result<EndedRound, Error> {
+        let prepared = self.ensure_outcome(round.get_number()).await?;
+        let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
+        let CertifiedRound {
+            certificate,
+            model,
+            sources,
+        } = self
+            .0
+            .session
+            .await_end(round.get_number(), Some(round.deadline), outgoing)
+            .await?;
+        let statement = &certificate.statement;
+        let model = self
+            .0
+            .models
+            .obtain_model(statement.state, Some(statement), model, &sources)
+            .await?;
+        Ok(EndedRound { certificate, model })
+    }
+
+    /// Returns the stored receipt of `round`, if there is a valid one.
+    pub async fn find_receipt(&self, round: u64) -> Option<Accepted> {
+        let path = self.get_receipt_path(round);
+        let accepted = run_blocking(move || read_receipt(&path)).await.ok()?;
+        let receipt = &accepted.receipt;
+        let is_own = receipt.get_round() == round && receipt.acceptance.bank == self.get_id();
+        (is_own && receipt.verify(&self.0.session.get_committees()).is_ok()).then_some(accepted)
+    }
+
+    /// Completes and removes the submissions before `first_kept_round`. Returns the rounds of the others.
+    async fn complete_submissions(&self, first_kept_round: u64) -> Result<Vec<u64>, Error> {
+        let mut rounds = self.access_store(Store::list_submissions).await?;
+        let kept_rounds =
+            rounds.split_off(rounds.partition_point(|&round| round < first_kept_round));
+        for round in rounds {
+            let prepared = Box::pin(self.ensure_outcome(round)).await?;
+            if self.0.session.get_ended_round() < round {
+                let deadline = self
+                    .0
+                    .history
+                    .lock()
+                    .joined
+                    .filter(|(joined, _)| *joined == round)
+                    .map(|(_, deadline)| deadline);
+                Box::pin(self.0.session.await_end(
+                    round,
+                    deadline,
+                    prepared.as_ref().map(|prepared| &prepared.outgoing),
+                ))
+                .await?;
+            }
+            self.0.session.save_chain().await?;
+            self.access_store(move |store| store.remove_submission(round))
+                .await?;
+        }
+        Ok(kept_rounds)
+    }
+
+    /// Returns the submission of `round`, if there is one, after sending it unless it has an outcome.
+    async fn ensure_outcome(&self, round: u64) -> Result<Option<PreparedSubmission>, Error> {
+        let decided = self.0.history.lock().decided.clone();
+        if let Some(prepared) = decided.filter(|prepared| prepared.get_header().round == round) {
+            return Ok(Some(prepared));
+        }
+        // A corrupt file costs at most its own round.
+        let loaded = self
+            .load_submission(round)
+            .await
+            .inspect_err(|error| tracing::warn!(%error, "the saved submission is skipped"));
+        let Ok(Some(prepared)) = loaded else {
+            return Ok(None);
+        };
+        match self.send(&prepared).await {
+            Ok(_) => {}
+            Err(Error::Refused(refusal)) => {
+                tracing::warn!(round, %refusal, "the resumed submission was refused")
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(Some(prepared))
+    }
+
+    async fn load_submission(&self, round: u64) -> Result<Option<PreparedSubmission>, Error> {
+        let saved = self
+            .access_store(move |store| store.read_submission(round))
+            .await?;
+        Ok(saved.map(|saved| self.to_prepared(saved, true)))
+    }
+
+    fn to_prepared(&self, saved: SavedSubmission, is_resumed: bool) -> PreparedSubmission {
+        let mut outgoing = Outgoing::from(&saved.submission);
+        if saved.submission.body.len() > MAX_RESIDENT_BODY_BYTES {
+            outgoing.body = BodySource::File(
+                self.0
+                    .store
+                    .get_submission_path(outgoing.header.statement.round),
+            );
+        }
+        PreparedSubmission {
+            outgoing,
+            clipping: saved.clipping,
+            is_resumed,
+        }
+    }
+
+    fn prove_update(
+        &self,
+        announcement: &Announcement,
+        update: Update,
+    ) -> Result<SavedSubmission, Error> {
+        let context = announcement
+            .to_context()
+            .map_err(|error| Error::Inconsistent(error.to_string()))?;
+        let (values, clipping) = match update {
+            Update::Floats(values) => {
+                let quantized = quantize(
+                    &announcement.plan,
+                    &Zeroizing::new(values),
+                    &mut rand::rng(),
+                )?;
+                (Zeroizing::new(quantized.values), Some(quantized.clipping))
+            }
+            Update::Quantized(values) => (Zeroizing::new(values), None),
+        };
+        let bank = self.get_id();
+        let proven = proofgate_proof::prove(&context, bank.0, &values)
+            .map_err(|error| Error::Unprovable(error.to_string()))?;
+        let submission = Submission::sign(
+            &context,
+            bank,
+            &proven,
+            self.0.session.get_identity().signing_key(),
+        );
+        Ok(SavedSubmission {
+            submission,
+            clipping,
+        })
+    }
+
+    async fn access_store<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let bank = self.clone();
+        run_blocking(move || access(&bank.0.store)).await
+    }
+}

@@ -1,0 +1,146 @@
+//! What a client has verified of the cluster's history, and the checks that extend it.
+
+use std::sync::Arc;
+
+use proofgate_core::{
+    Announcement, Certificate, Committee, CommitteeChain, Digest, Endorsed, Header, Outcome,
+    Statement,
+};
+use proofgate_proto::bank::RoundInfo;
+
+/// The verified committees and the newest verified certificate. Neither ever goes backwards.
+pub(crate) struct Chain {
+    pub committees: Arc<CommitteeChain>,
+    pub head: Option<Arc<Endorsed<Certificate>>>,
+}
+
+impl Chain {
+    /// Returns the number of the newest round that is known to have ended, or 0.
+    pub fn get_ended_round(&self) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.statement.round)
+    }
+
+    pub fn extend_committees(&mut self, changes: &[Endorsed<Committee>]) -> Result<(), String> {
+        changes.iter().try_for_each(|change| {
+            change
+                .statement
+                .validate()
+                .map_err(|error| format!("invalid committee change: {error}"))?;
+            let extended = Arc::make_mut(&mut self.committees).extend(change.clone());
+            extended.map_err(|error| format!("invalid committee change: {error}"))
+        })
+    }
+
+    /// Checks the signatures of `certificate`, and that it does not contradict an adjacent head.
+    pub fn check_certificate(
+        &self,
+        certificate: &Arc<Endorsed<Certificate>>,
+    ) -> Result<(), String> {
+        if self.head.as_ref() == Some(certificate) {
+            return Ok(());
+        }
+        let received = &certificate.statement;
+        let verified = self.committees.verify_certificate(certificate);
+        verified
+            .map_err(|error| format!("invalid certificate of round {}: {error}", received.round))?;
+        let Some(head) = self.head.as_ref().map(|head| &head.statement) else {
+            return Ok(());
+        };
+        let is_fork = (received.round == head.round && received != head)
+            || (received.round == head.round + 1
+                && received.previous_certificate != head.compute_digest());
+        if is_fork {
+            return Err(format!(
+                "the certificate of round {} contradicts the verified one of round {}",
+                received.round, head.round
+            ));
+        }
+        Ok(())
+    }
+
+    /// Verifies everything in `info` that is signed, and that it is not older than the head.
+    pub fn check_round_info(&mut self, info: &RoundInfo) -> Result<(), String> {
+        self.extend_committees(&info.committee_changes)?;
+        info.latest_certificate
+            .iter()
+            .try_for_each(|certificate| self.check_certificate(certificate))?;
+        let latest = info
+            .latest_certificate
+            .as_ref()
+            .map(|certificate| &certificate.statement);
+        let ended_round = latest.map_or(0, |latest| latest.round);
+        if ended_round < self.get_ended_round() {
+            return Err(format!(
+                "stale answer: its latest certificate is of round {ended_round}, but round {} has ended",
+                self.get_ended_round()
+            ));
+        }
+        let Some(current) = &info.current else {
+            return Ok(());
+        };
+        self.committees
+            .verify_announcement(&current.announcement)
+            .map_err(|error| format!("invalid announcement: {error}"))?;
+        let announcement = &current.announcement.statement;
+        if !is_next_announcement(announcement, latest) {
+            return Err(format!(
+                "the announcement of round {} does not follow the certificate of round {ended_round}",
+                announcement.round
+            ));
+        }
+        Ok(())
+    }
+
+    /// Checks that a receipt in `outcome` is valid and names exactly `header`.
+    pub fn check_outcome(&self, header: &Header, outcome: &Outcome) -> Result<(), String> {
+        let Outcome::Accepted(receipt) = outcome else {
+            return Ok(());
+        };
+        receipt
+            .verify(&self.committees)
+            .map_err(|error| format!("invalid receipt: {error}"))?;
+        let acceptance = &receipt.acceptance;
+        let received = (
+            receipt.get_round(),
+            acceptance.bank,
+            acceptance.submission,
+            acceptance.commitment,
+        );
+        let expected = (
+            header.round,
+            header.bank,
+            header.compute_digest(),
+            header.commitment,
+        );
+        if received != expected {
+            return Err(format!(
+                "invalid receipt: expected (round, bank, submission, commitment) = {expected:?}, received {received:?}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether `announcement` opens the round after `previous`, from the model that it certifies.
+pub(crate) fn is_next_announcement(
+    announcement: &Announcement,
+    previous: Option<&Certificate>,
+) -> bool {
+    is_successor(
+        announcement.round,
+        announcement.previous_certificate,
+        previous,
+    ) && previous.is_none_or(|previous| previous.state == announcement.base)
+}
+
+/// Returns whether a statement of `round` that names `previous_digest` directly follows `previous`.
+pub(crate) fn is_successor(
+    round: u64,
+    previous_digest: Digest,
+    previous: Option<&Certificate>,
+) -> bool {
+    (round, previous_digest)
+        == previous.map_or((1, Default::default()), |previous| {
+            (previous.round + 1, previous.compute_digest())
+        })
+}

@@ -1,0 +1,136 @@
+//! The configuration file of a bank or an operator.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use proofgate_proto::{FileError, read_toml};
+use serde::{Deserialize, Serialize};
+
+/// The contents of `bank.toml`.
+pub type BankConfig = ClientConfig;
+/// The contents of `operator.toml`.
+pub type OperatorConfig = ClientConfig;
+
+/// The configuration of a bank or an operator. Relative paths start at the directory of the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The cluster's `consortium.toml`.
+    pub consortium: PathBuf,
+    /// The directory of `identity.key`, `identity.crt` and `ca.crt`.
+    pub identity_directory: PathBuf,
+    /// Submissions, receipts and verified committee changes. Each cluster and identity has its own
+    /// subdirectory.
+    pub state_directory: PathBuf,
+    /// The `host:port` of an HTTP CONNECT proxy.
+    pub proxy: Option<String>,
+    /// How a bank obtains a model that is too large to come with its certificate.
+    pub model_delivery: ModelDelivery,
+    /// When to stop retrying.
+    pub timeouts: Timeouts,
+}
+
+/// How a bank obtains the next model. Both ways check its hash against the certificate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ModelDelivery {
+    /// Downloads the aggregate and repeats the server step, if the bank holds the previous model.
+    #[default]
+    Derive,
+    /// Always downloads the model. This saves the server step and the memory of the optimizer state
+    /// but transfers more, so it suits only a bank whose link is faster than its CPU.
+    /// `journal/model-delivery.md` compares both.
+    Download,
+}
+
+/// The overall timeouts, each of which includes retries and failover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeouts {
+    /// The longest time without a valid answer from any node.
+    #[serde(with = "humantime_serde")]
+    pub request: Duration,
+    /// The longest time from sending a submission to its outcome.
+    #[serde(with = "humantime_serde")]
+    pub submission: Duration,
+    /// The longest wait for a round to open or to end; unlimited by default.
+    #[serde(with = "humantime_serde")]
+    pub round: Option<Duration>,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            request: Duration::from_secs(120),
+            submission: Duration::from_secs(3_600),
+            round: None,
+        }
+    }
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            consortium: "consortium.toml".into(),
+            identity_directory: "identity".into(),
+            state_directory: "state".into(),
+            proxy: None,
+            model_delivery: ModelDelivery::default(),
+            timeouts: Timeouts::default(),
+        }
+    }
+}
+
+impl ClientConfig {
+    /// Reads and checks the file at `path`, and makes its paths absolute.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        config
+            .validate()
+            .map_err(|cause| FileError::new(path, cause))?;
+        let file = std::path::absolute(path).map_err(|error| FileError::new(path, error))?;
+        let base_directory = file.parent().unwrap_or(&file);
+        for relative in [
+            &mut config.consortium,
+            &mut config.identity_directory,
+            &mut config.state_directory,
+        ] {
+            *relative = base_directory.join(&relative);
+        }
+        Ok(config)
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let Timeouts {
+            request,
+            submission,
+            round,
+        } = self.timeouts;
+        for (name, timeout) in [
+            ("request", Some(request)),
+            ("submission", Some(submission)),
+            ("round", round),
+        ] {
+            if timeout == Some(Duration::ZERO) {
+                return Err(format!(
+                    "timeouts.{name} is 0; expected a positive duration"
+                ));
+            }
+        }
+        let has_port = |proxy: &&String| {
+            proxy
+                .rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        match self
+            .proxy
+            .iter()
+            .find(|proxy| !has_port(proxy) || proxy.contains('/'))
+        {
+            Some(proxy) => Err(format!("proxy is {proxy:?}; expected host:port")),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Obtains a certified model: inline, derived from the aggregate, or downloaded.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, RoundResult, Statement,
+};
+use proofgate_model::{Model, OptimizerState, apply_aggregate};
+use proofgate_proof::Aggregate;
+use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
+use proofgate_transport::Endpoint;
+
+use crate::{Error, ModelDelivery, Session, run_computation};
+
+/// The verified values that the banks of this process hold, by hash.
+struct Interner<T>(Mutex<BTreeMap<Digest, Weak<T>>>);
+
+static MODELS: Interner<Model> = Interner(Mutex::new(BTreeMap::new()));
+static OPTIMIZER_STATES: Interner<OptimizerState> = Interner(Mutex::new(BTreeMap::new()));
+
+impl<T> Interner<T> {
+    /// Returns the shared copy of `value`, which the caller has verified against `blob`.
+    fn intern(&self, blob: BlobRef, value: T) -> Held<T> {
+        let mut values = self.0.lock();
+        values.retain(|_, value| value.strong_count() > 0);
+        let value = values
+            .get(&blob.hash)
+            .and_then(Weak::upgrade)
+            .unwrap_or_else(|| Arc::new(value));
+        values.insert(blob.hash, Arc::downgrade(&value));
+        Held(Some((blob, value)))
+    }
+}
+
+/// At most one verified value.
+struct Held<T>(Option<(BlobRef, Arc<T>)>);
+
+impl<T> Held<T> {
+    fn find(&self, blob: BlobRef) -> Option<Arc<T>> {
+        self.0
+            .as_ref()
+            .filter(|(held, _)| *held == blob)
+            .map(|(_, value)| value.clone())
+    }
+}
+
+/// The newest model and optimizer state of one bank.
+pub(crate) struct ModelHolder {
+    session: Session,
+    delivery: ModelDelivery,
+    model: Mutex<Held<Model>>,
+    optimizer_state: Mutex<Held<OptimizerState>>,
+    /// The announcement of the latest round that the bank joined.
+    announcement: Mutex<Option<Arc<Endorsed<Announcement>>>>,
+}
+
+impl ModelHolder {
+    pub fn new(session: Session, delivery: ModelDelivery) -> Arc<Self> {
+        Arc::new(Self {
+            session,
+            delivery,
+            model: Mutex::new(Held(None)),
+            optimizer_state: Mutex::new(Held(None)),
+            announcement: Mutex::default(),
+        })
+    }
+
+    /// Returns the model of `state`. `certificate` is the one that names `state`, if any does, and
+    /// `inline_model` has been checked against it.
+    pub async fn obtain_model(
+        &self,
+        state: ModelState,
+        certificate: Option<&Certificate>,
+        inline_model: Option<Bytes>,
+        sources: &[Endpoint],
+    ) -> Result<Arc<Model>, Error> {
+        if let Some(model) = self.model.lock().find(state.model) {
+            return Ok(model);
+        }
+        let model = if let Some(bytes) = inline_model {
+            Model::decode(bytes)?
+        } else if let Some(model) = Box::pin(self.derive_model(certificate, sources)).await? {
+            model
+        } else {
+            self.session.download_model(sources, state.model).await?
+        };
+        let mut held = self.model.lock();
+        *held = MODELS.intern(state.model, model);
+        Ok(held.find(state.model).expect("the model was just stored"))
+    }
+
+    /// Prepares to derive the result of a round, and downloads its optimizer state in the background.
+    pub fn begin_round(
+        self: &Arc<Self>,
+        announcement: &Arc<Endorsed<Announcement>>,
+        sources: &[Endpoint],
+    ) {
+        let ModelState {
+            model,
+            optimizer_state: blob,
+        } = announcement.statement.base;
+        if self.delivery == ModelDelivery::Download || model.length <= MAX_INLINE_MODEL_BYTES as u64
+        {
+            return;
+        }
+        let is_repeated = self
+            .announcement
+            .lock()
+            .replace(announcement.clone())
+            .as_ref()
+            == Some(announcement);
+        if is_repeated || self.find_optimizer_state(blob).is_some() {
+            return;
+        }
+        let (holder, sources) = (self.clone(), sources.to_vec());
+        tokio::spawn(async move {
+            let download = async {
+                let bytes = holder.session.download(&sources, blob).await?;
+                Ok::<_, Error>(run_computation(move || OptimizerState::decode(bytes)).await?)
+            };
+            match download.await {
+                Ok(state) => *holder.optimizer_state.lock() = OPTIMIZER_STATES.intern(blob, state),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot fetch the optimizer state; the next model will be downloaded")
+                }
+            }
+        });
+    }
+
+    fn find_optimizer_state(&self, blob: BlobRef) -> Option<Arc<OptimizerState>> {
+        let empty = OptimizerState::default();
+        if BlobRef::compute(empty.as_bytes()) == blob {
+            Some(Arc::new(empty))
+        } else {
+            self.optimizer_state.lock().find(blob)
+        }
+    }
+
+    /// Repeats the server step of a round, if the bank holds its inputs and the aggregate is
+    /// smaller than the model.
+    async fn derive_model(
+        &self,
+        certificate: Option<&Certificate>,
+        sources: &[Endpoint],
+    ) -> Result<Option<Model>, Error> {
+        let announcement = self.announcement.lock().clone();
+        let Some((certificate, announcement)) = certificate.zip(announcement) else {
+            return Ok(None);
+        };
+        let (RoundResult::Published(publication), expected) =
+            (certificate.result.clone(), certificate.state)
+        else {
+            return Ok(None);
+        };
+        if certificate.announcement != announcement.statement.compute_digest()
+            || publication.aggregate.length >= expected.model.length
+        {
+            return Ok(None);
+        }
+        let base = announcement.statement.base;
+        let model = self.model.lock().find(base.model);
+        let Some((model, state)) = model.zip(self.find_optimizer_state(base.optimizer_state))
+        else {
+            return Ok(None);
+        };
+        let bytes = self
+            .session
+            .download(sources, publication.aggregate)
+            .await?;
+        let derive = move || {
+            let announcement = &announcement.statement;
+            let parameters = announcement
+                .to_context()
+                .map_err(|error| error.to_string())?
+                .parameters;
+            let aggregate =
+                Aggregate::decode(&parameters, &bytes).map_err(|error| error.to_string())?;
+            derive_state(
+                announcement,
+                &model,
+                &state,
+                &aggregate,
+                publication.participant_count,
+                expected,
+            )
+        };
+        let (model, state) = run_computation(derive).await.map_err(|cause| {
+            Error::Inconsistent(format!("round {}: {cause}", certificate.round))
+        })?;
+        *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(expected.optimizer_state, state);
+        Ok(Some(model))
+    }
+}
+
+/// Takes the server step of `announcement`, and checks that it results in `expected`.
+pub(crate) fn derive_state(
+    announcement: &Announcement,
+    model: &Model,
+    state: &OptimizerState,
+    aggregate: &Aggregate,
+    participant_count: u32,
+    expected: ModelState,
+) -> Result<(Model, OptimizerState), String> {
+    let (model, state) = apply_aggregate(
+        model,
+        state,
+        &announcement.plan,
+        aggregate.values(),
+        participant_count,
+    )
+    .map_err(|error| error.to_string())?;
+    for (name, derived, certified) in [
+        ("model", model.hash(), expected.model),
+        ("optimizer state", state.hash(), expected.optimizer_state),
+    ] {
+        if Digest(derived) != certified.hash {
+            return Err(format!(
+                "the server step gives the {name} {}, but the certificate names {}",
+                Digest(derived),
+                certified.hash
+            ));
+        }
+    }
+    Ok((model, state))
+}

@@ -1,0 +1,63 @@
+//! The errors of banks and operators.
+
+use std::time::Duration;
+
+use proofgate_core::{Principal, Refusal, Role};
+use proofgate_model::ModelError;
+use proofgate_proto::FileError;
+use proofgate_transport::{Code, PkiError};
+
+/// Why a call failed. A failure that a retry can cure is retried, and appears only as [`Self::Timeout`].
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The service's final answer to a submission, or to a revoked or unknown bank.
+    #[error("refused: {0}")]
+    Refused(#[from] Refusal),
+    /// The service refused an operator's action.
+    #[error("the operation was refused: {0}")]
+    OperationRefused(String),
+    /// A timeout of the configuration has passed. A submission may still be accepted: send it again.
+    #[error("timeouts.{setting} = {timeout:?} has passed; last cause: {last_cause}")]
+    Timeout {
+        /// The field of [`Timeouts`](crate::Timeouts).
+        setting: &'static str,
+        /// Its value.
+        timeout: Duration,
+        /// The latest failure or pending answer.
+        last_cause: String,
+    },
+    /// The nodes reject the request itself, for example because the caller has no permission.
+    #[error("the request was rejected ({code:?}): {message}")]
+    Rejected {
+        /// The gRPC status code.
+        code: Code,
+        /// The node's explanation.
+        message: String,
+    },
+    /// The update or the model is invalid. Nothing was sent.
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    /// The integers exceed the round's bounds or have the wrong length. Nothing was sent.
+    #[error("cannot prove the update: {0}")]
+    Unprovable(String),
+    /// What was asked for does not exist, or is no longer retained.
+    #[error("{0}")]
+    NotFound(String),
+    /// Statements that a majority of coordinators signed contradict each other, or are unusable.
+    #[error("the cluster's signed statements are inconsistent: {0}")]
+    Inconsistent(String),
+    /// A configuration or state file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The key or the certificates cannot be loaded.
+    #[error(transparent)]
+    Identity(#[from] PkiError),
+    /// The certificate is for another role.
+    #[error("the certificate in identity_directory is for {found}; expected the role {}", expected.as_str())]
+    WrongRole {
+        /// The role that the client needs.
+        expected: Role,
+        /// The subject of the certificate.
+        found: Principal,
+    },
+}

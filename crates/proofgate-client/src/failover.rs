@@ -1,0 +1,195 @@
+//! Calls the coordinators until one gives a valid answer.
+//!
+//! Slow calls are hedged and not cancelled, so a paused coordinator costs one hedge delay, and an
+//! overloaded one still gets to finish its work.
+
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use proofgate_core::CoordinatorId;
+use proofgate_transport::{Code, Endpoint, Status};
+use tokio::time::{sleep, sleep_until};
+
+use crate::{Error, Session, observation::Request, session::is_revocation};
+
+/// The wait of a long poll whose event may be imminent.
+pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
+/// Every so many consecutive polls go to all coordinators, in case the preferred one is stale.
+const BROADCAST_INTERVAL: u32 = 4;
+/// A pending answer counts after this time at the earliest, so that polling is never a busy loop.
+const MIN_POLL_DURATION: Duration = Duration::from_millis(100);
+
+/// The timing of one call.
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule {
+    /// The time for which the request lets the coordinator wait.
+    pub wait: Duration,
+    /// A second coordinator is called this long after `wait`, and all others twice as long after it.
+    pub hedge_delay: Duration,
+    /// The timeout of one attempt, after `wait`.
+    pub attempt_timeout: Duration,
+    /// The coordinator to call first, instead of the preferred one.
+    pub first_coordinator: Option<CoordinatorId>,
+    /// Whether to call all coordinators at once.
+    pub is_broadcast: bool,
+}
+
+impl Schedule {
+    /// A small request. The leader waits 1 s for headers that a silent coordinator may hold.
+    pub const IMMEDIATE: Self = Self {
+        wait: Duration::ZERO,
+        hedge_delay: Duration::from_millis(200),
+        attempt_timeout: Duration::from_secs(4),
+        first_coordinator: None,
+        is_broadcast: false,
+    };
+    /// A request or a response of up to a few megabytes.
+    pub const BULK: Self = Self {
+        hedge_delay: Duration::from_secs(1),
+        attempt_timeout: Duration::from_secs(60),
+        ..Self::IMMEDIATE
+    };
+
+    /// A long poll that follows `pending_count` pending answers.
+    pub fn for_poll(wait: Duration, pending_count: u32) -> Self {
+        let is_broadcast =
+            pending_count % BROADCAST_INTERVAL == BROADCAST_INTERVAL - 1 && wait <= 2 * SHORT_POLL;
+        Self {
+            wait,
+            is_broadcast,
+            ..Self::IMMEDIATE
+        }
+    }
+
+    pub fn get_wait_ms(&self) -> u32 {
+        self.wait.as_millis() as u32
+    }
+}
+
+/// Returns the delay before a retry: from 10 ms up to 200 ms, with jitter.
+pub(crate) fn compute_backoff(failure_count: u32) -> Duration {
+    let limit_ms = (20 << failure_count.min(4)).min(200);
+    Duration::from_millis(rand::random_range(limit_ms / 2..=limit_ms))
+}
+
+/// Returns whether repeating the call on the same node would fail in the same way.
+fn is_permanent(status: &Status) -> bool {
+    use Code::*;
+    matches!(
+        status.code(),
+        PermissionDenied | Unauthenticated | InvalidArgument | OutOfRange | Unimplemented
+    )
+}
+
+impl Session {
+    /// Returns the first response that passes `check`, and prefers its coordinator from then on.
+    /// A response that fails `check` counts as a failure of its node.
+    pub(crate) async fn call_coordinators<R: Request>(
+        &self,
+        request: R,
+        schedule: Schedule,
+        check: impl Fn(&R::Response) -> Result<(), String>,
+    ) -> Result<R::Response, Error> {
+        let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
+        let call = Box::pin(self.call_until_answered(&request, schedule, &check));
+        self.run_with_timeout("request", Some(timeout), call).await
+    }
+
+    async fn call_until_answered<R: Request>(
+        &self,
+        request: &R,
+        schedule: Schedule,
+        check: &impl Fn(&R::Response) -> Result<(), String>,
+    ) -> Result<R::Response, Error> {
+        let coordinators = self.list_coordinators(schedule.first_coordinator);
+        let start_attempt = |position: usize, failure_count: u32| {
+            let endpoint = &coordinators[position].1;
+            async move {
+                if failure_count > 0 {
+                    sleep(compute_backoff(failure_count - 1)).await;
+                }
+                (
+                    position,
+                    failure_count,
+                    self.attempt_call(endpoint, request, schedule, check).await,
+                )
+            }
+        };
+        let mut running = FuturesUnordered::new();
+        let (mut started_count, mut rejection_count) = (0, 0);
+        let mut target_count = if schedule.is_broadcast {
+            coordinators.len()
+        } else {
+            1
+        };
+        let mut hedge_time = Instant::now() + schedule.wait + schedule.hedge_delay;
+        loop {
+            while started_count < target_count.min(coordinators.len()) {
+                running.push(start_attempt(started_count, 0));
+                started_count += 1;
+            }
+            tokio::select! {
+                biased;
+                Some((position, failure_count, result)) = running.next() => match result {
+                    Ok(response) => {
+                        // A broadcast is won by chance, unless the preferred coordinator is stale.
+                        if !(schedule.is_broadcast && request.to_answer(&response).is_pending()) {
+                            self.0.preferred_index.store(coordinators[position].0, Relaxed);
+                        }
+                        return Ok(response);
+                    }
+                    Err(status) => {
+                        target_count += 1;
+                        if !is_permanent(&status) {
+                            running.push(start_attempt(position, failure_count + 1));
+                            continue;
+                        }
+                        rejection_count += 1;
+                        if is_revocation(&status) || rejection_count > coordinators.len() / 2 {
+                            return Err(self.convert_rejection(&status));
+                        }
+                    }
+                },
+                () = sleep_until(hedge_time.into()), if started_count < coordinators.len() => {
+                    target_count = if started_count == 1 { 2 } else { coordinators.len() };
+                    hedge_time += schedule.hedge_delay;
+                }
+            }
+        }
+    }
+
+    async fn attempt_call<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        request: &R,
+        schedule: Schedule,
+        check: &impl Fn(&R::Response) -> Result<(), String>,
+    ) -> Result<R::Response, Status> {
+        let started_at = Instant::now();
+        let result = self
+            .0
+            .client
+            .call(
+                endpoint,
+                request.clone(),
+                schedule.wait + schedule.attempt_timeout,
+            )
+            .await;
+        self.observe(endpoint, started_at, request, &result);
+        let response = result?;
+        if let Err(cause) = check(&response) {
+            self.record_cause(format!(
+                "the answer of {} was discarded: {cause}",
+                endpoint.principal
+            ));
+            return Err(Status::data_loss(cause));
+        }
+        if !schedule.wait.is_zero() && request.to_answer(&response).is_pending() {
+            sleep_until((started_at + MIN_POLL_DURATION).into()).await;
+        }
+        Ok(response)
+    }
+}

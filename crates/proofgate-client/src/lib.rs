@@ -1,0 +1,65 @@
+//! The libraries of banks and operators, and the offline audit.
+//!
+//! ```no_run
+//! # use proofgate_client::{Bank, BankConfig, Error};
+//! # fn train(weights: &[f32]) -> Vec<f32> { weights.to_vec() }
+//! # async fn run() -> Result<(), Error> {
+//! let bank = Bank::open(&BankConfig::load("bank.toml".as_ref())?)?;
+//! loop {
+//!     let round = bank.await_next_round().await?;
+//!     let update = train(&round.model.to_flat());
+//!     let accepted = bank.submit(&round, update).await?;
+//!     println!("round {}: {:?}", accepted.receipt.get_round(), accepted.clipping);
+//! }
+//! # }
+//! ```
+//!
+//! [`Bank`] and [`Operator`] are built on [`Session`], which verifies answers and fails over
+//! between coordinators, but sends whatever it is given.
+
+pub mod audit;
+mod bank;
+mod chain;
+mod config;
+mod delivery;
+mod error;
+mod failover;
+mod observation;
+mod operator;
+mod reads;
+mod session;
+mod storage;
+mod submission;
+mod upload;
+
+pub use bank::{Accepted, Bank, EndedRound, PreparedSubmission, Round, Update};
+pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
+pub use error::Error;
+pub use observation::{Answer, Observation, Observer};
+pub use operator::Operator;
+pub use reads::CertifiedRound;
+pub use session::Session;
+pub use storage::read_receipt;
+pub use submission::SendOptions;
+
+/// Runs `work` on a thread that may block, and propagates its panic.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops the caller next.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Runs CPU-bound `work` off the async threads. One such job runs per core, which bounds the
+/// memory of a process with hundreds of banks.
+async fn run_computation<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    use std::{sync::LazyLock, thread::available_parallelism};
+    use tokio::sync::Semaphore;
+
+    static PERMITS: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from)));
+    let permit = PERMITS.acquire().await;
+    run_blocking(move || (work(), permit).0).await
+}

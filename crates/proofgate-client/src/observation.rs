@@ -1,0 +1,81 @@
+//! The record of what each node answered.
+
+use std::{sync::Arc, time::Instant};
+
+use proofgate_core::{Digest, Outcome, Principal, Refusal};
+use proofgate_proto::{bank::*, operator::*};
+use proofgate_transport::{Rpc, Status};
+
+/// Receives every answer before it is verified. It must not block.
+pub type Observer = Arc<dyn Fn(&Observation) + Send + Sync>;
+
+/// One completed call. A call that is cancelled because another node answered first is not observed.
+#[derive(Debug)]
+pub struct Observation<'a> {
+    /// The node that was called.
+    pub node: Principal,
+    /// The gRPC path of the call.
+    pub path: &'static str,
+    /// When the call started.
+    pub started_at: Instant,
+    /// What came back.
+    pub answer: Answer<'a>,
+}
+
+/// A response with its request, or a failure.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant is named after its RPC")]
+pub enum Answer<'a> {
+    GetRound(&'a GetRound, &'a RoundInfo),
+    Commit(&'a Commit, &'a Result<(), Refusal>),
+    Submit(&'a Submit, &'a Progress),
+    Upload(&'a Upload, &'a Uploaded),
+    GetOutcomes(
+        &'a GetOutcomes,
+        &'a Result<Vec<(Digest, Option<Outcome>)>, Refusal>,
+    ),
+    AwaitCertificate(&'a AwaitCertificate, &'a RoundEnd),
+    /// The response to any other request.
+    Other,
+    /// The call failed.
+    Failure(&'a Status),
+}
+
+impl Answer<'_> {
+    /// Returns whether a long poll ended without the awaited event.
+    pub(crate) fn is_pending(&self) -> bool {
+        match self {
+            Self::GetRound(request, info) => info
+                .current
+                .as_ref()
+                .is_none_or(|current| current.announcement.statement.round < request.min_round),
+            Self::Submit(_, Progress::Pending) | Self::AwaitCertificate(_, RoundEnd::Pending) => {
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+/// A request that a [`Session`](crate::Session) sends.
+pub(crate) trait Request: Rpc + Clone {
+    fn to_answer<'a>(&'a self, _response: &'a Self::Response) -> Answer<'a> {
+        Answer::Other
+    }
+}
+
+macro_rules! implement_request {
+    (observed: $($observed:ident),+; other: $($other:ident),+) => {
+        $(impl Request for $observed {
+            fn to_answer<'a>(&'a self, response: &'a Self::Response) -> Answer<'a> {
+                Answer::$observed(self, response)
+            }
+        })+
+        $(impl Request for $other {})+
+    };
+}
+
+implement_request!(
+    observed: GetRound, Commit, Submit, Upload, GetOutcomes, AwaitCertificate;
+    other: ListCertificates, GetAnnouncement, Operate, LoadModel, GetStatus, GetAdministration
+);

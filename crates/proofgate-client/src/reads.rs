@@ -1,0 +1,390 @@
+//! The verified reads of banks and operators: rounds, certificates and blobs.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
+use proofgate_model::{Model, OptimizerState};
+use proofgate_proto::{
+    bank::{
+        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd,
+        RoundInfo,
+    },
+    download_blob,
+};
+use proofgate_transport::{Code, Endpoint};
+
+use crate::{
+    Error, Session,
+    chain::is_successor,
+    failover::{SHORT_POLL, Schedule, compute_backoff},
+    run_computation,
+    session::is_revocation,
+    submission::{Outgoing, UploadHistory},
+};
+
+/// The number of failed downloads after which `NotFound` is final. A node may still be fetching
+/// a blob that was just certified.
+const MAX_NOT_FOUND_COUNT: u32 = 25;
+
+/// The verified end of a round.
+#[derive(Clone, Debug)]
+pub struct CertifiedRound {
+    /// The certificate.
+    pub certificate: Arc<Endorsed<Certificate>>,
+    /// The certified model, if it is small enough to come with the certificate.
+    pub model: Option<Bytes>,
+    /// The nodes that serve blobs, best first.
+    pub sources: Vec<Endpoint>,
+}
+
+impl Session {
+    /// Returns the current round and the latest certificate, verified and never older than before.
+    pub async fn get_round(&self) -> Result<RoundInfo, Error> {
+        self.poll_round(0, Schedule::IMMEDIATE).await
+    }
+
+    /// Waits until a round numbered at least `min_round` is in progress, in any phase.
+    pub async fn await_round(&self, min_round: u64) -> Result<RoundInfo, Error> {
+        let wait = async {
+            let mut pending_count = 0;
+            loop {
+                let info = self
+                    .poll_round(min_round, Schedule::for_poll(SHORT_POLL, pending_count))
+                    .await?;
+                if info
+                    .current
+                    .as_ref()
+                    .is_some_and(|current| current.announcement.statement.round >= min_round)
+                {
+                    return Ok(info);
+                }
+                pending_count += 1;
+                self.record_cause(format!(
+                    "round {} has not opened",
+                    min_round.max(self.get_ended_round() + 1)
+                ));
+            }
+        };
+        self.run_with_timeout("round", self.0.timeouts.round, wait)
+            .await
+    }
+
+    async fn poll_round(&self, min_round: u64, schedule: Schedule) -> Result<RoundInfo, Error> {
+        let request = GetRound {
+            min_round,
+            wait_ms: schedule.get_wait_ms(),
+            committee_version: self.get_committees().get_latest().version,
+        };
+        let info = self
+            .call_coordinators(request, schedule, |info| {
+                self.0.chain.lock().check_round_info(info)
+            })
+            .await?;
+        if let Some(certificate) = &info.latest_certificate {
+            self.advance_head(certificate).await?;
+        }
+        self.save_chain().await?;
+        Ok(info)
+    }
+
+    /// Waits for the certificate of `round`, and uploads the body of `submission` again on request.
+    /// `deadline` is the expected deadline of the round; polls are long until then.
+    pub async fn await_certificate(
+        &self,
+        round: u64,
+        deadline: Option<Instant>,
+        submission: Option<&Submission>,
+    ) -> Result<CertifiedRound, Error> {
+        self.await_end(round, deadline, submission.map(Outgoing::from).as_ref())
+            .await
+    }
+
+    pub(crate) async fn await_end(
+        &self,
+        round: u64,
+        deadline: Option<Instant>,
+        outgoing: Option<&Outgoing>,
+    ) -> Result<CertifiedRound, Error> {
+        let wait = async {
+            let (mut uploads, mut pending_count) = (UploadHistory::default(), 0);
+            loop {
+                // The poll outlasts the deadline, so that no bank is between two polls at publication.
+                let remainder = deadline.map_or(Duration::ZERO, |deadline| {
+                    deadline.saturating_duration_since(Instant::now())
+                });
+                let wait = remainder + SHORT_POLL.mul_f64(rand::random_range(0.8..1.2));
+                let schedule = Schedule::for_poll(
+                    wait.min(Duration::from_millis(MAX_WAIT_MS.into())),
+                    pending_count,
+                );
+                let request = AwaitCertificate {
+                    round,
+                    wait_ms: schedule.get_wait_ms(),
+                    min_log_index: uploads.log_index,
+                    committee_version: self.get_committees().get_latest().version,
+                };
+                match (
+                    self.call_coordinators(request, schedule, |end| {
+                        self.check_round_end(round, end)
+                    })
+                    .await?,
+                    outgoing,
+                ) {
+                    (
+                        RoundEnd::Certified {
+                            certificate,
+                            model,
+                            sources,
+                            ..
+                        },
+                        _,
+                    ) => {
+                        self.advance_head(&certificate).await?;
+                        return Ok(CertifiedRound {
+                            certificate,
+                            model,
+                            sources,
+                        });
+                    }
+                    (RoundEnd::NeedsBody(targets), Some(outgoing)) => {
+                        self.supply_body(outgoing, &targets, Duration::ZERO, &mut uploads)
+                            .await?
+                    }
+                    (RoundEnd::NeedsBody(_), None) => {
+                        self.record_cause(format!(
+                            "round {round} needs a body that this client does not hold"
+                        ));
+                        tokio::time::sleep(compute_backoff(u32::MAX)).await;
+                    }
+                    (RoundEnd::Pending, _) => {
+                        pending_count += 1;
+                        self.record_cause(format!("round {round} has not ended"));
+                    }
+                }
+            }
+        };
+        self.run_with_timeout("round", self.0.timeouts.round, wait)
+            .await
+    }
+
+    fn check_round_end(&self, round: u64, end: &RoundEnd) -> Result<(), String> {
+        let RoundEnd::Certified {
+            committee_changes,
+            certificate,
+            model,
+            ..
+        } = end
+        else {
+            return Ok(());
+        };
+        let mut chain = self.0.chain.lock();
+        chain.extend_committees(committee_changes)?;
+        chain.check_certificate(certificate)?;
+        let certificate = &certificate.statement;
+        if certificate.round != round {
+            return Err(format!(
+                "expected the certificate of round {round}, received that of round {}",
+                certificate.round
+            ));
+        }
+        if model
+            .as_ref()
+            .is_some_and(|model| BlobRef::compute(model) != certificate.state.model)
+        {
+            return Err(format!(
+                "the inline model does not have the certified hash {}",
+                certificate.state.model.hash
+            ));
+        }
+        Ok(())
+    }
+
+    /// Makes the checked `certificate` the head if it is newer, after verifying the rounds between.
+    async fn advance_head(&self, certificate: &Arc<Endorsed<Certificate>>) -> Result<(), Error> {
+        let (head, round) = (
+            self.0.chain.lock().head.clone(),
+            certificate.statement.round,
+        );
+        if let Some(head) = head.filter(|head| round > head.statement.round + 1) {
+            let links = Box::pin(self.list_certificates(head.statement.round, round)).await?;
+            let is_linked = links
+                .first()
+                .is_some_and(|first| first.statement == head.statement)
+                && links
+                    .last()
+                    .is_some_and(|last| last.statement == certificate.statement);
+            if !is_linked {
+                return Err(Error::Inconsistent(format!(
+                    "the certificate of round {round} does not descend from the verified one of round {}",
+                    head.statement.round
+                )));
+            }
+        }
+        let mut chain = self.0.chain.lock();
+        if round > chain.get_ended_round() {
+            chain.head = Some(certificate.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns the certificates from `first_round` to `last_round`, which must have ended, with
+    /// their signatures and links verified. Call [`Self::get_round`] first to learn the committees.
+    pub async fn list_certificates(
+        &self,
+        first_round: u64,
+        last_round: u64,
+    ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Error> {
+        let mut certificates: Vec<Arc<Endorsed<Certificate>>> = Vec::new();
+        loop {
+            let next_round = first_round.max(1) + certificates.len() as u64;
+            let Some(last_index) = last_round.checked_sub(next_round) else {
+                return Ok(certificates);
+            };
+            let page_length = usize::try_from(last_index)
+                .unwrap_or(usize::MAX)
+                .saturating_add(1);
+            let check = |page: &Vec<Arc<Endorsed<Certificate>>>| {
+                if page.is_empty() {
+                    return Err(format!("it has no certificate of round {next_round}"));
+                }
+                let mut previous = certificates
+                    .last()
+                    .map(|certificate| &certificate.statement);
+                for certificate in page.iter().take(page_length) {
+                    self.0.chain.lock().check_certificate(certificate)?;
+                    let Certificate {
+                        round,
+                        previous_certificate,
+                        ..
+                    } = certificate.statement;
+                    if previous.map_or(round != next_round, |_| {
+                        !is_successor(round, previous_certificate, previous)
+                    }) {
+                        return Err(format!(
+                            "the certificate of round {round} is out of sequence"
+                        ));
+                    }
+                    previous = Some(&certificate.statement);
+                }
+                Ok(())
+            };
+            let page = self
+                .call_coordinators(
+                    ListCertificates {
+                        first_round: next_round,
+                    },
+                    Schedule::BULK,
+                    check,
+                )
+                .await?;
+            certificates.extend(page.into_iter().take(page_length));
+        }
+    }
+
+    /// Returns the verified announcement of the current or a retained `round`.
+    pub async fn get_announcement(&self, round: u64) -> Result<Arc<Endorsed<Announcement>>, Error> {
+        let check = |answer: &Result<Arc<Endorsed<Announcement>>, _>| match answer {
+            Ok(announcement) if announcement.statement.round != round => {
+                Err(format!("the announcement is not of round {round}"))
+            }
+            Ok(announcement) => self
+                .get_committees()
+                .verify_announcement(announcement)
+                .map_err(|error| format!("invalid announcement: {error}")),
+            Err(_) => Ok(()),
+        };
+        Ok(self
+            .call_coordinators(GetAnnouncement { round }, Schedule::IMMEDIATE, check)
+            .await??)
+    }
+
+    /// Returns the hashes of the model after `round`, and the nodes that serve it. Round 0 is the
+    /// initial model, and `None` is the latest.
+    pub async fn get_model_state(
+        &self,
+        round: Option<u64>,
+    ) -> Result<(ModelState, Vec<Endpoint>), Error> {
+        let info = self.get_round().await?;
+        let ended_round = info
+            .latest_certificate
+            .as_ref()
+            .map_or(0, |certificate| certificate.statement.round);
+        let state = match round.unwrap_or(ended_round) {
+            round if round > ended_round => {
+                return Err(Error::NotFound(format!(
+                    "round {round} has not ended; the latest ended round is {ended_round}"
+                )));
+            }
+            0 if ended_round == 0 && info.current.is_none() => {
+                return Err(Error::NotFound(
+                    "no model is signed yet, because round 1 has not opened".into(),
+                ));
+            }
+            0 => self.get_announcement(1).await?.statement.base,
+            round => {
+                self.list_certificates(round, round).await?[0]
+                    .statement
+                    .state
+            }
+        };
+        Ok((state, info.sources))
+    }
+
+    /// Downloads the model after `round`, as [`Self::get_model_state`] selects it.
+    pub async fn get_model(&self, round: Option<u64>) -> Result<Model, Error> {
+        let (state, sources) = self.get_model_state(round).await?;
+        self.download_model(&sources, state.model).await
+    }
+
+    /// Downloads the optimizer state after `round`, as [`Self::get_model_state`] selects it.
+    pub async fn get_optimizer_state(&self, round: Option<u64>) -> Result<OptimizerState, Error> {
+        let (state, sources) = self.get_model_state(round).await?;
+        Ok(OptimizerState::decode(
+            self.download(&sources, state.optimizer_state).await?,
+        )?)
+    }
+
+    pub(crate) async fn download_model(
+        &self,
+        sources: &[Endpoint],
+        blob: BlobRef,
+    ) -> Result<Model, Error> {
+        let bytes = self.download(sources, blob).await?;
+        Ok(run_computation(move || Model::decode(bytes)).await?)
+    }
+
+    /// Downloads `blob` from `sources` and checks its hash. Retries use fresh sources.
+    pub async fn download(&self, sources: &[Endpoint], blob: BlobRef) -> Result<Bytes, Error> {
+        let (mut sources, mut failure_count) = (sources.to_vec(), 0);
+        let start = Instant::now();
+        loop {
+            let status = match Box::pin(download_blob(&self.0.client, &sources, blob)).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(status) => status,
+            };
+            let last_cause = format!("cannot download blob {}: {}", blob.hash, status.message());
+            if is_revocation(&status) || status.code() == Code::InvalidArgument {
+                return Err(self.convert_rejection(&status));
+            } else if status.code() == Code::NotFound && failure_count >= MAX_NOT_FOUND_COUNT {
+                return Err(Error::NotFound(format!(
+                    "{last_cause}; its round may be older than retained_rounds"
+                )));
+            } else if start.elapsed() >= self.0.timeouts.request {
+                return Err(Error::Timeout {
+                    setting: "request",
+                    timeout: self.0.timeouts.request,
+                    last_cause,
+                });
+            }
+            tokio::time::sleep(compute_backoff(failure_count)).await;
+            failure_count += 1;
+            if failure_count.is_multiple_of(5) {
+                sources = Box::pin(self.get_round()).await?.sources;
+            }
+        }
+    }
+}

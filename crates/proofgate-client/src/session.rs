@@ -1,0 +1,271 @@
+//! A client's identity, connections and verified view of the cluster.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Endorsed, Refusal,
+    Role,
+};
+use proofgate_proto::{FileError, get_endpoint, load_consortium};
+use proofgate_transport::{Client, Code, Endpoint, Identity, Status};
+
+use crate::{
+    Answer, ClientConfig, Error, Observation, Observer, Timeouts, chain::Chain,
+    observation::Request, run_blocking, storage,
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const CHAIN_FILE: &str = "chain.bin";
+
+type SavedChain = (Vec<Endorsed<Committee>>, Option<Arc<Endorsed<Certificate>>>);
+
+/// The calls of one bank or operator, with failover and verification. Clones share their state.
+///
+/// A session checks nothing that it sends and saves no submission. [`Bank`](crate::Bank) does both.
+#[derive(Clone)]
+pub struct Session(pub(crate) Arc<SessionState>);
+
+pub(crate) struct SessionState {
+    pub identity: Identity,
+    pub client: Client,
+    pub timeouts: Timeouts,
+    pub chain: Mutex<Chain>,
+    /// The index, modulo the committee size, of the coordinator that answered last.
+    pub preferred_index: AtomicUsize,
+    last_cause: Mutex<String>,
+    observer: Mutex<Option<Observer>>,
+    directory: PathBuf,
+    /// The committee version and the ended round in `CHAIN_FILE`. The lock orders its writes.
+    saved_position: Arc<tokio::sync::Mutex<(u32, u64)>>,
+}
+
+impl Session {
+    /// Loads the files that `config` names. It opens no connection.
+    pub fn open(config: &ClientConfig) -> Result<Self, Error> {
+        Self::new(
+            config,
+            &load_consortium(&config.consortium)?,
+            Identity::load(&config.identity_directory)?,
+        )
+    }
+
+    /// Does the same as [`Self::open`] with a consortium and an identity that are already loaded.
+    pub fn new(
+        config: &ClientConfig,
+        consortium: &Consortium,
+        identity: Identity,
+    ) -> Result<Self, Error> {
+        let principal = identity.principal();
+        let directory = config
+            .state_directory
+            .join(format!("{principal}-{:.16}", consortium.cluster_id));
+        let mut chain = Chain {
+            committees: Arc::new(CommitteeChain::new(consortium)),
+            head: None,
+        };
+        let chain_file = directory.join(CHAIN_FILE);
+        if let Some((changes, head)) = storage::read_record::<SavedChain>(&chain_file)? {
+            chain
+                .extend_committees(&changes)
+                .map_err(|cause| FileError::new(&chain_file, cause))?;
+            chain.head = head;
+        }
+        let saved_position = (
+            chain.committees.get_latest().version,
+            chain.get_ended_round(),
+        );
+        Ok(Self(Arc::new(SessionState {
+            client: Client::new(&identity, config.proxy.as_deref()),
+            identity,
+            timeouts: config.timeouts,
+            chain: Mutex::new(chain),
+            preferred_index: AtomicUsize::new(principal.id as usize),
+            last_cause: Mutex::default(),
+            observer: Mutex::default(),
+            directory,
+            saved_position: Arc::new(saved_position.into()),
+        })))
+    }
+
+    /// Returns the identity, whose key signs submissions.
+    pub fn get_identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// Returns the connection pool, for calls without failover or verification.
+    pub fn get_client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// Returns the verified committees.
+    pub fn get_committees(&self) -> Arc<CommitteeChain> {
+        self.0.chain.lock().committees.clone()
+    }
+
+    /// Returns the number of the newest round that is known to have ended, or 0.
+    pub fn get_ended_round(&self) -> u64 {
+        self.0.chain.lock().get_ended_round()
+    }
+
+    /// Passes every later answer to `observer`.
+    pub fn set_observer(&self, observer: Observer) {
+        *self.0.observer.lock() = Some(observer);
+    }
+
+    /// Opens the connection to every coordinator ahead of its first call. Returns the number of
+    /// open connections.
+    pub async fn connect(&self) -> usize {
+        let coordinators = self.list_coordinators(None);
+        let attempts = coordinators
+            .iter()
+            .map(|(_, endpoint)| self.0.client.connect(endpoint, CONNECT_TIMEOUT));
+        futures::future::join_all(attempts)
+            .await
+            .iter()
+            .flatten()
+            .count()
+    }
+
+    /// Closes every connection. Calls in progress and later calls reconnect.
+    pub fn disconnect(&self) {
+        self.0.client.disconnect();
+    }
+
+    pub(crate) fn require_role(self, expected: Role) -> Result<Self, Error> {
+        match self.0.identity.principal() {
+            found if found.role == expected => Ok(self),
+            found => Err(Error::WrongRole { expected, found }),
+        }
+    }
+
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
+    /// Lists the coordinators with their indexes, starting at `first` or else at the preferred one.
+    pub(crate) fn list_coordinators(&self, first: Option<CoordinatorId>) -> Vec<(usize, Endpoint)> {
+        let committees = self.get_committees();
+        let members = &committees.get_latest().members;
+        let chosen_index = members.iter().position(|member| Some(member.id) == first);
+        let mut coordinators: Vec<_> = members.iter().map(get_endpoint).enumerate().collect();
+        coordinators.rotate_left(
+            chosen_index.unwrap_or(self.0.preferred_index.load(Relaxed) % members.len()),
+        );
+        coordinators
+    }
+
+    /// Saves the committees and the head, unless they are unchanged.
+    pub(crate) async fn save_chain(&self) -> Result<(), Error> {
+        let mut saved_position = self.0.saved_position.clone().lock_owned().await;
+        let (position, record) = {
+            let chain = self.0.chain.lock();
+            let position = (
+                chain.committees.get_latest().version,
+                chain.get_ended_round(),
+            );
+            (
+                position,
+                (
+                    chain.committees.get_changes_after(0).to_vec(),
+                    chain.head.clone(),
+                ),
+            )
+        };
+        if position == *saved_position {
+            return Ok(());
+        }
+        let path = self.0.directory.join(CHAIN_FILE);
+        run_blocking(move || {
+            storage::replace_record::<SavedChain>(&path, &record)?;
+            *saved_position = position;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Passes the result of a call to the observer, and keeps a failure for the next timeout error.
+    pub(crate) fn observe<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        started_at: Instant,
+        request: &R,
+        result: &Result<R::Response, Status>,
+    ) {
+        let answer = match result {
+            Ok(response) => request.to_answer(response),
+            Err(status) => {
+                self.record_cause(format!(
+                    "{} failed on {}: {}",
+                    R::PATH,
+                    endpoint.principal,
+                    status.message()
+                ));
+                Answer::Failure(status)
+            }
+        };
+        let observer = self.0.observer.lock().clone();
+        if let Some(observer) = observer {
+            observer(&Observation {
+                node: endpoint.principal,
+                path: R::PATH,
+                started_at,
+                answer,
+            });
+        }
+    }
+
+    pub(crate) fn record_cause(&self, cause: String) {
+        tracing::debug!(client = %self.0.identity.principal(), cause, "retrying");
+        *self.0.last_cause.lock() = cause;
+    }
+
+    /// Converts a status that no retry can cure.
+    pub(crate) fn convert_rejection(&self, status: &Status) -> Error {
+        let principal = self.0.identity.principal();
+        if principal.role == Role::Bank && is_revocation(status) {
+            return Refusal::RevokedBank {
+                bank: BankId(principal.id),
+            }
+            .into();
+        }
+        Error::Rejected {
+            code: status.code(),
+            message: status.message().to_owned(),
+        }
+    }
+
+    /// Runs `work` for at most `timeout`, which is the value of `timeouts.<setting>`.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        setting: &'static str,
+        timeout: Option<Duration>,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Some(timeout) = timeout else {
+            return work.await;
+        };
+        tokio::time::timeout(timeout, work)
+            .await
+            .unwrap_or_else(|_| {
+                let last_cause =
+                    Some(self.0.last_cause.lock().clone()).filter(|cause| !cause.is_empty());
+                Err(Error::Timeout {
+                    setting,
+                    timeout,
+                    last_cause: last_cause.unwrap_or("no node has answered".into()),
+                })
+            })
+    }
+}
+
+pub(crate) fn is_revocation(status: &Status) -> bool {
+    status.code() == Code::PermissionDenied && status.message().contains("revoked")
+}

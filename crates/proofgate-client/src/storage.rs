@@ -1,0 +1,230 @@
+//! The files in a state directory.
+//!
+//! A submission file is created atomically and never replaced, so a bank has one commitment per
+//! round even if several processes share the directory.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use proofgate_core::{Digest, Receipt, Submission, encoding};
+use proofgate_model::ClipReport;
+use proofgate_proto::FileError;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+use crate::Accepted;
+
+const FORMAT_VERSION: u8 = 1;
+const CHECKSUM_BYTES: usize = 32;
+
+/// A submission, as saved before anything of it is sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedSubmission {
+    pub submission: Submission,
+    pub clipping: Option<ClipReport>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReceiptFile {
+    format_version: u8,
+    receipt: Receipt,
+    clipping: Option<ClipReport>,
+}
+
+/// The submissions and receipts of one bank in one cluster.
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub directory: PathBuf,
+}
+
+impl Store {
+    pub fn get_submission_path(&self, round: u64) -> PathBuf {
+        self.directory.join(format!("submission-{round}.bin"))
+    }
+
+    pub fn get_receipt_path(&self, round: u64) -> PathBuf {
+        self.directory
+            .join("receipts")
+            .join(format!("round-{round}.json"))
+    }
+
+    /// Lists the rounds that have a saved submission, oldest first.
+    pub fn list_submissions(&self) -> Result<Vec<u64>, FileError> {
+        let entries = skip_missing(
+            &self.directory,
+            fs::read_dir(&self.directory).and_then(Iterator::collect::<io::Result<Vec<_>>>),
+        )?;
+        let parse_round = |entry: &fs::DirEntry| {
+            entry
+                .file_name()
+                .to_str()?
+                .strip_prefix("submission-")?
+                .strip_suffix(".bin")?
+                .parse()
+                .ok()
+        };
+        let mut rounds: Vec<u64> = entries.iter().flatten().filter_map(parse_round).collect();
+        rounds.sort_unstable();
+        Ok(rounds)
+    }
+
+    pub fn read_submission(&self, round: u64) -> Result<Option<SavedSubmission>, FileError> {
+        read_record(&self.get_submission_path(round))
+    }
+
+    /// Saves `saved` durably and returns it, or returns the submission that its round already has.
+    pub fn save_submission(&self, saved: SavedSubmission) -> Result<SavedSubmission, FileError> {
+        let path = self.get_submission_path(saved.submission.header.statement.round);
+        let save = || {
+            // Creating a directory takes a sync, which must not delay the receipt.
+            create_directory(get_parent(&self.get_receipt_path(0)))?;
+            let file = write_temporary_file(&path, &encode_record(&saved))?;
+            file.as_file().sync_all()?;
+            let is_new = match file.persist_noclobber(&path) {
+                Err(error) if error.error.kind() == ErrorKind::AlreadyExists => false,
+                result => result.map(|_| true)?,
+            };
+            sync_parent(&path).map(|()| is_new)
+        };
+        match save().map_err(|error: io::Error| FileError::new(&path, error))? {
+            true => Ok(saved),
+            false => read_existing_submission(&path),
+        }
+    }
+
+    /// Writes a receipt without syncing it. Until [`Self::remove_submission`] syncs it, sending the
+    /// saved submission again recovers it.
+    pub fn save_receipt(&self, accepted: &Accepted) -> Result<(), FileError> {
+        let path = self.get_receipt_path(accepted.receipt.get_round());
+        let Accepted { receipt, clipping } = accepted.clone();
+        let save = || {
+            let json = serde_json::to_vec(&ReceiptFile {
+                format_version: FORMAT_VERSION,
+                receipt,
+                clipping,
+            })?;
+            write_temporary_file(&path, &json)?.persist(&path)?;
+            Ok(())
+        };
+        save().map_err(|error: io::Error| FileError::new(&path, error))
+    }
+
+    /// Removes the submission of an ended round, after making its receipt durable.
+    pub fn remove_submission(&self, round: u64) -> Result<(), FileError> {
+        let (receipt, submission) = (
+            self.get_receipt_path(round),
+            self.get_submission_path(round),
+        );
+        skip_missing(
+            &receipt,
+            File::open(&receipt)
+                .and_then(|file| file.sync_all())
+                .and_then(|()| sync_parent(&receipt)),
+        )?;
+        skip_missing(&submission, fs::remove_file(&submission)).map(drop)
+    }
+}
+
+/// Reads a receipt file that a bank wrote. [`Receipt::verify`] or an audit verifies it.
+pub fn read_receipt(path: &Path) -> Result<Accepted, FileError> {
+    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    let file: ReceiptFile = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| FileError::new(path, error))?;
+    if file.format_version != FORMAT_VERSION {
+        return Err(FileError::new(
+            path,
+            format!(
+                "format_version is {}; this release reads version {FORMAT_VERSION}",
+                file.format_version
+            ),
+        ));
+    }
+    Ok(Accepted {
+        receipt: file.receipt,
+        clipping: file.clipping,
+    })
+}
+
+pub(crate) fn read_body(path: &Path) -> Result<Bytes, FileError> {
+    Ok(read_existing_submission(path)?.submission.body)
+}
+
+fn read_existing_submission(path: &Path) -> Result<SavedSubmission, FileError> {
+    read_record(path)?.ok_or_else(|| FileError::new(path, "the saved submission was removed"))
+}
+
+/// Reads a versioned record and checks its checksum. A missing file is `None`.
+pub(crate) fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+    let Some(bytes) = skip_missing(path, fs::read(path))? else {
+        return Ok(None);
+    };
+    match bytes.split_last_chunk::<CHECKSUM_BYTES>() {
+        Some((record, checksum)) if Digest::compute(record).0 == *checksum => {
+            encoding::decode_versioned(FORMAT_VERSION, record)
+                .map(Some)
+                .map_err(|error| FileError::new(path, error))
+        }
+        _ => Err(FileError::new(
+            path,
+            "the file is corrupt: its checksum does not match",
+        )),
+    }
+}
+
+/// Replaces the record at `path` atomically.
+pub(crate) fn replace_record<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
+    let replace = || {
+        let file = write_temporary_file(path, &encode_record(value))?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    };
+    replace().map_err(|error: io::Error| FileError::new(path, error))
+}
+
+fn encode_record(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encoding::encode_versioned(FORMAT_VERSION, value);
+    bytes.extend(Digest::compute(&bytes).0);
+    bytes
+}
+
+/// Writes `bytes` to a file beside `path` that only its owner can read.
+fn write_temporary_file(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let directory = get_parent(path);
+    create_directory(directory)?;
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(bytes)?;
+    Ok(file)
+}
+
+/// Creates `directory` and its ancestors durably.
+fn create_directory(directory: &Path) -> io::Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    create_directory(get_parent(directory))?;
+    fs::create_dir_all(directory)?;
+    sync_parent(directory)
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+fn skip_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, FileError> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(FileError::new(path, error)),
+    }
+}

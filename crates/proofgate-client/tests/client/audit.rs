@@ -1,0 +1,477 @@
+//! Each kind of tampering fails the audit with its own error: by whoever relays the bundle, and by
+//! a majority of coordinators that signs the altered round.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use proofgate_client::{
+    Error, SendOptions,
+    audit::{AuditBundle, AuditError, AuditReport, PublishedData, verify},
+};
+use proofgate_core::*;
+use proofgate_proof::{VerifyError, dishonest::prove_unchecked};
+
+use crate::{
+    mock_cluster::{Cluster, flip_last_bit},
+    mock_service::COORDINATE_BOUND,
+};
+
+const BANK: BankId = BankId(1);
+
+/// Round 3 of a cluster with three banks, after a published and an aborted round.
+struct Fixture {
+    cluster: Cluster,
+    bundle: AuditBundle,
+    receipt: Receipt,
+}
+
+impl Fixture {
+    async fn create() -> Self {
+        let cluster = Cluster::start(8).await;
+        let banks = [0, 1, 2].map(|id| cluster.open_bank(id));
+        for round_number in 1..=3 {
+            for bank in &banks {
+                let update = vec![(round_number + bank.get_id().0) as i16; 8];
+                bank.submit(&bank.await_next_round().await.unwrap(), update)
+                    .await
+                    .unwrap();
+            }
+            let mut service = cluster.lock_service();
+            if round_number == 2 {
+                service.abort_round();
+                service.replace_coordinator(0, cluster.members[3].clone());
+            } else {
+                service.publish_round();
+            }
+            service.open_round();
+        }
+        let receipt = banks[1].find_receipt(3).await.unwrap().receipt;
+        let fetch =
+            tokio::spawn(
+                async move { banks[1].get_session().fetch_audit_bundle(None, true).await },
+            );
+        Self {
+            bundle: fetch.await.unwrap().unwrap(),
+            cluster,
+            receipt,
+        }
+    }
+
+    fn verify(&self, bundle: &AuditBundle) -> Result<AuditReport, AuditError> {
+        verify(&self.cluster.consortium, bundle, Some(&self.receipt))
+    }
+
+    fn alter_bundle(&self, alter: impl FnOnce(&mut AuditBundle)) -> AuditError {
+        let mut bundle = self.bundle.clone();
+        alter(&mut bundle);
+        self.verify(&bundle).unwrap_err()
+    }
+
+    fn alter_data(&self, alter: impl FnOnce(&mut PublishedData)) -> AuditError {
+        self.alter_bundle(|bundle| alter(bundle.publication.as_mut().unwrap()))
+    }
+
+    /// Alters the last certificate, and signs it with a majority.
+    fn alter_certificate(
+        &self,
+        alter: impl FnOnce(&mut Certificate, &mut AuditBundle),
+    ) -> AuditError {
+        self.alter_bundle(|bundle| {
+            let mut certificate = bundle.certificates.pop().unwrap().statement.clone();
+            alter(&mut certificate, bundle);
+            bundle
+                .certificates
+                .push(Arc::new(self.cluster.lock_service().endorse(certificate)));
+        })
+    }
+
+    fn alter_announcement(&self, alter: impl FnOnce(&mut Announcement)) -> AuditError {
+        self.alter_certificate(|certificate, bundle| {
+            let mut announcement = bundle.announcement.statement.clone();
+            alter(&mut announcement);
+            certificate.announcement = announcement.compute_digest();
+            bundle.announcement = Arc::new(self.cluster.lock_service().endorse(announcement));
+        })
+    }
+
+    fn alter_publication(
+        &self,
+        alter: impl FnOnce(&mut Publication, &mut PublishedData),
+    ) -> AuditError {
+        self.alter_certificate(|certificate, bundle| {
+            let RoundResult::Published(publication) = &mut certificate.result else {
+                panic!("round 3 is published")
+            };
+            alter(publication, bundle.publication.as_mut().unwrap());
+        })
+    }
+
+    fn alter_participants(&self, alter: impl FnOnce(&mut Vec<Participant>)) -> AuditError {
+        self.alter_publication(|publication, data| {
+            let mut participants = Participants::decode(&data.participants).unwrap();
+            alter(&mut participants.0);
+            data.participants = participants.encode().into();
+            publication.participants = BlobRef::compute(&data.participants);
+            publication.participant_count = participants.0.len() as u32;
+            publication.accepted_root = participants.compute_root();
+        })
+    }
+}
+
+macro_rules! assert_error {
+    ($error:expr, $pattern:pat) => {
+        let error = $error;
+        assert!(matches!(error, $pattern), "{error}");
+    };
+}
+
+#[tokio::test]
+async fn an_honest_round_passes_after_a_round_trip_through_a_file() {
+    let fixture = Fixture::create().await;
+    let bytes = fixture.bundle.encode();
+    let report = fixture
+        .verify(&AuditBundle::decode(&bytes).unwrap())
+        .unwrap();
+    assert_eq!(
+        (
+            report.round,
+            report.included_bank,
+            report.verified_proof_count
+        ),
+        (3, Some(BANK), 3)
+    );
+    assert_eq!(
+        report.model_hash.0,
+        fixture.cluster.lock_service().model.hash()
+    );
+
+    assert_error!(
+        AuditBundle::decode(b"{}").unwrap_err(),
+        AuditError::NotABundle
+    );
+    assert_error!(
+        AuditBundle::decode(&bytes[..bytes.len() - 1]).unwrap_err(),
+        AuditError::Malformed { part: "bundle", .. }
+    );
+}
+
+#[tokio::test]
+async fn a_bundle_that_was_altered_in_transit_fails() {
+    let fixture = Fixture::create().await;
+    let error = fixture.alter_bundle(|bundle| {
+        bundle.committee_changes[0].statement.members[0]
+            .address
+            .push('0')
+    });
+    assert_error!(error, AuditError::InvalidCommitteeChange { version: 1, .. });
+    let error = fixture.alter_bundle(|bundle| {
+        Arc::make_mut(&mut bundle.certificates[0])
+            .statement
+            .state
+            .model
+            .hash
+            .0[0] ^= 1
+    });
+    assert_error!(
+        error,
+        AuditError::InvalidCertificate {
+            round: 1,
+            cause: SignatureError::Invalid { .. }
+        }
+    );
+    let error = fixture.alter_bundle(|bundle| {
+        _ = Arc::make_mut(&mut bundle.certificates[2])
+            .signatures
+            .pop_first()
+    });
+    assert_error!(
+        error,
+        AuditError::InvalidCertificate {
+            round: 3,
+            cause: SignatureError::NoMajority { .. }
+        }
+    );
+    assert_error!(
+        fixture.alter_bundle(|bundle| _ = bundle.certificates.remove(1)),
+        AuditError::BrokenChain {
+            round: 3,
+            previous_round: 1
+        }
+    );
+    assert_error!(
+        fixture.alter_bundle(|bundle| bundle.certificates.clear()),
+        AuditError::MissingPart("certificate")
+    );
+    let error = fixture
+        .alter_bundle(|bundle| Arc::make_mut(&mut bundle.announcement).statement.plan.scale *= 2.0);
+    assert_error!(error, AuditError::InvalidAnnouncement(_));
+    let error = fixture.alter_bundle(|bundle| {
+        bundle.announcement = fixture.cluster.lock_service().announcements[0].clone()
+    });
+    assert_error!(error, AuditError::WrongAnnouncement { round: 3 });
+    assert_error!(
+        fixture.alter_bundle(|bundle| bundle.publication = None),
+        AuditError::MissingPart("published data")
+    );
+
+    assert_error!(
+        fixture.alter_data(|data| data.participants = flip_last_bit(&data.participants)),
+        AuditError::AlteredPart {
+            part: "participant list",
+            ..
+        }
+    );
+    assert_error!(
+        fixture.alter_data(|data| data.aggregate = flip_last_bit(&data.aggregate)),
+        AuditError::AlteredPart {
+            part: "aggregate",
+            ..
+        }
+    );
+    assert_error!(
+        fixture.alter_data(|data| data.base_model = flip_last_bit(&data.base_model)),
+        AuditError::AlteredPart {
+            part: "base model",
+            ..
+        }
+    );
+    assert_error!(
+        fixture.alter_data(|data| data.base_optimizer_state.clear()),
+        AuditError::AlteredPart {
+            part: "base optimizer state",
+            ..
+        }
+    );
+    assert_error!(
+        fixture.alter_data(|data| _ = data.proofs.as_mut().unwrap().pop()),
+        AuditError::ProofCountMismatch {
+            expected: 3,
+            found: 2
+        }
+    );
+    assert_error!(
+        fixture.alter_data(|data| data.proofs.as_mut().unwrap().swap(1, 2)),
+        AuditError::AlteredProof { bank: BANK }
+    );
+
+    let consortium = Consortium {
+        cluster_id: Digest::default(),
+        ..fixture.cluster.consortium.clone()
+    };
+    let error = verify(&consortium, &fixture.bundle, None).unwrap_err();
+    assert_error!(
+        error,
+        AuditError::InvalidCommitteeChange {
+            cause: SignatureError::WrongCluster { .. },
+            ..
+        }
+    );
+}
+
+#[tokio::test]
+async fn a_round_that_a_majority_altered_fails() {
+    let fixture = Fixture::create().await;
+    let first_round = fixture
+        .cluster
+        .open_bank(0)
+        .get_session()
+        .fetch_audit_bundle(Some(1), false)
+        .await
+        .unwrap();
+    let old_data = first_round.publication.unwrap();
+
+    assert_error!(
+        fixture.alter_certificate(|certificate, _| certificate.previous_certificate.0[0] ^= 1),
+        AuditError::BrokenChain {
+            round: 3,
+            previous_round: 2
+        }
+    );
+    assert_error!(
+        fixture.alter_announcement(
+            |announcement| announcement.base = first_round.announcement.statement.base
+        ),
+        AuditError::WrongBase { round: 3 }
+    );
+    assert_error!(
+        fixture.alter_announcement(|announcement| announcement.min_participants = 4),
+        AuditError::TooFewParticipants {
+            found: 3,
+            required: 4
+        }
+    );
+    let error = fixture.alter_certificate(|certificate, _| {
+        certificate.result = RoundResult::Aborted(AbortReason::DataLost { lost_count: 1 })
+    });
+    assert_error!(error, AuditError::AbortChangedModel { round: 3 });
+    assert_error!(
+        fixture.alter_certificate(|certificate, _| certificate.state.model.hash.0[0] ^= 1),
+        AuditError::ModelMismatch(_)
+    );
+    assert_error!(
+        fixture
+            .alter_certificate(|certificate, _| certificate.state.optimizer_state.hash.0[0] ^= 1),
+        AuditError::ModelMismatch(_)
+    );
+
+    assert_error!(
+        fixture.alter_publication(|publication, _| publication.participant_count = 2),
+        AuditError::ParticipantCountMismatch {
+            listed: 3,
+            certified: 2
+        }
+    );
+    assert_error!(
+        fixture.alter_publication(|publication, _| publication.accepted_root.0[0] ^= 1),
+        AuditError::AcceptedRootMismatch
+    );
+    let error = fixture.alter_publication(|publication, data| {
+        (publication.aggregate, data.aggregate) = (
+            BlobRef::compute(&old_data.aggregate),
+            old_data.aggregate.clone(),
+        );
+    });
+    assert_error!(error, AuditError::AggregateMismatch);
+
+    assert_error!(
+        fixture.alter_participants(|list| _ = list.remove(1)),
+        AuditError::UpdateOmitted { bank: BANK }
+    );
+    assert_error!(
+        fixture.alter_participants(|list| _ = list.remove(2)),
+        AuditError::AggregateMismatch
+    );
+    assert_error!(
+        fixture.alter_participants(|list| list.insert(1, list[1].clone())),
+        AuditError::DuplicateParticipant { bank: BANK }
+    );
+    let error = fixture
+        .alter_participants(|list| Arc::make_mut(&mut list[1].header).statement.proof.0[0] ^= 1);
+    assert_error!(
+        error,
+        AuditError::InvalidParticipantSignature { bank: BANK }
+    );
+    let error = fixture.alter_participants(|list| {
+        list[1] = Participants::decode(&old_data.participants)
+            .unwrap()
+            .0
+            .remove(1)
+    });
+    assert_error!(error, AuditError::ForeignParticipant { bank: BANK });
+    let error = fixture.alter_participants(|list| {
+        let context = fixture.bundle.announcement.statement.to_context().unwrap();
+        let Submission {
+            commitment, header, ..
+        } = Submission::sign(
+            &context,
+            BANK,
+            &prove_unchecked(&context, BANK.0, &[0; 8]),
+            &SigningKey::from_bytes(&[1; 32]),
+        );
+        list[1] = Participant { commitment, header };
+    });
+    assert_error!(error, AuditError::UpdateReplaced { bank: BANK });
+}
+
+#[tokio::test]
+async fn a_receipt_must_be_valid_and_of_a_published_round() {
+    let Fixture {
+        cluster,
+        bundle,
+        mut receipt,
+    } = Fixture::create().await;
+    let bank = cluster.open_bank(BANK.0);
+    let aborted_bundle = bank
+        .get_session()
+        .fetch_audit_bundle(Some(2), true)
+        .await
+        .unwrap();
+    let void_receipt = bank.find_receipt(2).await.unwrap().receipt;
+    assert!(matches!(
+        verify(&cluster.consortium, &aborted_bundle, None)
+            .unwrap()
+            .result,
+        RoundResult::Aborted(_)
+    ));
+    assert_error!(
+        verify(&cluster.consortium, &aborted_bundle, Some(&void_receipt)).unwrap_err(),
+        AuditError::VoidReceipt { round: 2, .. }
+    );
+    assert_error!(
+        verify(&cluster.consortium, &bundle, Some(&void_receipt)).unwrap_err(),
+        AuditError::ReceiptOfOtherRound {
+            expected: 3,
+            found: 2
+        }
+    );
+    receipt.acceptance.bank = BankId(0);
+    assert_error!(
+        verify(&cluster.consortium, &bundle, Some(&receipt)).unwrap_err(),
+        AuditError::InvalidReceipt(SignatureError::InvalidPath)
+    );
+}
+
+#[tokio::test]
+async fn only_the_proofs_reveal_an_accepted_update_outside_the_bounds() {
+    let cluster = Cluster::start(2).await;
+    let (bank, honest_bank) = (cluster.open_bank(BANK.0), cluster.open_bank(0));
+    honest_bank
+        .submit(
+            &honest_bank.await_next_round().await.unwrap(),
+            vec![0_i16; 2],
+        )
+        .await
+        .unwrap();
+    let (session, context) = (bank.get_session(), cluster.lock_service().get_context());
+    let update = prove_unchecked(&context, BANK.0, &[i32::from(COORDINATE_BOUND) + 1, 0]);
+    session
+        .send(
+            &Submission::sign(
+                &context,
+                BANK,
+                &update,
+                session.get_identity().signing_key(),
+            ),
+            SendOptions::default(),
+        )
+        .await
+        .unwrap();
+    cluster.advance_round();
+
+    let audit = async |include_proofs| {
+        verify(
+            &cluster.consortium,
+            &session
+                .fetch_audit_bundle(None, include_proofs)
+                .await
+                .unwrap(),
+            None,
+        )
+    };
+    assert_eq!(audit(false).await.unwrap().verified_proof_count, 0);
+    assert_error!(
+        audit(true).await.unwrap_err(),
+        AuditError::InvalidProof {
+            bank: BANK,
+            cause: VerifyError::BoundsEquation
+        }
+    );
+
+    cluster
+        .lock_service()
+        .entries
+        .get_mut(&(1, BANK))
+        .unwrap()
+        .body = None;
+    assert_error!(
+        session.fetch_audit_bundle(None, true).await.unwrap_err(),
+        Error::NotFound(_)
+    );
+    assert_error!(
+        session
+            .fetch_audit_bundle(Some(2), false)
+            .await
+            .unwrap_err(),
+        Error::NotFound(_)
+    );
+}

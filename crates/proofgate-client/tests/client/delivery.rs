@@ -1,0 +1,116 @@
+//! Derived and downloaded models.
+
+use std::sync::Arc;
+
+use proofgate_client::{Bank, ClientConfig, Error, ModelDelivery};
+use proofgate_core::{BankId, RoundResult};
+use proofgate_model::OptimizerKind;
+
+use crate::mock_cluster::{Cluster, Fault};
+
+/// The model is too large to be inline.
+const DIMENSION: usize = 20_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_derived_model_equals_the_downloaded_one_and_is_shared() {
+    for optimizer in [
+        OptimizerKind::FedAvg,
+        OptimizerKind::FedAvgM,
+        OptimizerKind::FedAdam,
+    ] {
+        let cluster = Cluster::start(DIMENSION).await;
+        cluster.lock_service().optimizer = optimizer;
+        let bank = cluster.open_bank(0);
+        let config = ClientConfig {
+            model_delivery: ModelDelivery::Download,
+            ..cluster.create_config(BankId(1).into())
+        };
+        let downloading_bank = Bank::open(&config).unwrap();
+        let mut round = bank.await_next_round().await.unwrap();
+        downloading_bank.await_next_round().await.unwrap();
+        for value in 1..=3_i16 {
+            bank.submit(&round, vec![value; DIMENSION]).await.unwrap();
+            cluster.advance_round();
+            let certificate = cluster
+                .lock_service()
+                .certificates
+                .last()
+                .unwrap()
+                .statement
+                .clone();
+            let RoundResult::Published(publication) = certificate.result else {
+                panic!("the round is published")
+            };
+            cluster.take_blob_reads();
+
+            round = bank.await_next_round().await.unwrap();
+            assert_eq!(cluster.take_blob_reads(), [publication.aggregate]);
+            let downloaded = downloading_bank.await_next_round().await.unwrap().model;
+            assert_eq!(cluster.take_blob_reads(), [certificate.state.model]);
+            assert_eq!(*round.model, cluster.lock_service().model);
+            assert!(Arc::ptr_eq(&round.model, &downloaded));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bank_that_joins_later_fetches_the_optimizer_state_and_then_derives() {
+    let cluster = Cluster::start(DIMENSION).await;
+    cluster.lock_service().optimizer = OptimizerKind::FedAdam;
+    let (founder, joiner) = (cluster.open_bank(0), cluster.open_bank(1));
+    for round_number in 1..=20 {
+        let round = founder.await_next_round().await.unwrap();
+        if round_number >= 3 {
+            joiner.await_next_round().await.unwrap();
+        }
+        founder
+            .submit(&round, vec![1_i16; DIMENSION])
+            .await
+            .unwrap();
+        cluster.advance_round();
+        cluster.take_blob_reads();
+        if round_number >= 3 {
+            assert_eq!(
+                *joiner.await_round_end(&round).await.unwrap().model,
+                cluster.lock_service().model
+            );
+            let model = cluster
+                .lock_service()
+                .certificates
+                .last()
+                .unwrap()
+                .statement
+                .state
+                .model;
+            if !cluster.take_blob_reads().contains(&model) {
+                return;
+            }
+        }
+    }
+    panic!("the bank downloaded the model in every round");
+}
+
+#[tokio::test]
+async fn corrupt_blobs_are_read_from_another_node() {
+    let cluster = Cluster::start(DIMENSION).await;
+    cluster.set_fault(0, Fault::Lying);
+    let bank = cluster.open_bank(1);
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    cluster.advance_round();
+    assert_eq!(
+        *bank.await_round_end(&round).await.unwrap().model,
+        cluster.lock_service().model
+    );
+
+    let session = bank.get_session();
+    assert_eq!(session.get_model(Some(0)).await.unwrap(), *round.model);
+    assert_eq!(
+        session.get_model(None).await.unwrap(),
+        cluster.lock_service().model
+    );
+    assert!(matches!(
+        session.get_model(Some(2)).await,
+        Err(Error::NotFound(_))
+    ));
+}

@@ -1,0 +1,311 @@
+//! Paused, failing, stale and lying nodes, and replaced coordinators.
+
+use std::{sync::Arc, time::Duration};
+
+use proofgate_client::{Bank, Error, Operator, SendOptions};
+use proofgate_core::{BankId, Principal, Refusal, Role, Statement, state::Operation};
+use proofgate_transport::{Code, Status};
+
+use crate::mock_cluster::{Cluster, Fault};
+
+const LARGE_DIMENSION: usize = 300_000;
+
+fn count_received_bodies(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes[..3]
+        .iter()
+        .map(|node| *node.received_body_count.lock())
+        .collect()
+}
+
+#[tokio::test]
+async fn one_healthy_coordinator_suffices() {
+    for fault in [
+        Fault::Paused,
+        Fault::Failing(Status::unavailable("no leader")),
+        Fault::Lying,
+    ] {
+        let cluster = Cluster::start(1).await;
+        let bank = cluster.open_bank(0);
+        let round = bank.await_next_round().await.unwrap();
+        let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+        cluster.set_fault(0, fault.clone());
+        cluster.set_fault(1, fault);
+        let accepted = bank.send(&prepared).await.unwrap();
+        assert_eq!(
+            accepted.receipt.acceptance.submission,
+            prepared.get_header().compute_digest()
+        );
+        cluster.advance_round();
+        // A restarted bank calls the faulty coordinators first again.
+        let expected_model = cluster.lock_service().model.clone();
+        assert_eq!(
+            *cluster
+                .open_bank(0)
+                .await_round_end(&round)
+                .await
+                .unwrap()
+                .model,
+            expected_model
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_bank_stays_with_the_coordinator_that_answered() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_fault(1, Fault::Paused);
+    let bank = cluster.open_bank(1);
+    for _ in 0..20 {
+        bank.get_session().get_round().await.unwrap();
+    }
+    // A loaded machine may cause a few hedges.
+    assert!((1..10).contains(&cluster.nodes[1].calls.lock().len()));
+}
+
+#[tokio::test]
+async fn a_restarted_bank_skips_a_stale_coordinator() {
+    let cluster = Cluster::start(1).await;
+    let stale_info = cluster.lock_service().get_round_info(0);
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    cluster.lock_service().abort_round();
+    cluster.lock_service().open_round();
+    cluster.set_fault(0, Fault::Stale(Box::new(stale_info)));
+    assert!(
+        bank.await_round_end(&round)
+            .await
+            .unwrap()
+            .get_abort_reason()
+            .is_some()
+    );
+    assert_eq!(bank.await_next_round().await.unwrap().get_number(), 2);
+    assert_eq!(
+        cluster
+            .open_bank(0)
+            .await_round(1)
+            .await
+            .unwrap()
+            .get_number(),
+        2
+    );
+}
+
+#[tokio::test]
+async fn an_altered_announcement_is_discarded() {
+    let cluster = Cluster::start(1).await;
+    let mut info = cluster.lock_service().get_round_info(0);
+    Arc::make_mut(&mut info.current.as_mut().unwrap().announcement)
+        .statement
+        .subset_keys
+        .reverse();
+    cluster.set_fault(0, Fault::Stale(Box::new(info)));
+    let round = cluster.open_bank(0).await_next_round().await.unwrap();
+    assert_eq!(round.announcement, cluster.lock_service().announcements[0]);
+}
+
+#[tokio::test]
+async fn a_fork_in_skipped_rounds_is_detected() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    cluster.lock_service().abort_round();
+    bank.get_session().get_round().await.unwrap();
+    {
+        let mut service = cluster.lock_service();
+        let mut fork = service.certificates[0].statement.clone();
+        fork.announcement = Default::default();
+        service.certificates[0] = Arc::new(service.endorse(fork));
+        for _ in 0..3 {
+            service.open_round();
+            service.abort_round();
+        }
+    }
+    let mut config = cluster.create_config(BankId(0).into());
+    config.timeouts.request = Duration::from_secs(3);
+    let error = Bank::open(&config)
+        .unwrap()
+        .get_session()
+        .get_round()
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("the certificate of round 1 contradicts the verified one"),
+        "{error}"
+    );
+    assert_eq!(
+        cluster
+            .open_bank(1)
+            .get_session()
+            .list_certificates(1, 4)
+            .await
+            .unwrap()
+            .len(),
+        4
+    );
+}
+
+#[tokio::test]
+async fn a_restarted_bank_follows_replaced_coordinators() {
+    let cluster = Cluster::start(1).await;
+    {
+        let mut service = cluster.lock_service();
+        service.abort_round();
+        service.replace_coordinator(0, cluster.members[3].clone());
+        service.replace_coordinator(1, cluster.members[4].clone());
+        service.open_round();
+    }
+    cluster.open_bank(0).await_next_round().await.unwrap();
+    (0..3).for_each(|index| cluster.set_fault(index, Fault::Paused));
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    assert_eq!(
+        bank.submit(&round, vec![1_i16])
+            .await
+            .unwrap()
+            .receipt
+            .get_round(),
+        2
+    );
+}
+
+#[tokio::test]
+async fn errors_name_their_cause() {
+    let cluster = Cluster::start(1).await;
+    let mut config = cluster.create_config(BankId(4).into());
+    config.timeouts.request = Duration::from_secs(3);
+    let bank = Bank::open(&config).unwrap();
+    let get_error = async |status: Status| {
+        (0..3).for_each(|index| cluster.set_fault(index, Fault::Failing(status.clone())));
+        bank.get_session().get_round().await.unwrap_err()
+    };
+    let error = get_error(Status::permission_denied("bank-4 is revoked")).await;
+    assert!(
+        matches!(
+            error,
+            Error::Refused(Refusal::RevokedBank { bank: BankId(4) })
+        ),
+        "{error}"
+    );
+    let error = get_error(Status::permission_denied("bank-4 is not enrolled")).await;
+    assert!(
+        matches!(
+            error,
+            Error::Rejected {
+                code: Code::PermissionDenied,
+                ..
+            }
+        ),
+        "{error}"
+    );
+    let error = get_error(Status::unavailable("no leader"))
+        .await
+        .to_string();
+    assert!(
+        error.starts_with("timeouts.request = 3s has passed") && error.ends_with("no leader"),
+        "{error}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_moves_past_exhausted_and_stalled_nodes() {
+    for dimension in [1, LARGE_DIMENSION] {
+        let cluster = Cluster::start(dimension).await;
+        cluster.set_fault(
+            0,
+            Fault::FailingUploads(Status::resource_exhausted("no memory")),
+        );
+        cluster.set_fault(1, Fault::QueuedUploads(Duration::from_secs(600)));
+        let bank = cluster.open_bank(0);
+        bank.submit(
+            &bank.await_next_round().await.unwrap(),
+            vec![1_i16; dimension],
+        )
+        .await
+        .unwrap();
+        assert_eq!(count_received_bodies(&cluster), [0, 0, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_saturated_service_receives_a_large_body_once() {
+    let cluster = Cluster::start(LARGE_DIMENSION).await;
+    (0..3).for_each(|index| cluster.set_fault(index, Fault::QueuedUploads(Duration::from_secs(4))));
+    let bank = cluster.open_bank(0);
+    bank.submit(
+        &bank.await_next_round().await.unwrap(),
+        vec![1_i16; LARGE_DIMENSION],
+    )
+    .await
+    .unwrap();
+    assert_eq!(count_received_bodies(&cluster), [1, 0, 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_upload_that_advances_is_not_hedged() {
+    let cluster = Cluster::start(LARGE_DIMENSION).await;
+    let bank = cluster.open_bank(0);
+    let prepared = bank
+        .prepare(
+            &bank.await_next_round().await.unwrap(),
+            vec![1_i16; LARGE_DIMENSION],
+        )
+        .await
+        .unwrap();
+    let options = SendOptions {
+        upload_duration: Duration::from_secs(4),
+        disconnect_after_upload: true,
+        ..SendOptions::default()
+    };
+    let start = std::time::Instant::now();
+    bank.send_with_options(&prepared, options).await.unwrap();
+    assert!(start.elapsed() > Duration::from_millis(3_900));
+    assert_eq!(cluster.count_calls("Upload"), 1);
+}
+
+#[tokio::test]
+async fn a_mismatched_body_goes_to_two_nodes() {
+    let cluster = Cluster::start(1).await;
+    (0..3).for_each(|index| {
+        cluster.set_fault(
+            index,
+            Fault::FailingUploads(Status::invalid_argument("update mismatch")),
+        )
+    });
+    let bank = cluster.open_bank(0);
+    let prepared = bank
+        .prepare(&bank.await_next_round().await.unwrap(), vec![1_i16])
+        .await
+        .unwrap();
+    let targets = cluster.lock_service().list_endpoints();
+    bank.get_session().connect().await;
+    let result = bank
+        .get_session()
+        .upload_body(
+            prepared.get_header(),
+            vec![0; 10].into(),
+            &targets,
+            Duration::ZERO,
+        )
+        .await;
+    assert_eq!(
+        (result.unwrap_err().code(), cluster.count_calls("Upload")),
+        (Code::InvalidArgument, 2)
+    );
+}
+
+#[tokio::test]
+async fn a_retried_operation_keeps_its_id() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_fault(0, Fault::LosingResponses);
+    cluster.set_fault(1, Fault::LosingResponses);
+    let operator =
+        Operator::open(&cluster.create_config(Principal::new(Role::Operator, 0))).unwrap();
+    operator.operate(Operation::Pause).await.unwrap();
+    let ids = cluster.lock_service().operation_ids.clone();
+    assert!(ids.len() > 1 && ids.iter().all(|id| *id == ids[0]));
+    let error = operator
+        .operate(Operation::Resume { round_limit: None })
+        .await
+        .unwrap_err();
+    assert!(matches!(error, Error::OperationRefused(cause) if cause == "no model is loaded"));
+}

@@ -1,0 +1,9 @@
+//! Tests of the client against scripted coordinators, over real sockets, TLS and proofs.
+
+mod audit;
+mod bank;
+mod config;
+mod delivery;
+mod failover;
+mod mock_cluster;
+mod mock_service;

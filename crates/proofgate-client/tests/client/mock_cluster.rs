@@ -1,0 +1,405 @@
+//! Scripted coordinators on loopback sockets, each with a switchable fault.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use proofgate_client::{Bank, ClientConfig, Timeouts};
+use proofgate_core::*;
+use proofgate_proto::{bank::*, operator::Operate};
+use proofgate_transport::{BankLimits, ChunkReader, Identity, Peer, Router, Status, pki, serve};
+use tempfile::TempDir;
+use tokio::{net::TcpListener, task::JoinSet, time::sleep};
+
+use crate::mock_service::{Entry, Service};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Default)]
+pub enum Fault {
+    #[default]
+    None,
+    /// Never answers.
+    Paused,
+    /// Answers every call with this status.
+    Failing(Status),
+    /// Answers `GetRound` with this, and `AwaitCertificate` with `Pending`.
+    Stale(Box<RoundInfo>),
+    /// Serves wrong blobs and inline models, and receipts for another submission.
+    Lying,
+    /// Answers uploads with this status.
+    FailingUploads(Status),
+    /// Waits this long before it reads an upload.
+    QueuedUploads(Duration),
+    /// Applies an operation, and then fails.
+    LosingResponses,
+}
+
+pub struct Node {
+    service: Arc<Mutex<Service>>,
+    pub fault: Mutex<Fault>,
+    /// The name of each call, in order.
+    pub calls: Mutex<Vec<&'static str>>,
+    pub blob_reads: Mutex<Vec<BlobRef>>,
+    pub received_body_count: Mutex<usize>,
+}
+
+pub struct Cluster {
+    pub consortium: Consortium,
+    /// Three founding coordinators and two spare ones.
+    pub nodes: Vec<Arc<Node>>,
+    pub members: Vec<Member>,
+    pub directory: TempDir,
+    service: Arc<Mutex<Service>>,
+    authority: pki::Authority,
+    _servers: JoinSet<()>,
+}
+
+impl Cluster {
+    /// Starts a cluster in which round 1 is open. Bank `n` first calls the node at index `n % 3`.
+    pub async fn start(dimension: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = pki::Authority::create(&directory.path().join("authority")).unwrap();
+        let (mut members, mut listeners, mut signing_keys) =
+            (Vec::new(), Vec::new(), BTreeMap::new());
+        for id in (1..=5).map(CoordinatorId) {
+            let identity_directory = directory.path().join(Principal::from(id).to_string());
+            let signing_key =
+                pki::issue_identity(&authority, &identity_directory, id.into()).unwrap();
+            let (identity, listener) = (
+                Identity::load(&identity_directory).unwrap(),
+                TcpListener::bind("127.0.0.1:0").await.unwrap(),
+            );
+            members.push(Member {
+                id,
+                address: listener.local_addr().unwrap().to_string(),
+                signing_key,
+                wrapping_key: signing_key,
+            });
+            signing_keys.insert(id, identity.signing_key().clone());
+            listeners.push((listener, identity));
+        }
+        let consortium = Consortium {
+            format_version: 1,
+            cluster_id: Digest(rand::random()),
+            coordinators: members[..3].to_vec(),
+        };
+        std::fs::write(
+            directory.path().join("consortium.toml"),
+            toml::to_string(&consortium).unwrap(),
+        )
+        .unwrap();
+        let service = Arc::new(Mutex::new(Service::new(
+            &consortium,
+            signing_keys,
+            dimension,
+        )));
+        service.lock().open_round();
+        let (mut nodes, mut servers) = (Vec::new(), JoinSet::new());
+        for (listener, identity) in listeners {
+            let node = Arc::new(Node {
+                service: service.clone(),
+                fault: Mutex::default(),
+                calls: Mutex::default(),
+                blob_reads: Mutex::default(),
+                received_body_count: Mutex::default(),
+            });
+            servers.spawn(serve(
+                listener,
+                identity,
+                build_router(&node),
+                BankLimits::default(),
+                Arc::new(|_, _| Ok(())),
+            ));
+            nodes.push(node);
+        }
+        Self {
+            consortium,
+            nodes,
+            members,
+            directory,
+            service,
+            authority,
+            _servers: servers,
+        }
+    }
+
+    pub fn lock_service(&self) -> MutexGuard<'_, Service> {
+        self.service.lock()
+    }
+
+    pub fn set_fault(&self, index: usize, fault: Fault) {
+        *self.nodes[index].fault.lock() = fault;
+    }
+
+    /// Publishes the current round and opens the next.
+    pub fn advance_round(&self) {
+        let mut service = self.lock_service();
+        service.publish_round();
+        service.open_round();
+    }
+
+    pub fn create_config(&self, principal: Principal) -> ClientConfig {
+        let root = self.directory.path();
+        let identity_directory = root.join(principal.to_string());
+        pki::issue_identity(&self.authority, &identity_directory, principal).unwrap();
+        let timeout = Duration::from_secs(60);
+        ClientConfig {
+            consortium: root.join("consortium.toml"),
+            identity_directory,
+            state_directory: root.join("state"),
+            timeouts: Timeouts {
+                request: timeout,
+                submission: timeout,
+                round: Some(timeout),
+            },
+            ..ClientConfig::default()
+        }
+    }
+
+    pub fn open_bank(&self, id: u32) -> Bank {
+        Bank::open(&self.create_config(BankId(id).into())).unwrap()
+    }
+
+    pub fn count_calls(&self, name: &str) -> usize {
+        self.nodes
+            .iter()
+            .map(|node| {
+                node.calls
+                    .lock()
+                    .iter()
+                    .filter(|call| **call == name)
+                    .count()
+            })
+            .sum()
+    }
+
+    pub fn take_blob_reads(&self) -> Vec<BlobRef> {
+        self.nodes
+            .iter()
+            .flat_map(|node| std::mem::take(&mut *node.blob_reads.lock()))
+            .collect()
+    }
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait)
+        .await
+        .expect("the condition holds within 60 s");
+}
+
+fn build_router(node: &Arc<Node>) -> Router {
+    Router::new()
+        .route(node, Node::get_round)
+        .route(node, Node::submit)
+        .route_upload(node, Node::upload)
+        .route(node, Node::await_certificate)
+        .route(node, Node::read_blob)
+        .route(node, Node::operate)
+        .route(
+            node,
+            |node: Arc<Node>, _, request: ListCertificates| async move {
+                node.begin_call("ListCertificates").await?;
+                // Short pages exercise the client's paging.
+                Ok(node
+                    .service
+                    .lock()
+                    .certificates
+                    .iter()
+                    .skip(request.first_round as usize - 1)
+                    .take(2)
+                    .cloned()
+                    .collect())
+            },
+        )
+        .route(
+            node,
+            |node: Arc<Node>, _, request: GetAnnouncement| async move {
+                node.begin_call("GetAnnouncement").await?;
+                Ok(Ok(node.service.lock().announcements
+                    [request.round as usize - 1]
+                    .clone()))
+            },
+        )
+        .route(node, |node: Arc<Node>, _, request: ReadProof| async move {
+            let service = node.service.lock();
+            let body = service.entries[&(request.round, request.submission.bank)]
+                .body
+                .as_ref();
+            let proof_end = Body::get_proof_end(&service.get_context().parameters);
+            body.map(|body| body.slice(..proof_end))
+                .ok_or(Status::not_found("no such proof"))
+        })
+}
+
+impl Node {
+    async fn begin_call(&self, name: &'static str) -> Result<Fault, Status> {
+        self.calls.lock().push(name);
+        let fault = self.fault.lock().clone();
+        match fault {
+            Fault::Paused => std::future::pending().await,
+            Fault::Failing(status) => Err(status),
+            fault => Ok(fault),
+        }
+    }
+
+    async fn get_round(self: Arc<Self>, _: Peer, request: GetRound) -> Result<RoundInfo, Status> {
+        match self.begin_call("GetRound").await? {
+            Fault::Stale(info) => Ok(*info),
+            _ => Ok(self
+                .service
+                .lock()
+                .get_round_info(request.committee_version)),
+        }
+    }
+
+    async fn submit(self: Arc<Self>, _: Peer, request: Submit) -> Result<Progress, Status> {
+        let fault = self.begin_call("Submit").await?;
+        let (header, mut service) = (&request.header.statement, self.service.lock());
+        let key = (header.round, header.bank);
+        if !service.entries.contains_key(&key) {
+            if header.round <= service.certificates.len() as u64 {
+                return Ok(Progress::Decided(Outcome::Refused(Refusal::Late {
+                    round: header.round,
+                })));
+            }
+            let participant = Participant {
+                commitment: request.commitment.clone().unwrap(),
+                header: request.header.clone(),
+            };
+            service.entries.insert(
+                key,
+                Entry {
+                    participant,
+                    body: None,
+                },
+            );
+        }
+        let entry = &service.entries[&key];
+        let mut acceptance = entry.participant.to_acceptance();
+        if acceptance.commitment != header.commitment {
+            let refusal = Refusal::CommitmentConflict {
+                expected: acceptance.commitment,
+                received: header.commitment,
+            };
+            return Ok(Progress::Decided(Outcome::Refused(refusal)));
+        }
+        if matches!(fault, Fault::Lying) {
+            acceptance.submission = Digest::default();
+        } else if entry.body.is_none() {
+            return Ok(Progress::NeedsBody(service.list_endpoints()));
+        }
+        Ok(Progress::Decided(Outcome::Accepted(Box::new(
+            service.create_receipt(header.round, acceptance),
+        ))))
+    }
+
+    async fn upload(
+        self: Arc<Self>,
+        _: Peer,
+        request: Upload,
+        mut chunks: ChunkReader,
+    ) -> Result<Uploaded, Status> {
+        match self.begin_call("Upload").await? {
+            Fault::FailingUploads(status) => return Err(status),
+            Fault::QueuedUploads(delay) => sleep(delay).await,
+            _ => {}
+        }
+        let mut body = Vec::new();
+        while let Some(chunk) = chunks.read_chunk().await? {
+            body.extend_from_slice(&chunk);
+        }
+        *self.received_body_count.lock() += 1;
+        self.service
+            .lock()
+            .entries
+            .get_mut(&(request.header.round, request.header.bank))
+            .unwrap()
+            .body = Some(body.into());
+        Ok(Uploaded { log_index: 1 })
+    }
+
+    async fn await_certificate(
+        self: Arc<Self>,
+        peer: Peer,
+        request: AwaitCertificate,
+    ) -> Result<RoundEnd, Status> {
+        let fault = self.begin_call("AwaitCertificate").await?;
+        let service = self.service.lock();
+        let Some(certificate) = service
+            .certificates
+            .get(request.round as usize - 1)
+            .filter(|_| !matches!(fault, Fault::Stale(_)))
+        else {
+            let is_body_lost = service
+                .entries
+                .get(&(request.round, BankId(peer.principal.id)))
+                .is_some_and(|entry| entry.body.is_none());
+            return Ok(if is_body_lost {
+                RoundEnd::NeedsBody(service.list_endpoints())
+            } else {
+                RoundEnd::Pending
+            });
+        };
+        let model = Some(apply_fault(
+            &fault,
+            &service.blobs[&certificate.statement.state.model],
+        ));
+        Ok(RoundEnd::Certified {
+            committee_changes: service
+                .committees
+                .get_changes_after(request.committee_version)
+                .to_vec(),
+            certificate: certificate.clone(),
+            model: model.filter(|model| model.len() <= MAX_INLINE_MODEL_BYTES),
+            sources: service.list_endpoints(),
+        })
+    }
+
+    async fn read_blob(self: Arc<Self>, _: Peer, request: ReadBlob) -> Result<Bytes, Status> {
+        let fault = self.begin_call("ReadBlob").await?;
+        self.blob_reads.lock().push(request.blob);
+        let service = self.service.lock();
+        let rest = &service
+            .blobs
+            .get(&request.blob)
+            .ok_or(Status::not_found("no such blob"))?[request.offset as usize..];
+        Ok(apply_fault(
+            &fault,
+            &rest[..rest.len().min(MAX_RANGE_BYTES)],
+        ))
+    }
+
+    async fn operate(
+        self: Arc<Self>,
+        _: Peer,
+        request: Operate,
+    ) -> Result<Result<(), String>, Status> {
+        let fault = self.begin_call("Operate").await?;
+        self.service.lock().operation_ids.push(request.id);
+        match (fault, request.operation) {
+            (Fault::LosingResponses, _) => Err(Status::unavailable("the leader changed")),
+            (_, state::Operation::Pause) => Ok(Ok(())),
+            _ => Ok(Err("no model is loaded".into())),
+        }
+    }
+}
+
+fn apply_fault(fault: &Fault, bytes: &[u8]) -> Bytes {
+    if matches!(fault, Fault::Lying) {
+        flip_last_bit(bytes)
+    } else {
+        Bytes::copy_from_slice(bytes)
+    }
+}
+
+pub fn flip_last_bit(bytes: &[u8]) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    bytes.into()
+}
