@@ -1,8 +1,12 @@
 //! The `proofgate` command line.
 
+mod authority;
+mod consortium;
+mod files;
+mod identity;
 mod logging;
+mod node;
 mod output;
-mod pki;
 mod runtime;
 
 use std::{io::Write, process::ExitCode};
@@ -24,15 +28,26 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the consortium's certificate authority
+    #[command(subcommand)]
+    Ca(authority::AuthorityCommand),
+    /// Manage this machine's key and certificate
+    Identity(identity::IdentityOptions),
+    /// Assemble a new cluster's root of trust
+    #[command(subcommand)]
+    Consortium(consortium::ConsortiumCommand),
     #[command(flatten)]
-    Pki(pki::PkiCommand),
+    Node(node::NodeCommand),
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.logging.install_subscriber();
     proofgate_transport::raise_open_file_limit();
     match arguments.command {
-        Command::Pki(command) => command.run(),
+        Command::Ca(command) => command.run(),
+        Command::Identity(options) => options.run(),
+        Command::Consortium(command) => command.run(),
+        Command::Node(command) => command.run(),
     }
 }
 

@@ -1,0 +1,117 @@
+//! The commands of the certificate authority.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use clap::{
+    Args, Subcommand,
+    builder::{PossibleValuesParser, TypedValueParser},
+};
+use proofgate_core::{Principal, Role};
+use proofgate_transport::pki::{Authority, CA_CERTIFICATE_FILE};
+
+use crate::{
+    files::{expand_directories, read_text, write_file},
+    output::print_line,
+};
+
+#[derive(Subcommand)]
+pub enum AuthorityCommand {
+    /// Generate the authority's key, ca.key, and its certificate, ca.crt
+    Create {
+        /// The directory of the authority
+        #[arg(long, value_name = "DIRECTORY")]
+        authority: PathBuf,
+    },
+    /// Issue certificates for signing requests; one invalid request refuses all
+    Sign(SignOptions),
+}
+
+#[derive(Args)]
+pub struct SignOptions {
+    /// The directory of the authority
+    #[arg(long, value_name = "DIRECTORY")]
+    authority: PathBuf,
+    /// The role that every request must have
+    #[arg(long, value_parser = build_role_parser())]
+    role: Role,
+    /// The time until the certificates expire
+    #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
+    validity: Duration,
+    /// Receives one certificate per request, such as bank-17.crt
+    #[arg(long, value_name = "DIRECTORY")]
+    output: PathBuf,
+    /// Requests, or directories of them. A file's name, such as bank-17.csr, states whose it must be
+    #[arg(required = true)]
+    requests: Vec<PathBuf>,
+}
+
+fn build_role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(Role::ALL.map(Role::as_str)).try_map(|name| {
+        Role::ALL
+            .into_iter()
+            .find(|role| role.as_str() == name)
+            .ok_or("unknown role")
+    })
+}
+
+impl AuthorityCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Create { authority } => {
+                Authority::create(&authority)?;
+                print_line(format_args!(
+                    "created {}",
+                    authority.join(CA_CERTIFICATE_FILE).display()
+                ))
+            }
+            Self::Sign(options) => options.sign_requests(),
+        }
+    }
+}
+
+impl SignOptions {
+    fn sign_requests(&self) -> anyhow::Result<()> {
+        let authority = Authority::load(&self.authority)?;
+        let mut certificates = BTreeMap::new();
+        for path in expand_directories(&self.requests, "csr")? {
+            let request = read_text(&path)?;
+            let mut sign = || {
+                let principal = self.parse_file_name(&path)?;
+                let certificate = authority.sign_request(&request, principal, self.validity)?;
+                ensure!(
+                    certificates.insert(principal, certificate).is_none(),
+                    "{principal} has two requests"
+                );
+                Ok(())
+            };
+            sign().with_context(|| format!("cannot sign {}", path.display()))?;
+        }
+        for (principal, certificate) in &certificates {
+            write_file(&self.output.join(format!("{principal}.crt")), certificate)?;
+        }
+        print_line(format_args!(
+            "wrote {} {} certificates to {}",
+            certificates.len(),
+            self.role.as_str(),
+            self.output.display()
+        ))
+    }
+
+    fn parse_file_name(&self, path: &Path) -> anyhow::Result<Principal> {
+        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let principal: Principal = stem
+            .parse()
+            .context("the file name must state the principal")?;
+        ensure!(
+            principal.role == self.role,
+            "the file name states {principal}, but --role is {}",
+            self.role.as_str()
+        );
+        Ok(principal)
+    }
+}

@@ -1,0 +1,159 @@
+//! The commands with which a bank, a node or an operator manages its own keys.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use proofgate_core::{CoordinatorId, Member, Principal, Role};
+use proofgate_transport::{
+    Identity, Peer,
+    pki::{self, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE},
+};
+
+use crate::{
+    files::{read_text, write_file},
+    output::print_line,
+};
+
+#[derive(Args)]
+pub struct IdentityOption {
+    /// The directory of this bank's, node's or operator's key and certificates
+    #[arg(
+        long = "identity",
+        env = "PROOFGATE_IDENTITY",
+        default_value = "identity",
+        value_name = "DIRECTORY",
+        global = true
+    )]
+    pub identity_directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct IdentityOptions {
+    #[command(subcommand)]
+    command: IdentityCommand,
+    #[command(flatten)]
+    identity: IdentityOption,
+}
+
+#[derive(Subcommand)]
+enum IdentityCommand {
+    /// Generate a private key, unless one exists, and print a signing request for the authority
+    Request {
+        /// The role and the id, such as bank-17, coordinator-1, ingest-1, verifier-1 or operator-1
+        principal: Principal,
+        /// A further DNS name or IP address for the certificate; repeatable
+        #[arg(long = "name", value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Check and install a certificate. A running process uses it from its next connection on
+    Install {
+        /// The certificate that the authority issued
+        certificate: PathBuf,
+        /// The authority's ca.crt; a renewal keeps the installed one by default
+        #[arg(long, value_name = "FILE")]
+        ca_certificate: Option<PathBuf>,
+    },
+    /// Print the principal, the public key and the expiry of the installed certificate
+    Show,
+    /// Generate a coordinator's wrapping key, unless one exists, and print its public description
+    DescribeCoordinator {
+        /// The host:port at which banks and nodes reach the coordinator
+        #[arg(long)]
+        address: String,
+    },
+}
+
+impl IdentityOptions {
+    pub fn run(self) -> anyhow::Result<()> {
+        let directory = &self.identity.identity_directory;
+        match self.command {
+            IdentityCommand::Request { principal, names } => {
+                print_line(pki::create_request(directory, principal, &names)?.trim_end())
+            }
+            IdentityCommand::Install {
+                certificate,
+                ca_certificate,
+            } => {
+                let ca_certificate =
+                    ca_certificate.unwrap_or_else(|| directory.join(CA_CERTIFICATE_FILE));
+                install_certificate(directory, &certificate, &ca_certificate)
+                    .with_context(|| format!("cannot install {}", certificate.display()))?;
+                show_identity(directory)
+            }
+            IdentityCommand::Show => show_identity(directory),
+            IdentityCommand::DescribeCoordinator { address } => {
+                describe_coordinator(directory, address)
+            }
+        }
+    }
+}
+
+/// Returns the subject of the certificate at `path`, without checking its issuer.
+pub fn read_subject(path: &Path) -> anyhow::Result<Peer> {
+    pki::inspect_certificate(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+fn install_certificate(
+    directory: &Path,
+    certificate: &Path,
+    ca_certificate: &Path,
+) -> anyhow::Result<()> {
+    let key_path = std::path::absolute(directory.join(KEY_FILE))?;
+    ensure!(
+        key_path.exists(),
+        "{} does not exist; run `proofgate identity request` first",
+        key_path.display()
+    );
+    if let Ok(installed) = read_subject(&directory.join(CERTIFICATE_FILE)) {
+        let (expected, found) = (installed.principal, read_subject(certificate)?.principal);
+        ensure!(
+            expected == found,
+            "the certificate names {found}, but the identity is {expected}"
+        );
+    }
+    // The files are loaded as a trial identity first, so that invalid ones never replace valid ones.
+    let files = [
+        (CA_CERTIFICATE_FILE, read_text(ca_certificate)?),
+        (CERTIFICATE_FILE, read_text(certificate)?),
+    ];
+    let trial_directory = tempfile::tempdir()?;
+    std::os::unix::fs::symlink(key_path, trial_directory.path().join(KEY_FILE))?;
+    for (name, text) in &files {
+        std::fs::write(trial_directory.path().join(name), text)?;
+    }
+    Identity::load(trial_directory.path()).map_err(|error| match error {
+        pki::PkiError::File { cause, .. } => *cause,
+        other => other,
+    })?;
+    files
+        .iter()
+        .try_for_each(|(name, text)| write_file(&directory.join(name), text))
+}
+
+fn show_identity(directory: &Path) -> anyhow::Result<()> {
+    let identity = Identity::load(directory)?;
+    let expiry = humantime::format_rfc3339_seconds(identity.certificate_expiry());
+    print_line(format_args!(
+        "{}, key {}, expires {expiry}",
+        identity.principal(),
+        identity.public_key()
+    ))
+}
+
+fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()> {
+    let identity = Identity::load(directory)?;
+    let principal = identity.principal();
+    ensure!(
+        principal.role == Role::Coordinator,
+        "expected the identity of a coordinator, found {principal}"
+    );
+    let wrapping_key = proofgate_node::create_wrapping_key(directory)?;
+    let member = Member {
+        id: CoordinatorId(principal.id),
+        address,
+        signing_key: identity.public_key(),
+        wrapping_key,
+    };
+    print_line(toml::to_string(&member)?.trim_end())
+}

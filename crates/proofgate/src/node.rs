@@ -1,0 +1,84 @@
+//! The commands that run a node.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use proofgate_node::NodeConfig;
+
+use crate::{output::print_line, runtime::run_multi_threaded};
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Run a coordinator until SIGTERM or SIGINT
+    Coordinator {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// Create the data directory of a founding coordinator, and exit. Use it once, for a new cluster only
+        #[arg(long)]
+        format: bool,
+    },
+    /// Run an ingest node until SIGTERM or SIGINT
+    Ingest(NodeOptions),
+    /// Run a verifier until SIGTERM or SIGINT
+    Verifier {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// Run as the child process of the coordinator that has this configuration
+        #[arg(long, hide = true)]
+        stand_in: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl NodeCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        // A verifier catches panics of proof verification, and has no state to corrupt.
+        if !matches!(self, Self::Verifier { .. }) {
+            install_abort_on_panic();
+        }
+        match self {
+            Self::Coordinator {
+                options,
+                format: true,
+            } => {
+                let config = NodeConfig::load(&options.config)?;
+                proofgate_node::format_coordinator(&config)?;
+                print_line(format_args!(
+                    "formatted {}",
+                    config.data_directory.display()
+                ))
+            }
+            Self::Coordinator {
+                options,
+                format: false,
+            } => run_multi_threaded(proofgate_node::run_coordinator(&options.config)),
+            Self::Ingest(options) => {
+                run_multi_threaded(proofgate_node::run_ingest(&options.config))
+            }
+            Self::Verifier {
+                options,
+                stand_in: false,
+            } => run_multi_threaded(proofgate_node::run_verifier(&options.config)),
+            Self::Verifier {
+                options,
+                stand_in: true,
+            } => run_multi_threaded(proofgate_node::run_stand_in(&options.config)),
+        }
+    }
+}
+
+/// Makes a panic in any task end the process. A node without one of its tasks would appear
+/// healthy and stall rounds, whereas the cluster tolerates a crash.
+fn install_abort_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = std::backtrace::Backtrace::capture();
+        tracing::error!(%panic, %backtrace, "the process aborts");
+        std::process::abort();
+    }));
+}
