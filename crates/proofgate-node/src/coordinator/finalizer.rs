@@ -39,6 +39,15 @@ struct Seal {
     participants: Arc<Participants>,
 }
 
+/// The failed audits of the latest round that had one on this coordinator.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AuditFailures {
+    pub round: u64,
+    pub count: usize,
+    /// The sum that failed last.
+    pub masked_sum: Option<BlobRef>,
+}
+
 enum Failure {
     /// A blob or a peer is not reachable yet.
     Unavailable(Status),
@@ -84,8 +93,11 @@ impl Coordinator {
                     self.node
                         .monitor
                         .raise_alarm("audit_failed", format!("round {number}: {error:#}"));
-                    self.audit_failures
-                        .send_replace((number, self.count_audit_failures(number) + 1));
+                    self.audit_failures.send_replace(AuditFailures {
+                        round: number,
+                        count: self.count_audit_failures(number) + 1,
+                        masked_sum: Some(masked_sum),
+                    });
                     self.mask_sums.recount();
                     let is_replaced = |state: &ClusterState| {
                         state
@@ -105,9 +117,9 @@ impl Coordinator {
     }
 
     pub(super) fn count_audit_failures(&self, round: u64) -> usize {
-        let (failed_round, failure_count) = *self.audit_failures.borrow();
-        if failed_round == round {
-            failure_count
+        let failures = *self.audit_failures.borrow();
+        if failures.round == round {
+            failures.count
         } else {
             0
         }

@@ -78,7 +78,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         intake: Intake::default(),
         mask_sums: MaskSums::default(),
         attestation: watch::Sender::new(None),
-        audit_failures: watch::Sender::new((0, 0)),
+        audit_failures: watch::Sender::default(),
         leader: RwLock::default(),
     });
     let monitored = Arc::downgrade(&coordinator);
@@ -144,8 +144,7 @@ struct Coordinator {
     mask_sums: MaskSums,
     /// The latest round that this coordinator has audited and stored, with its result.
     attestation: watch::Sender<Option<(u64, Attestation)>>,
-    /// The latest round whose audit failed here, and how often.
-    audit_failures: watch::Sender<(u64, usize)>,
+    audit_failures: watch::Sender<finalizer::AuditFailures>,
     /// Set while this coordinator leads.
     leader: RwLock<Option<Arc<Leader>>>,
 }

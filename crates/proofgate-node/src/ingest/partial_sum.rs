@@ -133,14 +133,10 @@ pub(super) async fn handle_sum(
     let round = request.round;
     let bodies = ingest.open_round(round).await?;
     let update = move |sum: &mut PartialSum, bodies: &RoundBodies| {
-        sum.retain_members(
-            bodies,
-            if request.is_recount {
-                &[]
-            } else {
-                &request.submissions
-            },
-        );
+        if request.is_recount {
+            *sum = PartialSum::new(bodies);
+        }
+        sum.retain_members(bodies, &request.submissions);
         let missing = sum.add_members(bodies, &request.submissions);
         if missing.is_empty() {
             Ok(sum.sum.encode().into())

@@ -35,25 +35,22 @@ impl Leader {
     pub(super) async fn seal_rounds(self: Arc<Self>) -> Infallible {
         let coordinator = &self.coordinator;
         let mut audit_failures = coordinator.audit_failures.subscribe();
-        // The round that this leader has sealed, and the number of failed audits before it did.
-        let mut sealed = (0, 0);
+        // The latest round that this leader worked on, its recounts, and the failed audits until the last one ended.
+        let (mut latest_round, mut recount, mut handled_failure_count) = (0, 0, 0);
         loop {
             let find_unsealed = |state: &ClusterState| {
                 let round = state.round.as_ref()?;
-                let attempt = (
-                    round.get_number(),
-                    coordinator.count_audit_failures(round.get_number()),
-                );
-                // After a failed audit, each holder of a body gets one turn; then the round stalls with its alarm.
+                let (number, failures) = (round.get_number(), *coordinator.audit_failures.borrow());
                 let needs_recount = round.phase == Phase::Sealed
-                    && (1..=round.committee.get_majority()).contains(&attempt.1)
-                    && attempt != sealed;
-                (round.is_ready_to_seal() || needs_recount).then_some(attempt)
+                    && (failures.round, failures.masked_sum) == (number, round.masked_sum)
+                    && (number != latest_round || failures.count > handled_failure_count);
+                (round.is_ready_to_seal() || needs_recount).then_some((number, needs_recount))
             };
-            let (number, recount) = tokio::select! {
-                attempt = coordinator.applied.wait_for(find_unsealed) => attempt,
+            let (number, needs_recount) = tokio::select! {
+                unsealed = coordinator.applied.wait_for(find_unsealed) => unsealed,
                 _ = audit_failures.changed() => continue,
             };
+            recount = if number == latest_round { recount } else { 0 } + usize::from(needs_recount);
             let mut failed_nodes = BTreeSet::new();
             while coordinator
                 .applied
@@ -70,7 +67,8 @@ impl Leader {
                 }
                 sleep(RETRY_DELAY).await;
             }
-            sealed = (number, recount);
+            (latest_round, handled_failure_count) =
+                (number, coordinator.count_audit_failures(number));
         }
     }
 
@@ -156,22 +154,24 @@ impl Leader {
     }
 }
 
-/// Assigns each accepted body to its first holder that is up and has not failed. Recount `n` starts at holder `n`.
+/// Assigns each accepted body to its first holder that is up and has not failed. Each recount avoids
+/// another ingest role, so a node whose sums are always wrong is left out of one of them.
 fn assign_bodies(
     round: &Round,
     view: &View,
     recount: usize,
     failed_nodes: &BTreeSet<Principal>,
 ) -> Result<Assignment, Status> {
+    let suspect = recount
+        .checked_sub(1)
+        .and_then(|index| index.checked_rem(view.ingest.len()));
+    let suspect = suspect.map(|index| view.ingest[index].endpoint.principal);
     let mut assignment = Assignment::new();
     for attempt in round.ledger.list_accepted(0) {
-        let usable = || {
-            view.list_live_holders(&attempt.holders)
-                .filter(|holder| !failed_nodes.contains(&holder.endpoint.principal))
-        };
-        let holder = recount
-            .checked_rem(usable().count())
-            .and_then(|index| usable().nth(index));
+        let holder = view
+            .list_live_holders(&attempt.holders)
+            .filter(|holder| !failed_nodes.contains(&holder.endpoint.principal))
+            .min_by_key(|holder| Some(holder.endpoint.principal) == suspect);
         let endpoint = &holder
             .ok_or_else(|| {
                 to_retry(format!(
