@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest, Role};
 use proofgate_proto::{bank::ReadBlob, call_hedged, download_blob};
@@ -179,17 +180,21 @@ impl Coordinator {
         self.write_blob(blob, bytes).await.map(|()| blob)
     }
 
-    /// Makes `bytes` durable on a majority of coordinators.
+    /// Makes `bytes` durable on a majority of coordinators, which need not include this one.
     pub(super) async fn replicate_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
         let (blob, peers) = (self.cache_blob(bytes.clone()).await, self.list_peers());
-        let attempts: Vec<_> = peers
-            .iter()
-            .map(|peer| self.node.client.call(peer, StoreBlob(blob), STORE_TIMEOUT))
+        let remote = peers.iter().map(|peer| {
+            self.node
+                .client
+                .call(peer, StoreBlob(blob), STORE_TIMEOUT)
+                .boxed()
+        });
+        let attempts: Vec<_> = [self.write_blob(blob, bytes).boxed()]
+            .into_iter()
+            .chain(remote)
             .collect();
-        tokio::try_join!(
-            self.write_blob(blob, bytes),
-            call_hedged(attempts, peers.len() / 2, Duration::ZERO)
-        )?;
+        let majority = attempts.len() / 2 + 1;
+        call_hedged(attempts, majority, Duration::ZERO).await?;
         Ok(blob)
     }
 
