@@ -23,6 +23,7 @@ use super::Coordinator;
 use crate::{
     blob_cache::{BlobCache, slice_range},
     files::{list_file_names, prepare_directory, write_durably},
+    monitor::Monitor,
     node::{run_blocking, to_retry},
     rpc::StoreBlob,
 };
@@ -37,10 +38,11 @@ pub(super) struct BlobStore {
     cache: BlobCache,
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<Digest>>,
+    monitor: Arc<Monitor>,
 }
 
 impl BlobStore {
-    pub fn open(data_directory: &Path) -> anyhow::Result<Arc<Self>> {
+    pub fn open(data_directory: &Path, monitor: Arc<Monitor>) -> anyhow::Result<Arc<Self>> {
         let directory = data_directory.join("blobs");
         prepare_directory(&directory)
             .with_context(|| format!("cannot open {}", directory.display()))?;
@@ -48,6 +50,7 @@ impl BlobStore {
             directory,
             cache: BlobCache::default(),
             garbage: Mutex::default(),
+            monitor,
         }))
     }
 
@@ -62,10 +65,18 @@ impl BlobStore {
 
     async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<Bytes> {
         run_blocking(move || {
-            fs::read(self.get_path(blob.hash))
-                .ok()
-                .filter(|bytes| BlobRef::compute(bytes) == blob)
-                .map(Bytes::from)
+            let path = self.get_path(blob.hash);
+            let bytes = fs::read(&path).ok()?;
+            let found = BlobRef::compute(&bytes);
+            if found.hash != blob.hash {
+                self.monitor.raise_alarm(
+                    "corrupt_blob",
+                    format!("{} has the hash {}", path.display(), found.hash),
+                );
+                // Maintenance copies a blob whose file is missing.
+                _ = fs::rename(&path, path.with_extension("corrupt"));
+            }
+            (found == blob).then(|| bytes.into())
         })
         .await
     }

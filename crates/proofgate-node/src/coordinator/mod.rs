@@ -73,7 +73,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         link: link.clone(),
         applied: replica.applied.clone(),
         replica: replica.clone(),
-        blobs: BlobStore::open(&node.config.data_directory)?,
+        blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         keys,
         intake: Intake::default(),
         mask_sums: MaskSums::default(),
