@@ -104,7 +104,18 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let snapshots = self.snapshots.clone();
-        run_blocking(move || snapshots.read()).await
+        match run_blocking(move || snapshots.read()).await {
+            // The file was damaged after start-up. The state in memory is intact and at least as recent.
+            Err(error) => {
+                tracing::error!(%error, "cannot read the snapshot; taking a new one");
+                self.get_snapshot_builder()
+                    .await
+                    .build_snapshot()
+                    .await
+                    .map(Some)
+            }
+            snapshot => snapshot,
+        }
     }
 }
 
