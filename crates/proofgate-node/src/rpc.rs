@@ -73,6 +73,8 @@ pub struct IngestLoad {
     pub upload_count: u32,
     /// Whether uploads are waiting for the service.
     pub is_backlogged: bool,
+    /// Whether a write has failed recently.
+    pub is_disk_failing: bool,
 }
 
 /// The leader's answer to a [`Heartbeat`].

@@ -53,7 +53,7 @@ pub struct IngestView {
     pub upload_count: u32,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
-    /// Whether it gets no new bodies.
+    /// Whether it gets no new bodies, because it is drained or its disk is failing.
     pub is_drained: bool,
 }
 

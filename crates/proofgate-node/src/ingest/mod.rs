@@ -135,6 +135,7 @@ impl Ingest {
             address: self.address.clone(),
             upload_count: self.upload_budget.count_streams() + self.replica_budget.count_streams(),
             is_backlogged: self.upload_budget.is_backlogged(),
+            is_disk_failing: self.store.is_disk_failing(),
         }
     }
 

@@ -6,6 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -26,6 +27,8 @@ use crate::{
 const MAX_WRITE_BATCH: usize = 256;
 /// One batch is copied to the page cache while the previous one is synced.
 const CONCURRENT_WRITES: usize = 2;
+/// After a failed write, the node gets no new bodies for this long.
+const DISK_ERROR_MEMORY: Duration = Duration::from_secs(5);
 
 /// The bodies of one round.
 pub(super) struct RoundBodies {
@@ -106,6 +109,7 @@ pub(super) struct BodyStore {
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
     monitor: Arc<Monitor>,
+    last_disk_error: Mutex<Option<Instant>>,
     _lock: File,
 }
 
@@ -122,6 +126,7 @@ impl BodyStore {
                 segments: Mutex::default(),
                 current: Default::default(),
                 monitor,
+                last_disk_error: Mutex::default(),
                 _lock: lock,
             };
             for name in list_file_names(&directory)?
@@ -156,14 +161,14 @@ impl BodyStore {
         let store = self.clone();
         let segment = run_blocking(move || store.open_segment(name))
             .await
-            .map_err(|error| report_disk_error(&self.monitor, &error))?;
-        let (written, monitor) = (segment.clone(), self.monitor.clone());
+            .map_err(|error| self.report_disk_error(&error))?;
+        let (written, owner) = (segment.clone(), self.clone());
         let writer = Batcher::start(MAX_WRITE_BATCH, CONCURRENT_WRITES, move |records| {
-            let (segment, monitor) = (written.clone(), monitor.clone());
+            let (segment, store) = (written.clone(), owner.clone());
             run_blocking(move || {
                 segment
                     .append(&records)
-                    .map_err(|error| report_disk_error(&monitor, &error))
+                    .map_err(|error| store.report_disk_error(&error))
             })
         });
         Ok(current
@@ -218,7 +223,7 @@ impl BodyStore {
                 fs::remove_file(&segment.path).and(copied)
             };
             if let Err(error) = run_blocking(delete).await {
-                report_disk_error(&self.monitor, &error);
+                self.report_disk_error(&error);
             }
         }
     }
@@ -250,10 +255,18 @@ impl BodyStore {
         )?);
         Ok(self.segments.lock().entry(name).or_insert(segment).clone())
     }
-}
 
-fn report_disk_error(monitor: &Monitor, error: &io::Error) -> Status {
-    let message = format!("cannot write to the body store: {error}");
-    monitor.raise_alarm("disk_error", message.clone());
-    to_retry(message)
+    /// Returns whether a write has failed recently, so that new bodies should go to other nodes.
+    pub fn is_disk_failing(&self) -> bool {
+        self.last_disk_error
+            .lock()
+            .is_some_and(|instant| instant.elapsed() < DISK_ERROR_MEMORY)
+    }
+
+    fn report_disk_error(&self, error: &io::Error) -> Status {
+        *self.last_disk_error.lock() = Some(Instant::now());
+        let message = format!("cannot write to the body store: {error}");
+        self.monitor.raise_alarm("disk_error", message.clone());
+        to_retry(message)
+    }
 }

@@ -53,6 +53,7 @@ impl Pool {
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
                 is_backlogged: false,
+                is_disk_failing: false,
             };
             pool.record_heartbeat(
                 ingest.endpoint.principal,
@@ -148,7 +149,8 @@ impl Leader {
                             address,
                         })
                     });
-                    let is_drained = exclusions.drained_nodes.contains(&node);
+                    let is_drained =
+                        exclusions.drained_nodes.contains(&node) || load.is_disk_failing;
                     view.ingest.extend(endpoint.map(|endpoint| IngestView {
                         endpoint,
                         incarnation: heartbeat.incarnation,
