@@ -19,7 +19,7 @@ use proofgate_core::{
 };
 use proofgate_transport::{Router, Status};
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::Semaphore,
     time::{Instant, sleep},
 };
 
@@ -80,7 +80,7 @@ pub(crate) struct Ingest {
     /// Uploads and replicas have separate budgets, because an upload waits for a replica elsewhere.
     upload_budget: Budget,
     replica_budget: Budget,
-    bank_uploads: Mutex<HashMap<BankId, oneshot::Sender<Infallible>>>,
+    bank_uploads: Mutex<HashMap<BankId, upload::BankUploads>>,
     copies: CopyStatistics,
     readers: Arc<Semaphore>,
     partial_sum: Arc<tokio::sync::Mutex<Option<PartialSum>>>,

@@ -1,6 +1,6 @@
 //! Receives bodies from banks and from other ingest roles.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{
@@ -19,6 +19,14 @@ use crate::{
 
 /// Storing a received body for longer than this counts as a backlog, which pauses the body window.
 const SLOW_STORE: Duration = Duration::from_millis(500);
+
+/// The uploads of one bank to this node.
+#[derive(Default)]
+pub(super) struct BankUploads {
+    latest: Option<oneshot::Sender<Infallible>>,
+    /// Held until a body is stored, so that a bank occupies the memory of one body at most.
+    slot: Arc<tokio::sync::Mutex<()>>,
+}
 
 pub(super) async fn handle_upload(
     ingest: Arc<Ingest>,
@@ -40,19 +48,30 @@ pub(super) async fn handle_upload(
     }
     // Replacing the bank's sender drops the previous one, which ends the previous upload.
     let (sender, superseded) = oneshot::channel();
-    ingest.bank_uploads.lock().insert(header.bank, sender);
-    let (body, reservation) = tokio::select! {
-        received = ingest.upload_budget.receive(chunks, length) => received?,
+    let slot = {
+        let mut uploads = ingest.bank_uploads.lock();
+        let upload = uploads.entry(header.bank).or_default();
+        upload.latest = Some(sender);
+        upload.slot.clone()
+    };
+    let receive = async {
+        (
+            slot.lock_owned().await,
+            ingest.upload_budget.receive(chunks, length).await,
+        )
+    };
+    let (slot, (body, reservation)) = tokio::select! {
+        (slot, received) = receive => (slot, received?),
         _ = superseded => return Err(Status::aborted("a newer upload of this bank replaced this one")),
     };
     // A received body is stored even if the bank disconnects.
     let monitored = ingest.clone();
-    let mut storing = tokio::spawn(async move {
+    let store = async move {
         if let Err(refusal) = check_body(&bodies, &header, &body).await {
             return Err(ingest.report_mismatch(&header, refusal).await);
         }
         let holders = ingest.store_copies(&bodies, &header, body, &[]).await?;
-        drop(reservation);
+        drop((reservation, slot));
         let log_index = ingest
             .report_body(
                 header.round,
@@ -61,13 +80,17 @@ pub(super) async fn handle_upload(
             )
             .await?;
         Ok(Uploaded { log_index })
-    });
-    loop {
-        match timeout(SLOW_STORE, &mut storing).await {
-            Ok(result) => return result.map_err(to_retry)?,
-            Err(_elapsed) => monitored.upload_budget.record_delay(),
+    };
+    let storing = tokio::spawn(async move {
+        let mut store = std::pin::pin!(store);
+        loop {
+            match timeout(SLOW_STORE, &mut store).await {
+                Ok(result) => return result,
+                Err(_elapsed) => monitored.upload_budget.record_delay(),
+            }
         }
-    }
+    });
+    storing.await.map_err(to_retry)?
 }
 
 pub(super) async fn handle_replica(
