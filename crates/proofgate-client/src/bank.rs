@@ -99,6 +99,20 @@ impl PreparedSubmission {
     pub fn get_header(&self) -> &Header {
         &self.outgoing.header.statement
     }
+
+    /// Returns everything that is sent. A large body is read from the state directory.
+    pub async fn load_submission(&self) -> Result<Submission, Error> {
+        let Outgoing {
+            commitment,
+            header,
+            body,
+        } = self.outgoing.clone();
+        Ok(Submission {
+            commitment,
+            header,
+            body: body.load_bytes().await?,
+        })
+    }
 }
 
 /// An accepted submission.

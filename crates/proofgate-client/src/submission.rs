@@ -43,6 +43,15 @@ pub(crate) enum BodySource {
     File(PathBuf),
 }
 
+impl BodySource {
+    pub async fn load_bytes(self) -> Result<Bytes, Error> {
+        match self {
+            Self::Memory(body) => Ok(body),
+            Self::File(path) => Ok(run_blocking(move || storage::read_body(&path)).await?),
+        }
+    }
+}
+
 impl From<&Submission> for Outgoing {
     fn from(submission: &Submission) -> Self {
         let Submission {
@@ -170,10 +179,7 @@ impl Session {
             tokio::time::sleep(compute_backoff(failure_count)).await;
         }
         uploads.attempt_count += 1;
-        let body = match outgoing.body.clone() {
-            BodySource::Memory(body) => body,
-            BodySource::File(path) => run_blocking(move || storage::read_body(&path)).await?,
-        };
+        let body = outgoing.body.clone().load_bytes().await?;
         match Box::pin(self.upload_body(&outgoing.header.statement, body, targets, duration)).await
         {
             Ok(uploaded) => uploads.log_index = uploaded.log_index,

@@ -4,6 +4,7 @@ mod authority;
 mod consortium;
 mod files;
 mod identity;
+mod local;
 mod logging;
 mod node;
 mod output;
@@ -28,6 +29,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Local(local::LocalCommand),
     /// Run the consortium's certificate authority
     #[command(subcommand)]
     Ca(authority::AuthorityCommand),
@@ -48,6 +51,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Identity(options) => options.run(),
         Command::Consortium(command) => command.run(),
         Command::Node(command) => command.run(),
+        Command::Local(command) => command.run(),
     }
 }
 

@@ -17,7 +17,8 @@ pub fn run_multi_threaded<T>(future: impl Future<Output = anyhow::Result<T>>) ->
     run_future(Builder::new_multi_thread(), future)
 }
 
-fn run_future<T>(
+/// Runs `future` on the runtime of `builder`.
+pub fn run_future<T>(
     mut builder: Builder,
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {

@@ -1,0 +1,115 @@
+//! One bank of the demo.
+
+use proofgate_checker::Behavior;
+use proofgate_client::{Bank, Error, Round, SendOptions};
+use proofgate_core::{Digest, Outcome};
+use proofgate_model::quantize;
+use serde::{Deserialize, Serialize};
+
+use super::{classifier, transactions};
+use crate::load::forgery::{forge_proof, sign_proof};
+
+const TRANSACTION_COUNT: usize = 1_000;
+/// A poisoning bank reverses its update and multiplies it by this.
+const POISON_FACTOR: i32 = 50;
+/// One bank in this many cheats.
+const CHEATER_INTERVAL: u32 = 20;
+const CHEATS: [Behavior; 4] = [
+    Behavior::OverNorm,
+    Behavior::SwappedUpdate,
+    Behavior::StaleModel,
+    Behavior::WrongMask,
+];
+
+/// How one round ended for one bank.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BankResult {
+    pub(super) round: u64,
+    /// The reason of the refusal; `None` for a receipt.
+    pub(super) refusal: Option<String>,
+    pub(super) is_cheater: bool,
+    /// The hash of the verified model that the bank holds after the round.
+    pub(super) model_hash: Digest,
+}
+
+/// A bank that trains on its own transactions.
+pub struct DemoBank {
+    bank: Bank,
+    transactions: Vec<transactions::Transaction>,
+    cheat: Option<Behavior>,
+}
+
+pub(super) fn choose_cheat(bank: u32) -> Option<Behavior> {
+    bank.is_multiple_of(CHEATER_INTERVAL)
+        .then(|| CHEATS[(bank / CHEATER_INTERVAL - 1) as usize % CHEATS.len()])
+}
+
+impl DemoBank {
+    /// Generates the transactions of `bank`.
+    pub fn new(bank: Bank) -> Self {
+        let id = bank.get_id().0;
+        Self {
+            bank,
+            transactions: transactions::generate_private(id, TRANSACTION_COUNT),
+            cheat: choose_cheat(id),
+        }
+    }
+
+    /// Takes part in the next round.
+    pub async fn run_round(&self) -> anyhow::Result<BankResult> {
+        let round = self.bank.await_next_round().await?;
+        let update = classifier::train_update(&round.model.to_flat(), &self.transactions);
+        let refusal = match self.cheat {
+            Some(cheat) => match self.send_forgery(&round, cheat, &update).await? {
+                Outcome::Accepted(_) => None,
+                Outcome::Refused(refusal) => Some(refusal),
+            },
+            None => match self.bank.submit(&round, update).await {
+                Err(Error::Refused(refusal)) => Some(refusal),
+                result => result.map(|_| None)?,
+            },
+        };
+        let model_hash = Digest(self.bank.await_round_end(&round).await?.model.hash());
+        let refusal = refusal.map(|refusal| refusal.get_reason().to_owned());
+        Ok(BankResult {
+            round: round.get_number(),
+            refusal,
+            is_cheater: self.cheat.is_some(),
+            model_hash,
+        })
+    }
+
+    async fn send_forgery(
+        &self,
+        round: &Round,
+        cheat: Behavior,
+        update: &[f32],
+    ) -> anyhow::Result<Outcome> {
+        let announcement = &round.announcement.statement;
+        let factor = if cheat == Behavior::OverNorm {
+            -POISON_FACTOR
+        } else {
+            1
+        };
+        let quantized = quantize(&announcement.plan, update, &mut rand::rng())?;
+        let values: Vec<_> = quantized
+            .values
+            .iter()
+            .map(|&value| i32::from(value) * factor)
+            .collect();
+        let mut context = announcement.to_context()?;
+        if cheat == Behavior::StaleModel {
+            context.model_hash = rand::random();
+        }
+        let submission = sign_proof(
+            &self.bank,
+            &context,
+            &forge_proof(cheat, &context, self.bank.get_id().0, &values),
+        );
+        Ok(self
+            .bank
+            .get_session()
+            .send(&submission, SendOptions::default())
+            .await?)
+    }
+}

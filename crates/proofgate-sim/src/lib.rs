@@ -1,0 +1,20 @@
+//! Local clusters, simulated banks and fault injection. `docs/simulation.md` is the manual.
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | [`cluster`] | Lays out and runs node processes, and makes them fail |
+//! | [`workload`] | What to simulate, and the schedule that follows from it |
+//! | [`load`] | The banks and the operator of a workload, against any running cluster |
+//! | [`simulation`] | All three together, judged by `proofgate-checker` |
+//! | [`demo`] | Banks that train a real classifier |
+
+pub mod bank_process;
+mod bootstrap;
+mod child;
+pub mod cluster;
+pub mod demo;
+pub mod load;
+pub mod simulation;
+pub mod workload;
+
+pub use cluster::{ClusterDirectory, ClusterSpecification, LocalCluster};

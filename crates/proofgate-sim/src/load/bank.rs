@@ -1,0 +1,367 @@
+//! One simulated bank: what it sends, when, and what it records.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use proofgate_checker::{self as history, Behavior, EventKind, Update};
+use proofgate_client::{Bank, Error, Round, SendOptions};
+use proofgate_core::{Digest, Outcome, RoundSettings, Statement, state::Phase};
+use proofgate_model::Model;
+use proofgate_proof::ProvenUpdate;
+use proofgate_proto::{
+    bank::{Progress, Submit},
+    get_endpoint,
+};
+use tokio::{task::JoinSet, time::sleep_until};
+
+use super::{
+    OpenedRound, ShardState,
+    follower::record_round_reads,
+    preparation::{Outgoing, Payload},
+};
+use crate::workload::schedule::{BankRole, Turn};
+
+/// Keeps one bank's resends below the default request rate limit.
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(15);
+/// Resends continue this long after the deadline, so that some meet a closed or published round.
+const RESEND_OVERRUN: Duration = Duration::from_millis(500);
+/// Above this, a resend waits for the first answer, since a second upload ends the first.
+const MAX_CONCURRENT_RESEND_DIMENSION: usize = 32_768;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const FLOOD_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct SimulatedBank {
+    pub shard: Arc<ShardState>,
+    pub role: BankRole,
+    pub bank: Bank,
+    pub old_proof: OnceLock<ProvenUpdate>,
+    /// By round, the submissions that were not asked for again yet, and whether each has a receipt.
+    sent: Mutex<BTreeMap<u64, BTreeMap<Digest, bool>>>,
+}
+
+type Tasks = JoinSet<anyhow::Result<()>>;
+
+impl SimulatedBank {
+    pub fn open(shard: &Arc<ShardState>, role: BankRole) -> anyhow::Result<Arc<Self>> {
+        let bank = shard.open_bank(role.bank)?;
+        record_round_reads(bank.get_session(), &shard.recorder);
+        Ok(Arc::new(Self {
+            shard: shard.clone(),
+            role,
+            bank,
+            old_proof: OnceLock::new(),
+            sent: Mutex::default(),
+        }))
+    }
+
+    /// Takes part in every round, and then waits for the answers to its resends.
+    pub async fn run_rounds(self: &Arc<Self>) -> anyhow::Result<()> {
+        let mut background = Tasks::new();
+        // Outcomes are asked for again shortly before they expire.
+        let recheck_age = u64::from(RoundSettings::default().retained_rounds) - 2;
+        let mut model = Arc::new(Model::from_flat(&[0.0])?);
+        for index in 1..=self.shard.workload.rounds {
+            let opened = self.shard.follower.wait_for_opening(index).await;
+            let turn = self.shard.get_turn(index, self.role.bank);
+            sleep_until(
+                opened
+                    .to_instant(turn.map_or(
+                        self.shard.workload.get_idle_join_time(self.role.bank),
+                        |turn| turn.prove_s,
+                    ))
+                    .into(),
+            )
+            .await;
+            let joined = self.join_round(&opened).await?;
+            let (bank, last_old_round) = (
+                self.clone(),
+                opened.get_number().saturating_sub(recheck_age),
+            );
+            background.spawn(async move { bank.recheck_outcomes(last_old_round).await });
+            if index == 1 && self.role.behavior == Behavior::Replay {
+                self.prepare_old_proof(&opened).await?;
+            }
+            if let Some(turn) = turn {
+                let submissions = self
+                    .prepare_submissions(&opened, joined.as_ref(), turn.victim)
+                    .await?;
+                self.take_turn(&opened, turn, submissions, &mut background)
+                    .await?;
+            }
+            let round = joined.unwrap_or_else(|| Round {
+                announcement: opened.announcement.clone(),
+                model,
+                deadline: opened.deadline,
+            });
+            model = self.bank.await_round_end(&round).await?.model;
+            let read = history::ModelRead {
+                round: round.get_number(),
+                bank: self.role.bank.0,
+                model_hash: Digest(model.hash()).to_string(),
+            };
+            self.shard.recorder.record_event(EventKind::ModelRead(read));
+            std::iter::from_fn(|| background.try_join_next()).try_for_each(|result| result?)?;
+        }
+        background.join_all().await.into_iter().collect()
+    }
+
+    /// Returns `None` if the round closed before the bank could read it.
+    async fn join_round(&self, opened: &OpenedRound) -> anyhow::Result<Option<Round>> {
+        tokio::select! {
+            round = self.bank.await_round(opened.get_number()) => Ok(Some(round?).filter(|round| round.get_number() == opened.get_number())),
+            _ = self.shard.follower.wait_for_end(opened.index) => Ok(None),
+        }
+    }
+
+    async fn take_turn(
+        self: &Arc<Self>,
+        opened: &OpenedRound,
+        turn: Turn,
+        submissions: Vec<Outgoing>,
+        background: &mut Tasks,
+    ) -> anyhow::Result<()> {
+        let (behavior, session) = (self.role.behavior, self.bank.get_session());
+        let mut scheduled = opened.to_instant(turn.send_s);
+        sleep_until(scheduled.into()).await;
+        if behavior == Behavior::Late {
+            self.wait_until_closed(opened).await?;
+            scheduled = Instant::now();
+        }
+        submissions
+            .iter()
+            .for_each(|outgoing| self.record_submission(outgoing, scheduled));
+        if let (Behavior::CommitOnly, Payload::Unchecked(submission)) =
+            (behavior, &submissions[0].payload)
+        {
+            match session.commit(submission.commitment.clone()).await {
+                Err(Error::Refused(refusal)) => {
+                    self.record_outcome(&submissions[0], &Outcome::Refused(refusal))
+                }
+                result => result?,
+            }
+            return Ok(());
+        }
+        let start_resends = |background: &mut Tasks| {
+            let (bank, outgoing, end) = (
+                self.clone(),
+                submissions[0].clone(),
+                opened.deadline + RESEND_OVERRUN,
+            );
+            background.spawn(async move {
+                bank.resend_submission(&outgoing, turn.resend_count, end)
+                    .await
+            });
+        };
+        let is_resend_concurrent = behavior != Behavior::SlowUpload
+            && self.shard.workload.round.dimension <= MAX_CONCURRENT_RESEND_DIMENSION;
+        if is_resend_concurrent {
+            start_resends(background);
+        }
+        let committees = session.get_committees();
+        let coordinators = committees
+            .get_latest()
+            .members
+            .iter()
+            .cycle()
+            .skip(self.role.bank.0 as usize);
+        let outcomes = try_join_all(submissions.iter().zip(coordinators).map(
+            |(outgoing, coordinator)| {
+                let options = SendOptions {
+                    first_coordinator: (behavior == Behavior::Equivocate).then_some(coordinator.id),
+                    upload_duration: Duration::from_secs_f64(self.role.upload_s),
+                    disconnect_after_upload: behavior == Behavior::Disconnect,
+                    ..SendOptions::default()
+                };
+                self.send_submission(outgoing, options)
+            },
+        ))
+        .await?;
+        if !is_resend_concurrent {
+            start_resends(background);
+        }
+        if behavior == Behavior::Flood {
+            self.flood_service(&submissions[0], &outcomes[0], opened.deadline)
+                .await;
+        }
+        // `Bank` uploads an accepted body again on request only if it saved that body itself.
+        for (outgoing, outcome) in submissions.iter().zip(&outcomes) {
+            if let (Payload::Unchecked(submission), Outcome::Accepted(_)) =
+                (&outgoing.payload, outcome)
+            {
+                session
+                    .await_certificate(opened.get_number(), Some(opened.deadline), Some(submission))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_until_closed(&self, opened: &OpenedRound) -> anyhow::Result<()> {
+        sleep_until(opened.deadline.into()).await;
+        loop {
+            let current = self.bank.get_session().get_round().await?.current;
+            match current.filter(|current| {
+                current.announcement.statement.round == opened.get_number()
+                    && current.phase == Phase::Open
+            }) {
+                Some(current) => {
+                    tokio::time::sleep(
+                        Duration::from_millis(current.remaining_ms).max(MIN_POLL_INTERVAL),
+                    )
+                    .await
+                }
+                None => return Ok(()),
+            }
+        }
+    }
+
+    async fn send_submission(
+        &self,
+        outgoing: &Outgoing,
+        options: SendOptions,
+    ) -> anyhow::Result<Outcome> {
+        let outcome = outgoing.send(&self.bank, options).await?;
+        self.record_outcome(outgoing, &outcome);
+        Ok(outcome)
+    }
+
+    /// Resends to each coordinator in turn, at even intervals until `end`.
+    async fn resend_submission(
+        &self,
+        outgoing: &Outgoing,
+        resend_count: u32,
+        end: Instant,
+    ) -> anyhow::Result<()> {
+        let (start, committees) = (Instant::now(), self.bank.get_session().get_committees());
+        let interval = ((end - start) / (resend_count + 1)).max(MIN_RESEND_INTERVAL);
+        for (index, coordinator) in
+            (0..resend_count).zip(committees.get_latest().members.iter().cycle())
+        {
+            sleep_until((start + interval * index).into()).await;
+            self.send_submission(
+                outgoing,
+                SendOptions {
+                    first_coordinator: Some(coordinator.id),
+                    ..SendOptions::default()
+                },
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Resends the header to every coordinator until `end`, without pause or backoff. An outcome is
+    /// recorded if it differs from `first_outcome`.
+    async fn flood_service(&self, outgoing: &Outgoing, first_outcome: &Outcome, end: Instant) {
+        let (session, committees) = (
+            self.bank.get_session(),
+            self.bank.get_session().get_committees(),
+        );
+        let request = &Submit {
+            header: outgoing.sign_header(&self.bank),
+            commitment: None,
+            min_log_index: 0,
+            wait_ms: 0,
+        };
+        let floods = committees
+            .get_latest()
+            .members
+            .iter()
+            .map(get_endpoint)
+            .map(|endpoint| async move {
+                loop {
+                    match session
+                        .get_client()
+                        .call(&endpoint, request.clone(), FLOOD_TIMEOUT)
+                        .await
+                    {
+                        Ok(Progress::Decided(outcome)) if outcome != *first_outcome => {
+                            self.record_outcome(outgoing, &outcome)
+                        }
+                        Err(status) if status.code() == proofgate_transport::Code::Unavailable => {
+                            tokio::time::sleep(MIN_POLL_INTERVAL).await
+                        }
+                        _ => tokio::task::yield_now().await,
+                    }
+                }
+            });
+        _ = tokio::time::timeout_at(end.into(), futures::future::join_all(floods)).await;
+    }
+
+    /// Asks again for the outcomes of the rounds up to `last_round`.
+    pub async fn recheck_outcomes(&self, last_round: u64) -> anyhow::Result<()> {
+        let (recorder, bank) = (&self.shard.recorder, self.role.bank);
+        let rounds: Vec<_> = self
+            .sent
+            .lock()
+            .extract_if(..=last_round, |_, _| true)
+            .collect();
+        for (round, submissions) in rounds {
+            let outcomes: BTreeMap<_, _> = match self.bank.get_session().get_outcomes(round).await {
+                Err(Error::Refused(refusal)) => {
+                    let receipted = submissions.iter().filter(|(_, has_receipt)| **has_receipt);
+                    receipted
+                        .map(|(&digest, _)| (digest, Some(Outcome::Refused(refusal.clone()))))
+                        .collect()
+                }
+                outcomes => outcomes?.into_iter().collect(),
+            };
+            for (digest, has_receipt) in submissions {
+                match outcomes.get(&digest).and_then(Option::as_ref) {
+                    Some(outcome) => recorder.record_outcome(round, bank, digest, outcome),
+                    None if has_receipt => recorder.record_answer(
+                        round,
+                        bank,
+                        digest,
+                        history::Outcome::Refused {
+                            reason: "forgotten".into(),
+                        },
+                    ),
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_submission(&self, outgoing: &Outgoing, scheduled: Instant) {
+        let (round, digest, recorder) = (
+            outgoing.get_header().round,
+            outgoing.get_header().compute_digest(),
+            &self.shard.recorder,
+        );
+        self.sent
+            .lock()
+            .entry(round)
+            .or_default()
+            .insert(digest, false);
+        recorder.record_event(EventKind::Submission(history::Submission {
+            round,
+            bank: self.role.bank.0,
+            id: digest.to_string(),
+            scheduled_s: recorder.to_seconds(scheduled),
+            behavior: self.role.behavior,
+            update: outgoing.update.map(Update::Generated),
+        }));
+    }
+
+    fn record_outcome(&self, outgoing: &Outgoing, outcome: &Outcome) {
+        let (round, digest) = (
+            outgoing.get_header().round,
+            outgoing.get_header().compute_digest(),
+        );
+        self.shard
+            .recorder
+            .record_outcome(round, self.role.bank, digest, outcome);
+        if let (Outcome::Accepted(_), Some(submissions)) =
+            (outcome, self.sent.lock().get_mut(&round))
+        {
+            submissions.insert(digest, true);
+        }
+    }
+}

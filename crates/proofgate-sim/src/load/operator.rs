@@ -1,0 +1,189 @@
+//! The operator of a workload: opens its rounds, and records what each one published.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use proofgate_checker::{
+    self as history, EventKind, HISTORY_VERSION, InitialModel, Run, Tolerances, hash_aggregate,
+};
+use proofgate_client::Operator;
+use proofgate_core::{Participants, RoundResult, state::Operation};
+use proofgate_proof::Aggregate;
+
+use super::{Recorder, RoundFollower, load_config, recorder::describe_certificate};
+use crate::{ClusterDirectory, bootstrap::bootstrap_cluster, workload::Workload};
+
+/// Describes a run of `workload` in which the recorder injects every listed fault.
+pub fn describe_run(workload: &Workload) -> Run {
+    Run {
+        version: HISTORY_VERSION,
+        coordinator_count: workload.cluster.coordinators,
+        bank_count: workload.banks.count,
+        round_count: workload.rounds.into(),
+        initial_model: InitialModel::Zeros,
+        planned_behaviors: workload
+            .behaviors
+            .iter()
+            .filter(|share| share.fraction > 0.0)
+            .map(|share| share.kind)
+            .collect(),
+        planned_fault_count: workload.faults.len() as u32,
+        has_unlisted_outages: false,
+        tolerances: Tolerances::default(),
+    }
+}
+
+/// Opens the rounds of a workload.
+pub struct RoundDriver {
+    operator: Operator,
+    follower: RoundFollower,
+    recorder: Recorder,
+    round_count: u32,
+    settling_time: Duration,
+}
+
+impl RoundDriver {
+    /// Bootstraps the cluster if it is new, gives it the settings of `workload`, and records `run`
+    /// with the cluster's current model. No round may be in progress.
+    pub async fn open(
+        workload: &Workload,
+        directory: &ClusterDirectory,
+        mut run: Run,
+        recorder: Recorder,
+    ) -> anyhow::Result<Self> {
+        let config = load_config(&directory.get_operator_config_path())?;
+        let operator = Operator::open(&config)?;
+        bootstrap_cluster(&operator, directory).await?;
+        operator.operate(Operation::Pause).await?;
+        let session = operator.get_session();
+        if let Some(current) = session.get_round().await?.current {
+            anyhow::bail!(
+                "round {} is in progress; the cluster is now paused, so start again once it has ended",
+                current.announcement.statement.round
+            );
+        }
+        let model = match session.get_ended_round() {
+            0 => directory.load_model()?,
+            _ => session.get_model(None).await?,
+        };
+        let (dimension, expected) = (model.dimension(), workload.round.dimension);
+        ensure!(
+            dimension == expected,
+            "the cluster's model has dimension {dimension}, but round.dimension is {expected}"
+        );
+        let (bank_count, expected) = (
+            operator.get_status().await?.bank_count,
+            workload.banks.count,
+        );
+        ensure!(
+            bank_count >= expected,
+            "the cluster has {bank_count} banks, but banks.count is {expected}"
+        );
+        let weights = model.to_flat();
+        if weights.iter().any(|weight| weight.to_bits() != 0) {
+            run.initial_model = InitialModel::Literal(weights);
+        }
+        run.coordinator_count = session.get_committees().get_latest().members.len() as u32;
+        recorder.record_event(EventKind::Run(Box::new(run)));
+        operator
+            .operate(Operation::Configure(workload.to_settings()))
+            .await?;
+        let follower = RoundFollower::new(
+            Operator::open(&config)?.get_session().clone(),
+            recorder.clone(),
+            workload.rounds,
+        )
+        .await?;
+        let settling_time = Duration::from_secs_f64(workload.round.duration_s / 20.0);
+        Ok(Self {
+            operator,
+            follower,
+            recorder,
+            round_count: workload.rounds,
+            settling_time,
+        })
+    }
+
+    /// Returns the progress of the rounds.
+    pub fn get_follower(&self) -> &RoundFollower {
+        &self.follower
+    }
+
+    /// Waits until round `index` has ended and banks have had time to fetch its model, so that the
+    /// caller's work does not count in the turnaround.
+    pub async fn wait_until_settled(&self, index: u32) {
+        self.follower.wait_for_end(index).await;
+        tokio::time::sleep(self.settling_time).await;
+    }
+
+    /// Opens the rounds, one after the other without a pause, and returns once all are recorded.
+    pub async fn run_rounds(&self) -> anyhow::Result<()> {
+        let resume = async {
+            Ok(self
+                .operator
+                .operate(Operation::Resume {
+                    round_limit: Some(self.round_count.into()),
+                })
+                .await?)
+        };
+        let record = async {
+            for index in 1..=self.round_count {
+                self.wait_until_settled(index).await;
+                self.record_result(index)
+                    .await
+                    .with_context(|| format!("cannot read the result of round {index}"))?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(self.follower.follow_rounds(), resume, record).map(drop)
+    }
+
+    /// Records the extension, the participants and the aggregate of a round that has ended.
+    async fn record_result(&self, index: u32) -> anyhow::Result<()> {
+        let (opened, ended) = (
+            self.follower.wait_for_opening(index).await,
+            self.follower.wait_for_end(index).await,
+        );
+        let (session, round) = (self.operator.get_session(), opened.get_number());
+        if let RoundResult::Published(publication) = &ended.certificate.statement.result {
+            let participants = Participants::decode(
+                &session
+                    .download(&ended.sources, publication.participants)
+                    .await?,
+            )?;
+            let parameters = opened.announcement.statement.to_context()?.parameters;
+            let aggregate = Aggregate::decode(
+                &parameters,
+                &session
+                    .download(&ended.sources, publication.aggregate)
+                    .await?,
+            )?;
+            let mut certificate = describe_certificate(&ended.certificate);
+            certificate.participants = Some(
+                participants
+                    .0
+                    .iter()
+                    .map(|participant| participant.header.statement.bank.0)
+                    .collect(),
+            );
+            certificate.aggregate_hash = Some(hash_aggregate(aggregate.values()));
+            self.recorder
+                .record_event(EventKind::Certificate(certificate));
+        }
+        session.get_round().await?;
+        let status = self.operator.get_status().await?;
+        let status = status
+            .rounds
+            .iter()
+            .find(|status| status.round == round)
+            .context("the status does not list the round")?;
+        let extension_s = status.extension_ms as f64 / 1e3;
+        self.recorder
+            .record_event(EventKind::Extension(history::Extension {
+                round,
+                extension_s,
+            }));
+        tracing::info!(round, accepted_count = status.accepted_count, refusals = ?status.refusals, extension_s, "the round has ended");
+        self.recorder.flush_events()
+    }
+}

@@ -1,0 +1,188 @@
+//! What a simulated bank proves before its send time.
+
+use std::sync::Arc;
+
+use proofgate_checker::{Behavior, UpdateDescriptor};
+use proofgate_client::{Bank, Error, PreparedSubmission, Round, SendOptions};
+use proofgate_core::{BankId, BankSigned, Header, Outcome, Submission};
+use proofgate_proof::{ProvenUpdate, RoundContext};
+use tokio::task::spawn_blocking;
+
+use super::{
+    OpenedRound,
+    bank::SimulatedBank,
+    forgery::{extract_proof, forge_proof, narrow_update, sign_proof},
+};
+
+/// A submission, and the layer of the client library that sends it.
+#[derive(Clone)]
+pub(super) enum Payload {
+    Checked(PreparedSubmission),
+    Unchecked(Submission),
+}
+
+/// A submission that is ready to be sent.
+#[derive(Clone)]
+pub(super) struct Outgoing {
+    pub payload: Payload,
+    /// The update, unless the proof is not this bank's for this round.
+    pub update: Option<UpdateDescriptor>,
+}
+
+impl Outgoing {
+    pub fn get_header(&self) -> &Header {
+        match &self.payload {
+            Payload::Checked(prepared) => prepared.get_header(),
+            Payload::Unchecked(submission) => &submission.header.statement,
+        }
+    }
+
+    pub fn sign_header(&self, bank: &Bank) -> Arc<BankSigned<Header>> {
+        Arc::new(BankSigned::sign(
+            self.get_header().clone(),
+            bank.get_session().get_identity().signing_key(),
+        ))
+    }
+
+    pub async fn send(&self, bank: &Bank, options: SendOptions) -> Result<Outcome, Error> {
+        let result = match &self.payload {
+            Payload::Checked(prepared) => {
+                let accepted = bank.send_with_options(prepared, options).await;
+                accepted.map(|accepted| Outcome::Accepted(Box::new(accepted.receipt)))
+            }
+            Payload::Unchecked(submission) => bank.get_session().send(submission, options).await,
+        };
+        match result {
+            Err(Error::Refused(refusal)) => Ok(Outcome::Refused(refusal)),
+            result => result,
+        }
+    }
+}
+
+impl SimulatedBank {
+    /// Proves what the bank sends in `opened`: two submissions if it equivocates, otherwise one.
+    /// `joined` is `None` if the bank has missed the round; it then sends anyway, so that the history shows it.
+    pub(super) async fn prepare_submissions(
+        &self,
+        opened: &OpenedRound,
+        joined: Option<&Round>,
+        victim: Option<BankId>,
+    ) -> anyhow::Result<Vec<Outgoing>> {
+        let _permit = self.shard.proving_permits.acquire().await?;
+        let (behavior, mut context) = (
+            self.role.behavior,
+            opened.announcement.statement.to_context()?,
+        );
+        let describe_update = |variant| {
+            self.shard
+                .workload
+                .describe_update(self.role, opened.index, variant)
+        };
+        let to_outgoing = |context: &RoundContext, proven: &ProvenUpdate, update| Outgoing {
+            payload: Payload::Unchecked(sign_proof(&self.bank, context, proven)),
+            update,
+        };
+        match (behavior, joined) {
+            (Behavior::Replay, _) => {
+                let proven = self
+                    .old_proof
+                    .get()
+                    .expect("the first round made the proof");
+                return Ok(vec![to_outgoing(&context, proven, None)]);
+            }
+            (Behavior::StolenProof, _) => {
+                let proven = self
+                    .steal_proof(opened, &context, joined.zip(victim))
+                    .await?;
+                return Ok(vec![to_outgoing(&context, &proven, None)]);
+            }
+            (Behavior::StaleModel, _) => context.model_hash = opened.stale_model_hash.0,
+            (_, Some(round)) if behavior.is_honest() => {
+                if let Some(prepared) =
+                    prepare_update(&self.bank, round, describe_update(0)).await?
+                {
+                    return Ok(vec![Outgoing {
+                        payload: Payload::Checked(prepared),
+                        update: Some(describe_update(0)),
+                    }]);
+                }
+            }
+            _ => {}
+        }
+        let mut submissions = Vec::new();
+        for update in (0..=u32::from(behavior == Behavior::Equivocate)).map(describe_update) {
+            let proven = prove_update(behavior, &context, self.role.bank, update).await?;
+            submissions.push(to_outgoing(&context, &proven, Some(update)));
+        }
+        Ok(submissions)
+    }
+
+    /// Makes the valid proof for the first round that a replaying bank sends in every later one.
+    pub(super) async fn prepare_old_proof(&self, opened: &OpenedRound) -> anyhow::Result<()> {
+        let _permit = self.shard.proving_permits.acquire().await?;
+        let (context, update) = (
+            opened.announcement.statement.to_context()?,
+            self.shard
+                .workload
+                .describe_update(self.role, opened.index, 0),
+        );
+        let proven = prove_update(Behavior::Honest, &context, self.role.bank, update).await?;
+        self.old_proof.get_or_init(|| proven);
+        Ok(())
+    }
+
+    /// Returns the very bytes that the victim sends, if both share a machine: whichever of the two
+    /// prepares first saves the victim's submission. Without a victim, the proof is that of a made-up bank.
+    async fn steal_proof(
+        &self,
+        opened: &OpenedRound,
+        context: &RoundContext,
+        theft: Option<(&Round, BankId)>,
+    ) -> anyhow::Result<ProvenUpdate> {
+        if let Some((round, victim)) = theft {
+            let update =
+                self.shard
+                    .workload
+                    .describe_update(self.shard.get_role(victim), opened.index, 0);
+            if let Some(prepared) =
+                prepare_update(&self.shard.open_bank(victim)?, round, update).await?
+                && let Ok(submission) = prepared.load_submission().await
+            {
+                return extract_proof(context, &submission);
+            }
+        }
+        prove_update(
+            Behavior::Honest,
+            context,
+            BankId(0),
+            self.shard
+                .workload
+                .describe_update(self.role, opened.index, 0),
+        )
+        .await
+    }
+}
+
+/// Returns `None` if the library declines because the round has ended.
+async fn prepare_update(
+    bank: &Bank,
+    round: &Round,
+    update: UpdateDescriptor,
+) -> anyhow::Result<Option<PreparedSubmission>> {
+    let values =
+        spawn_blocking(move || update.generate().map(|values| narrow_update(&values))).await??;
+    match bank.prepare(round, values).await {
+        Err(Error::Refused(_)) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn prove_update(
+    behavior: Behavior,
+    context: &RoundContext,
+    bank: BankId,
+    update: UpdateDescriptor,
+) -> anyhow::Result<ProvenUpdate> {
+    let context = context.clone();
+    spawn_blocking(move || Ok(forge_proof(behavior, &context, bank.0, &update.generate()?))).await?
+}

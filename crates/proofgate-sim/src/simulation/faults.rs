@@ -1,0 +1,267 @@
+//! Injects the faults of a workload into a local cluster.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use proofgate_checker::{self as history, EventKind, FaultAction};
+use proofgate_core::{Principal, Role};
+use tokio::{
+    task::block_in_place,
+    time::{sleep, sleep_until, timeout},
+};
+
+use crate::{
+    LocalCluster,
+    load::{OpenedRound, Recorder, RoundFollower},
+    workload::{Fault, FaultTarget, Workload},
+};
+
+/// The time that a fault waits for an election. Without a leader, another coordinator is taken.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A fault that outlasts the last round by this time is healed early.
+const MAX_OVERRUN: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+struct NodeFaults {
+    /// The faults in effect, by their index in the workload.
+    active: BTreeMap<u32, FaultAction>,
+    has_lost_disk: bool,
+}
+
+pub(super) struct FaultInjector<'a> {
+    cluster: &'a LocalCluster,
+    workload: &'a Workload,
+    follower: &'a RoundFollower,
+    recorder: &'a Recorder,
+    nodes: Mutex<BTreeMap<Principal, NodeFaults>>,
+    /// The faults of opened rounds that are still to be injected or healed.
+    pending_count: AtomicUsize,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(
+        cluster: &'a LocalCluster,
+        workload: &'a Workload,
+        follower: &'a RoundFollower,
+        recorder: &'a Recorder,
+    ) -> Self {
+        Self {
+            cluster,
+            workload,
+            follower,
+            recorder,
+            nodes: Mutex::default(),
+            pending_count: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn has_pending_faults(&self) -> bool {
+        self.pending_count.load(Relaxed) > 0
+    }
+
+    /// Lists the coordinators that no fault holds down.
+    pub fn list_healthy_coordinators(&self) -> Vec<Principal> {
+        let mut coordinators = self.cluster.list_nodes(Role::Coordinator);
+        coordinators.retain(|&node| self.is_healthy(node));
+        coordinators
+    }
+
+    /// Returns whether a majority of coordinators is down or has lost a disk at some time.
+    pub fn may_lack_majority(&self) -> bool {
+        let nodes = self.nodes.lock();
+        let failed = nodes.iter().filter(|(node, faults)| {
+            node.role == Role::Coordinator && (faults.has_lost_disk || !faults.active.is_empty())
+        });
+        failed.count() as u32 > self.workload.cluster.coordinators / 2
+    }
+
+    fn is_healthy(&self, node: Principal) -> bool {
+        self.nodes
+            .lock()
+            .get(&node)
+            .is_none_or(|faults| faults.active.is_empty())
+    }
+
+    /// Returns once every fault was injected, and healed if it has a duration.
+    pub async fn run_faults(&self) -> anyhow::Result<()> {
+        let round_indices: BTreeSet<_> = self
+            .workload
+            .faults
+            .iter()
+            .map(|fault| fault.round)
+            .collect();
+        try_join_all(round_indices.into_iter().map(|index| self.run_round(index)))
+            .await
+            .map(drop)
+    }
+
+    async fn run_round(&self, round_index: u32) -> anyhow::Result<()> {
+        let opened = self.follower.wait_for_opening(round_index).await;
+        let faults: Vec<_> = (0..)
+            .zip(&self.workload.faults)
+            .filter(|(_, fault)| fault.round == round_index)
+            .collect();
+        self.pending_count.fetch_add(faults.len(), Relaxed);
+        let rollbacks = faults
+            .iter()
+            .filter(|(_, fault)| fault.action == FaultAction::Rollback);
+        for node in rollbacks
+            .flat_map(|(_, fault)| self.list_candidates(fault.target))
+            .collect::<BTreeSet<_>>()
+        {
+            block_in_place(|| self.cluster.save_node_data(node))?;
+        }
+        try_join_all(
+            faults
+                .into_iter()
+                .map(|(index, fault)| self.run_fault(&opened, index, fault)),
+        )
+        .await
+        .map(drop)
+    }
+
+    async fn run_fault(
+        &self,
+        opened: &OpenedRound,
+        index: u32,
+        fault: &Fault,
+    ) -> anyhow::Result<()> {
+        sleep_until(
+            opened
+                .to_instant(self.workload.round.duration_s + fault.at_s)
+                .into(),
+        )
+        .await;
+        let nodes = self.select_nodes(fault).await;
+        self.inject_fault(index, fault.action, &nodes)?;
+        if let Some(duration_s) = fault.duration_s {
+            tokio::select! {
+                () = sleep(Duration::from_secs_f64(duration_s)) => {}
+                () = async {
+                    self.follower.wait_for_end(self.workload.rounds).await;
+                    sleep(MAX_OVERRUN).await;
+                } => {}
+            }
+            self.heal_fault(index, &nodes)?;
+        }
+        self.pending_count.fetch_sub(1, Relaxed);
+        Ok(())
+    }
+
+    fn list_candidates(&self, target: FaultTarget) -> Vec<Principal> {
+        self.cluster.list_nodes(match target {
+            FaultTarget::Verifier | FaultTarget::AllVerifiers => Role::Verifier,
+            FaultTarget::Ingest if self.workload.cluster.ingest_nodes > 0 => Role::Ingest,
+            _ => Role::Coordinator,
+        })
+    }
+
+    /// Prefers nodes that no other fault holds down.
+    async fn select_nodes(&self, fault: &Fault) -> Vec<Principal> {
+        let mut nodes = self.list_candidates(fault.target);
+        let node_count = match fault.target {
+            FaultTarget::AllCoordinators | FaultTarget::AllVerifiers => return nodes,
+            FaultTarget::Majority => nodes.len() / 2 + 1,
+            _ => fault.count.unwrap_or(1) as usize,
+        };
+        let mut leader = None;
+        if nodes[0].role == Role::Coordinator
+            && self.list_healthy_coordinators().len() > nodes.len() / 2
+        {
+            leader = timeout(LEADER_TIMEOUT, self.cluster.wait_for_leader())
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
+        let is_leader_included =
+            matches!(fault.target, FaultTarget::Leader | FaultTarget::Majority);
+        nodes.sort_by_key(|&node| {
+            (
+                (Some(node) == leader) != is_leader_included,
+                !self.is_healthy(node),
+            )
+        });
+        nodes.truncate(node_count);
+        nodes
+    }
+
+    fn inject_fault(
+        &self,
+        index: u32,
+        action: FaultAction,
+        nodes: &[Principal],
+    ) -> anyhow::Result<()> {
+        let start = Instant::now();
+        for &node in nodes {
+            let mut all_faults = self.nodes.lock();
+            let faults = all_faults.entry(node).or_default();
+            faults.active.insert(index, action);
+            faults.has_lost_disk |= matches!(action, FaultAction::Wipe | FaultAction::Rollback);
+            // Stopping is immediate, unlike a process's exit, so all nodes fail at the same time.
+            match action {
+                FaultAction::Partition => self.cluster.partition_node(node),
+                _ => self.cluster.pause_node(node),
+            }
+        }
+        self.recorder.record_event(EventKind::Fault(history::Fault {
+            index,
+            action,
+            nodes: nodes.iter().map(describe_node).collect(),
+        }));
+        for &node in nodes {
+            block_in_place(|| match action {
+                FaultAction::Wipe => self.cluster.wipe_node(node),
+                FaultAction::Rollback => self.cluster.roll_back_node(node),
+                FaultAction::Kill => {
+                    self.cluster.kill_node(node);
+                    Ok(())
+                }
+                _ => Ok(()),
+            })?;
+        }
+        tracing::info!(index, ?action, ?nodes, elapsed = ?start.elapsed(), "injected a fault");
+        Ok(())
+    }
+
+    /// Brings each node to the state that its remaining faults call for.
+    fn heal_fault(&self, index: u32, nodes: &[Principal]) -> anyhow::Result<()> {
+        self.recorder
+            .record_event(EventKind::Recovery(history::Recovery { index }));
+        for &node in nodes {
+            let mut all_faults = self.nodes.lock();
+            let active = &mut all_faults.entry(node).or_default().active;
+            let healed_action = active.remove(&index);
+            let has_action =
+                |actions: &[FaultAction]| active.values().any(|action| actions.contains(action));
+            if healed_action == Some(FaultAction::Partition)
+                && !has_action(&[FaultAction::Partition])
+            {
+                self.cluster.heal_node(node);
+            }
+            if !has_action(&[
+                FaultAction::Kill,
+                FaultAction::Wipe,
+                FaultAction::Rollback,
+                FaultAction::Pause,
+            ]) {
+                self.cluster.resume_node(node);
+                self.cluster.start_node(node)?;
+            }
+        }
+        tracing::info!(index, ?nodes, "healed a fault");
+        Ok(())
+    }
+}
+
+fn describe_node(node: &Principal) -> history::Node {
+    match node.role {
+        Role::Ingest => history::Node::Ingest(node.id),
+        Role::Verifier => history::Node::Verifier(node.id),
+        _ => history::Node::Coordinator(node.id),
+    }
+}

@@ -1,0 +1,424 @@
+//! Runs a workload on a local cluster, and checks its history.
+
+mod disk_scan;
+mod faults;
+mod report;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use proofgate_checker::{EventKind, FaultAction, Resources};
+use proofgate_core::Principal;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use self::faults::FaultInjector;
+pub use self::{disk_scan::build_scanner, report::SimulationReport};
+use crate::{
+    ClusterSpecification, LocalCluster,
+    bank_process::{self, BankProcess},
+    cluster::Usage,
+    load::{Recorder, RoundDriver, describe_run},
+    workload::Workload,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit on starting the banks, on a node's recovery, and on asking for all answers again.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same limit for a cluster that the faults may have left without a majority.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time that banks get for every million coordinates, in addition to [`PHASE_TIMEOUT`].
+const TIMEOUT_PER_MILLION_COORDINATES: Duration = Duration::from_secs(150);
+const LINKS_PER_ROUND: u32 = 16;
+
+/// How to run a simulation.
+#[derive(Clone, Debug, Default)]
+pub struct SimulationOptions {
+    /// The `proofgate` binary.
+    pub binary: PathBuf,
+    /// Where to write the history.
+    pub history_path: Option<PathBuf>,
+    /// An empty or absent directory that keeps the cluster's files and logs. By default they are deleted.
+    pub keep_directory: Option<PathBuf>,
+    /// Whether banks download each model instead of deriving it from the aggregate.
+    pub is_download_forced: bool,
+}
+
+/// Runs `workload`. It needs a multi-threaded runtime. Dropping the future stops every process.
+///
+/// A broken promise or an invalid run is in the report. An error means that there was no run.
+pub async fn simulate(
+    workload: &Workload,
+    options: &SimulationOptions,
+) -> anyhow::Result<SimulationReport> {
+    workload.validate()?;
+    let specification = ClusterSpecification::from_workload(workload)?;
+    let cluster = match &options.keep_directory {
+        Some(path) => LocalCluster::create(&options.binary, path, &specification)?,
+        None => LocalCluster::create_temporary(&options.binary, &specification)?,
+    };
+    if workload
+        .faults
+        .iter()
+        .any(|fault| fault.action == FaultAction::Partition)
+    {
+        cluster.enable_partitions()?;
+    }
+    cluster.start().await?;
+    let run_directory = cluster.get_directory().get_path().join("simulation");
+    fs::create_dir(&run_directory)?;
+    let mut history_paths = vec![run_directory.join("operator.jsonl")];
+    let recorder = Recorder::create(&history_paths[0])?;
+    let driver = RoundDriver::open(
+        workload,
+        cluster.get_directory(),
+        describe_run(workload),
+        recorder.clone(),
+    );
+    let driver = timeout(PHASE_TIMEOUT, driver)
+        .await
+        .context("the cluster does not answer the operator")??;
+    let injector = FaultInjector::new(&cluster, workload, driver.get_follower(), &recorder);
+    let simulation = Simulation {
+        workload,
+        cluster: &cluster,
+        driver: &driver,
+        injector,
+        recorder: &recorder,
+        run_directory,
+        usage: Mutex::default(),
+    };
+    let mut banks = simulation.start_banks(options, &mut history_paths).await?;
+
+    let mut problems: Vec<_> = simulation
+        .run_rounds(&mut banks)
+        .await
+        .err()
+        .into_iter()
+        .collect();
+    problems.extend(simulation.stop_banks(&mut banks).await.err());
+    drop(banks);
+    cluster.kill_nodes();
+    problems.extend(simulation.scan_remaining_files().await.err());
+    recorder.record_event(EventKind::End);
+    recorder.flush_events()?;
+    if let Some(path) = &options.history_path {
+        concatenate_files(&history_paths, path)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let mut report =
+        tokio::task::spawn_blocking(move || SimulationReport::check_histories(&history_paths))
+            .await??;
+    problems
+        .iter()
+        .for_each(|problem| report.checks.invalidate(format!("{problem:#}")));
+    report.node_exits = cluster
+        .list_exits()
+        .iter()
+        .map(|exit| format!("{}: {}", exit.node, exit.status))
+        .collect();
+    report.node_usage = simulation.usage.into_inner();
+    Ok(report)
+}
+
+fn concatenate_files(sources: &[PathBuf], destination: &Path) -> std::io::Result<()> {
+    let mut output = File::create(destination)?;
+    sources
+        .iter()
+        .try_for_each(|source| std::io::copy(&mut File::open(source)?, &mut output).map(drop))
+}
+
+struct Simulation<'a> {
+    workload: &'a Workload,
+    cluster: &'a LocalCluster,
+    driver: &'a RoundDriver,
+    injector: FaultInjector<'a>,
+    recorder: &'a Recorder,
+    run_directory: PathBuf,
+    usage: Mutex<BTreeMap<u64, BTreeMap<Principal, Usage>>>,
+}
+
+impl Simulation<'_> {
+    fn get_phase_timeout(&self) -> Duration {
+        if self.injector.may_lack_majority() {
+            return OUTAGE_TIMEOUT;
+        }
+        PHASE_TIMEOUT
+            + TIMEOUT_PER_MILLION_COORDINATES.mul_f64(self.workload.round.dimension as f64 / 1e6)
+    }
+
+    async fn start_banks(
+        &self,
+        options: &SimulationOptions,
+        history_paths: &mut Vec<PathBuf>,
+    ) -> anyhow::Result<Vec<BankProcess>> {
+        let workload_path = self.run_directory.join("workload.toml");
+        fs::write(&workload_path, toml::to_string(self.workload)?)?;
+        let process_count = self.workload.get_process_count();
+        let thread_count = std::thread::available_parallelism()?
+            .get()
+            .div_ceil(process_count as usize);
+        let mut banks = Vec::new();
+        for index in 0..process_count {
+            let history_path = self.run_directory.join(format!("shard-{index}.jsonl"));
+            let mut command = Command::new(&options.binary);
+            command
+                .arg("load")
+                .arg(&workload_path)
+                .arg("--directory")
+                .arg(self.cluster.get_directory().get_path());
+            command.args([
+                format!("--shard={index}/{process_count}"),
+                format!("--proving-threads={thread_count}"),
+            ]);
+            command
+                .arg("--history")
+                .arg(&history_path)
+                .arg("--supervised");
+            command.args(options.is_download_forced.then_some("--download-model"));
+            banks.push(BankProcess::spawn(
+                command,
+                thread_count,
+                history_path.with_extension("log"),
+            )?);
+            history_paths.push(history_path);
+        }
+        let startup = timeout(
+            self.get_phase_timeout(),
+            wait_for_banks(&mut banks, bank_process::READY),
+        );
+        startup
+            .await
+            .context("the bank processes did not become ready")??;
+        Ok(banks)
+    }
+
+    /// Returns once the rounds and the faults are over, or the cluster has stalled.
+    async fn run_rounds(&self, banks: &mut [BankProcess]) -> anyhow::Result<()> {
+        self.cluster.take_usage();
+        tracing::info!(
+            round_count = self.workload.rounds,
+            bank_count = self.workload.banks.count,
+            "opening the first round"
+        );
+        let service = async {
+            let banks = wait_for_banks(banks, bank_process::FINISHED);
+            let run = async {
+                tokio::try_join!(
+                    self.driver.run_rounds(),
+                    self.injector.run_faults(),
+                    self.measure_rounds(),
+                    banks
+                )
+            };
+            tokio::select! {
+                result = run => result.map(drop),
+                () = self.wait_for_stall() => {
+                    let (opened_count, ended_count) = self.driver.get_follower().count_rounds();
+                    if self.usage.lock().len() < opened_count as usize {
+                        self.record_usage(opened_count);
+                    }
+                    if !self.injector.may_lack_majority() {
+                        bail!("the run stalled with a majority up, after {opened_count} rounds had opened and {ended_count} had ended");
+                    }
+                    tracing::warn!(opened_count, ended_count, "the run has stalled without a majority of coordinators");
+                    Ok(())
+                }
+            }
+        };
+        let scans = async {
+            tokio::try_join!(self.link_files(), self.scan_linked_files())?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = service => result,
+            result = scans => result,
+        }
+    }
+
+    /// Returns once no round has opened or ended for too long, and no fault is still to be healed.
+    async fn wait_for_stall(&self) {
+        let follower = self.driver.get_follower();
+        let (mut counts, mut progress_time, mut quiet_time) =
+            (follower.count_rounds(), Instant::now(), Instant::now());
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if std::mem::replace(&mut counts, follower.count_rounds()) != counts {
+                progress_time = Instant::now();
+            }
+            if self.injector.has_pending_faults() {
+                quiet_time = Instant::now();
+            }
+            // Round time stands still in an outage, so a whole round may remain once it has healed.
+            let duration = Duration::from_secs_f64(self.workload.round.duration_s);
+            let expected_end = match self.injector.may_lack_majority()
+                && self.cluster.find_leader().await.is_none()
+            {
+                true => (progress_time + duration).max(quiet_time),
+                false => progress_time.max(quiet_time) + duration * 2,
+            };
+            if Instant::now() > expected_end + self.get_phase_timeout() {
+                return;
+            }
+        }
+    }
+
+    async fn measure_rounds(&self) -> anyhow::Result<()> {
+        for index in 1..=self.workload.rounds {
+            self.driver.wait_until_settled(index).await;
+            tokio::task::block_in_place(|| self.record_usage(index));
+        }
+        Ok(())
+    }
+
+    fn record_usage(&self, round_index: u32) {
+        let (round, usage) = (round_index.into(), self.cluster.take_usage());
+        let service_cpu_s = usage.values().map(|usage| usage.cpu_s).sum();
+        let service_peak_rss_bytes = usage
+            .values()
+            .map(|usage| usage.peak_rss_bytes)
+            .max()
+            .unwrap_or(0);
+        self.recorder.record_event(EventKind::Resources(Resources {
+            round,
+            service_cpu_s,
+            service_peak_rss_bytes,
+        }));
+        self.usage.lock().insert(round, usage);
+    }
+
+    fn get_link_directory(&self, round_index: u32) -> PathBuf {
+        self.run_directory
+            .join(format!("links/round-{round_index}"))
+    }
+
+    /// Links the nodes' files at intervals, the last time between the last send and the deadline.
+    async fn link_files(&self) -> anyhow::Result<()> {
+        let nodes = self.cluster.get_directory().list_nodes()?;
+        let last_time_s = self.workload.round.duration_s - self.workload.arrival.margin_s / 2.0;
+        for index in 1..=self.workload.rounds {
+            let opened = self.driver.get_follower().wait_for_opening(index).await;
+            let link_count = LINKS_PER_ROUND.min(last_time_s.ceil() as u32);
+            for step in 1..=link_count {
+                sleep_until(
+                    opened
+                        .to_instant(last_time_s * f64::from(step) / f64::from(link_count))
+                        .into(),
+                )
+                .await;
+                let (nodes, destination) = (nodes.clone(), self.get_link_directory(index));
+                let link = move || {
+                    nodes.iter().try_for_each(|node| {
+                        disk_scan::link_files(
+                            &node.get_data_path(),
+                            &destination.join(node.node.to_string()),
+                        )
+                    })
+                };
+                tokio::task::spawn_blocking(link).await??;
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans and deletes the links of each round but the last, early in the next round.
+    async fn scan_linked_files(&self) -> anyhow::Result<()> {
+        for index in 1..self.workload.rounds {
+            self.driver.wait_until_settled(index).await;
+            let directory = self.get_link_directory(index);
+            let scan = disk_scan::scan_in_background(
+                self.workload,
+                index..=index,
+                vec![directory.clone()],
+            )
+            .await?;
+            self.recorder.record_event(EventKind::Scan(scan));
+            // Links that remain are scanned again at the end.
+            _ = tokio::fs::remove_dir_all(directory).await;
+        }
+        Ok(())
+    }
+
+    /// Scans the links that remain, and every node's directory with its log.
+    async fn scan_remaining_files(&self) -> anyhow::Result<()> {
+        let (workload, links) = (self.workload.clone(), self.run_directory.join("links"));
+        let paths = [
+            links.clone(),
+            self.cluster.get_directory().get_path().join("nodes"),
+        ];
+        let scan = move || {
+            anyhow::Ok(build_scanner(&workload, 1, 1..=workload.rounds)?.scan_paths(&paths)?)
+        };
+        self.recorder
+            .record_event(EventKind::Scan(tokio::task::spawn_blocking(scan).await??));
+        _ = fs::remove_dir_all(links);
+        Ok(())
+    }
+
+    /// Waits for the recovery of every healed coordinator, has the banks ask for their answers
+    /// again, and collects their histories.
+    async fn stop_banks(&self, banks: &mut [BankProcess]) -> anyhow::Result<()> {
+        let is_recovered = timeout(self.get_phase_timeout(), self.wait_for_recovery())
+            .await
+            .is_ok();
+        let mut result = Ok(());
+        banks.iter_mut().for_each(|bank| {
+            bank.write_line(if is_recovered {
+                bank_process::RECHECK
+            } else {
+                bank_process::STOP
+            })
+        });
+        for closing in futures::future::join_all(
+            banks
+                .iter_mut()
+                .map(|bank| bank.wait_for_line(bank_process::CLOSED)),
+        )
+        .await
+        {
+            result = result.and(closing);
+        }
+        if !is_recovered && !self.injector.may_lack_majority() {
+            bail!(
+                "a coordinator that no fault holds down was not ready within {:?} after the last round",
+                self.get_phase_timeout()
+            );
+        }
+        result
+    }
+
+    async fn wait_for_recovery(&self) {
+        loop {
+            let coordinators = self.injector.list_healthy_coordinators();
+            let statuses = try_join_all(
+                coordinators
+                    .iter()
+                    .map(|&node| self.cluster.get_status(node)),
+            )
+            .await;
+            let has_majority = coordinators.len() as u32 > self.workload.cluster.coordinators / 2;
+            if has_majority
+                && statuses.is_ok_and(|statuses| statuses.iter().all(|status| status.is_ready))
+            {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+async fn wait_for_banks(banks: &mut [BankProcess], expected_line: &str) -> anyhow::Result<()> {
+    // Unlike `try_join_all`, this reports a failure without waiting for the processes before it.
+    let waits: futures::stream::FuturesUnordered<_> = banks
+        .iter_mut()
+        .map(|bank| bank.wait_for_line(expected_line))
+        .collect();
+    futures::TryStreamExt::try_collect(waits).await
+}

@@ -1,0 +1,98 @@
+//! The report of a simulation: the checker's, and what only the simulator knows.
+
+use std::{collections::BTreeMap, fmt, fs::File, io::BufReader, path::PathBuf};
+
+use anyhow::Context;
+use proofgate_checker::{Event, EventKind, Report, read_history};
+use proofgate_core::Principal;
+use serde::Serialize;
+
+use crate::cluster::Usage;
+
+/// The checker's report, with figures per node.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SimulationReport {
+    /// The verdict and the measurements of each round.
+    #[serde(flatten)]
+    pub checks: Report,
+    /// The fault, recovery and scan events of the history.
+    pub events: Vec<Event>,
+    /// The nodes that exited by themselves, each with its exit status.
+    pub node_exits: Vec<String>,
+    /// By round, what each node used.
+    pub node_usage: BTreeMap<u64, BTreeMap<Principal, Usage>>,
+}
+
+impl SimulationReport {
+    /// Checks the history that consists of the files at `paths`.
+    pub fn check_histories(paths: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut events = Vec::new();
+        for path in paths {
+            let file =
+                File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+            events.extend(
+                read_history(BufReader::new(file)).with_context(|| path.display().to_string())?,
+            );
+        }
+        let checks = proofgate_checker::check(&events);
+        events.retain(|event| {
+            matches!(
+                event.kind,
+                EventKind::Fault(_) | EventKind::Recovery(_) | EventKind::Scan(_)
+            )
+        });
+        Ok(Self {
+            checks,
+            events,
+            ..Self::default()
+        })
+    }
+}
+
+/// A summary, with one line per round and per problem.
+impl fmt::Display for SimulationReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_time =
+            |time_s: Option<f64>| time_s.map_or("none".into(), |time_s| format!("{time_s:.3} s"));
+        for round in &self.checks.rounds {
+            writeln!(
+                formatter,
+                "round {}: {:?}; {} of {} honest banks and {} cheaters aggregated; refusals {:?}; {} unanswered; receipt p99 {}, max {}; turnaround {}",
+                round.round,
+                round.outcome,
+                round.honest_in_aggregate,
+                round.honest_on_time,
+                round.cheaters_in_aggregate,
+                round.refusals,
+                round.unanswered,
+                format_time(round.receipt_latency_s.p99),
+                format_time(round.receipt_latency_s.max),
+                format_time(round.turnaround_s),
+            )?;
+        }
+        self.node_exits
+            .iter()
+            .try_for_each(|exit| writeln!(formatter, "node exit: {exit}"))?;
+        self.checks
+            .invalid_reasons
+            .iter()
+            .try_for_each(|reason| writeln!(formatter, "invalid: {reason}"))?;
+        for violation in &self.checks.violations {
+            writeln!(
+                formatter,
+                "violation of {:?} in round {}: {}",
+                violation.check, violation.round, violation.message
+            )?;
+        }
+        let violation_count: usize = self.checks.violation_counts.values().sum();
+        write!(
+            formatter,
+            "the run is {}, with {violation_count} violations",
+            if self.checks.valid {
+                "valid"
+            } else {
+                "invalid"
+            }
+        )
+    }
+}

@@ -1,0 +1,267 @@
+//! Workload files: a cluster, a population of banks, their arrival times and the faults to inject.
+//!
+//! `docs/simulation.md` describes every key.
+
+mod random;
+pub mod schedule;
+mod validation;
+
+use std::{path::Path, time::Duration};
+
+use proofgate_checker::{Behavior, FaultAction, UpdateKind};
+use proofgate_core::RoundSettings;
+use proofgate_model::TrainingSettings;
+use proofgate_proto::{FileError, read_toml};
+use serde::{Deserialize, Serialize};
+
+/// One workload file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Drives updates, arrival times and role assignment, and no key material.
+    pub seed: u64,
+    /// The number of rounds.
+    #[serde(default = "get_one")]
+    pub rounds: u32,
+    /// The service nodes.
+    #[serde(default)]
+    pub cluster: Topology,
+    /// The settings of each round.
+    #[serde(default)]
+    pub round: Round,
+    /// The population of banks.
+    pub banks: Banks,
+    /// The distribution of send times.
+    #[serde(default)]
+    pub arrival: Arrival,
+    /// The identical resends.
+    #[serde(default)]
+    pub retries: Retries,
+    /// The banks that are not plainly honest.
+    #[serde(default, rename = "behavior", skip_serializing_if = "Vec::is_empty")]
+    pub behaviors: Vec<BehaviorShare>,
+    /// The faults.
+    #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+}
+
+/// The number of nodes in each role.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Topology {
+    /// 3, 5 or 7.
+    pub coordinators: u32,
+    /// With too few, coordinators run stand-in verifiers.
+    pub verifiers: u32,
+    /// The number of batches that each verifier checks at once.
+    pub threads_per_verifier: usize,
+    /// With 0, each coordinator runs the ingest role.
+    pub ingest_nodes: u32,
+}
+
+impl Default for Topology {
+    fn default() -> Self {
+        Self {
+            coordinators: 3,
+            verifiers: 4,
+            threads_per_verifier: 1,
+            ingest_nodes: 0,
+        }
+    }
+}
+
+/// The settings of each round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Round {
+    /// The number of coordinates.
+    pub dimension: usize,
+    /// The inclusive bound on the absolute value of a coordinate.
+    pub coordinate_bound: u16,
+    /// The inclusive bound on the L2 norm.
+    pub l2_bound: u64,
+    /// The time from the opening to the scheduled deadline.
+    pub duration_s: f64,
+    /// With fewer accepted updates, the round is aborted.
+    pub min_participants: u32,
+}
+
+impl Default for Round {
+    fn default() -> Self {
+        Self {
+            dimension: 4_096,
+            coordinate_bound: 32_767,
+            l2_bound: 262_144,
+            duration_s: 40.0,
+            min_participants: 10,
+        }
+    }
+}
+
+/// The population of banks. Their ids are 1 to `count`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Banks {
+    /// The number of banks.
+    pub count: u32,
+    /// The number of processes that run them; `min(count, 300)` by default.
+    pub processes: Option<u32>,
+    /// The distribution of the updates.
+    #[serde(default)]
+    pub update: UpdateKind,
+    /// The probability that a bank takes part in a round.
+    #[serde(default = "get_one")]
+    pub participation: f64,
+}
+
+/// The distribution of send times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Arrival {
+    /// The share of submissions in the burst window. The rest is uniform before it.
+    pub burst_fraction: f64,
+    /// The length of the burst window, which ends `margin_s` before the deadline.
+    pub burst_window_s: f64,
+    /// The density within the burst window.
+    pub shape: BurstShape,
+    /// The time from the latest start of sending to the deadline.
+    pub margin_s: f64,
+}
+
+impl Default for Arrival {
+    fn default() -> Self {
+        Self {
+            burst_fraction: 0.8,
+            burst_window_s: 30.0,
+            shape: BurstShape::Uniform,
+            margin_s: 0.5,
+        }
+    }
+}
+
+/// The density of send times within the burst window.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BurstShape {
+    /// Constant.
+    Uniform,
+    /// Grows linearly from zero.
+    Ramp,
+    /// The time to the end of the window is exponential, with a tenth of the window as its mean.
+    Spike,
+}
+
+/// Identical resends, most of them by a few banks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retries {
+    /// The number of resends per round, over all banks.
+    pub extra_requests: u32,
+    /// The exponent of their Zipf distribution over banks.
+    pub zipf_exponent: f64,
+}
+
+impl Default for Retries {
+    fn default() -> Self {
+        Self {
+            extra_requests: 0,
+            zipf_exponent: 1.1,
+        }
+    }
+}
+
+/// The banks that have one behavior.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BehaviorShare {
+    /// What they do.
+    pub kind: Behavior,
+    /// Their share of all banks.
+    pub fraction: f64,
+    /// For `slow_upload`, the duration of the upload; 5 by default.
+    pub duration_s: Option<f64>,
+}
+
+/// One fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// The round, from 1.
+    #[serde(default = "get_one")]
+    pub round: u32,
+    /// The start, relative to the round's scheduled deadline.
+    #[serde(default = "get_default_fault_time")]
+    pub at_s: f64,
+    /// What happens to the target.
+    pub action: FaultAction,
+    /// The nodes.
+    pub target: FaultTarget,
+    /// The number of followers, verifiers or ingest nodes; 1 by default.
+    pub count: Option<u32>,
+    /// The time until the fault is healed; never by default.
+    pub duration_s: Option<f64>,
+}
+
+/// Selects the nodes of a fault when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultTarget {
+    /// The Raft leader.
+    Leader,
+    /// Coordinators other than the leader.
+    Follower,
+    /// The leader and enough followers for a majority.
+    Majority,
+    /// Every coordinator.
+    AllCoordinators,
+    /// Verifiers.
+    Verifier,
+    /// Ingest nodes, or coordinators if they run the ingest role.
+    Ingest,
+    /// Every verifier.
+    AllVerifiers,
+}
+
+fn get_one<T: From<u8>>() -> T {
+    T::from(1)
+}
+
+fn get_default_fault_time() -> f64 {
+    -5.0
+}
+
+impl Workload {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let workload: Self = read_toml(path)?;
+        workload
+            .validate()
+            .map_err(|error| FileError::new(path, format!("{error:#}")))?;
+        Ok(workload)
+    }
+
+    /// Returns the number of bank processes.
+    pub fn get_process_count(&self) -> u32 {
+        self.banks.processes.unwrap_or(300).min(self.banks.count)
+    }
+
+    /// Returns the settings with which a cluster runs this workload.
+    pub fn to_settings(&self) -> RoundSettings {
+        RoundSettings {
+            duration: Duration::from_secs_f64(self.round.duration_s),
+            min_participants: self.round.min_participants,
+            training: TrainingSettings::from_integer_bounds(
+                self.round.coordinate_bound,
+                self.round.l2_bound,
+            ),
+            ..RoundSettings::default()
+        }
+    }
+}
+
+impl BehaviorShare {
+    /// Returns how many of `total_count` banks have this behavior.
+    pub fn count_banks(&self, total_count: u32) -> usize {
+        (self.fraction * f64::from(total_count)).round() as usize
+    }
+}

@@ -1,0 +1,217 @@
+//! Who does what and when. Every process derives the same schedule from the workload's seed.
+
+use std::collections::BTreeSet;
+
+use proofgate_checker::{Behavior, Bounds, Cheat, UpdateDescriptor, derive_seed};
+use proofgate_core::BankId;
+use rand::{
+    RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::ChaCha8Rng, seq::SliceRandom,
+};
+
+use super::{BurstShape, Workload};
+
+const DEFAULT_SLOW_UPLOAD_S: f64 = 5.0;
+/// Banks start to prove during this share of the time in which they send.
+const PROVING_SHARE: f64 = 0.25;
+
+/// What one bank does in every round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BankRole {
+    /// The bank.
+    pub bank: BankId,
+    /// Its behavior.
+    pub behavior: Behavior,
+    /// The duration of its upload, if that is slowed.
+    pub upload_s: f64,
+}
+
+/// One bank's part in one round. Times count from the round's opening.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Turn {
+    /// The start of proving.
+    pub prove_s: f64,
+    /// The start of sending.
+    pub send_s: f64,
+    /// The number of identical resends.
+    pub resend_count: u32,
+    /// For a thief, an honest bank that takes part in the round, if there is one.
+    pub victim: Option<BankId>,
+}
+
+impl Workload {
+    fn create_generator(&self, purpose: &str, round_index: u32) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(
+            blake3::hash(format!("{} {purpose} {round_index}", self.seed).as_bytes()).into(),
+        )
+    }
+
+    fn shuffle_indices(&self, generator: &mut ChaCha8Rng) -> Vec<usize> {
+        let mut indices: Vec<_> = (0..self.banks.count as usize).collect();
+        indices.shuffle(generator);
+        indices
+    }
+
+    /// Returns the role of every bank, in id order.
+    pub fn assign_roles(&self) -> Vec<BankRole> {
+        let create_role = |id| BankRole {
+            bank: BankId(id),
+            behavior: Behavior::Honest,
+            upload_s: 0.0,
+        };
+        let mut roles: Vec<_> = (1..=self.banks.count).map(create_role).collect();
+        let mut indices = self
+            .shuffle_indices(&mut self.create_generator("roles", 0))
+            .into_iter();
+        let (first_send_s, last_send_s) = self.get_send_window();
+        for share in &self.behaviors {
+            for index in indices.by_ref().take(share.count_banks(self.banks.count)) {
+                roles[index].behavior = share.kind;
+                if share.kind == Behavior::SlowUpload {
+                    roles[index].upload_s = share
+                        .duration_s
+                        .unwrap_or(DEFAULT_SLOW_UPLOAD_S)
+                        .min(last_send_s - first_send_s);
+                }
+            }
+        }
+        roles
+    }
+
+    /// Returns the update of `role` in the workload's round `round_index`. An equivocating bank has two variants.
+    pub fn describe_update(
+        &self,
+        role: BankRole,
+        round_index: u32,
+        variant: u32,
+    ) -> UpdateDescriptor {
+        UpdateDescriptor {
+            seed: derive_seed(self.seed, round_index.into(), role.bank.0, variant),
+            kind: self.banks.update,
+            dimension: self.round.dimension,
+            bounds: Bounds {
+                coordinate_bound: self.round.coordinate_bound.into(),
+                squared_l2_bound: self.round.l2_bound.pow(2),
+            },
+            cheat: match role.behavior {
+                Behavior::OverNorm => Some(Cheat::OverNorm),
+                Behavior::OverCoordinate => Some(Cheat::OverCoordinate),
+                _ => None,
+            },
+        }
+    }
+
+    /// Returns when `bank` reads a round in which it sits out.
+    pub fn get_idle_join_time(&self, bank: BankId) -> f64 {
+        self.compute_proving_start(f64::from(bank.0) / f64::from(self.banks.count))
+    }
+
+    /// Returns when the bank at `quantile` of the send order starts to prove. The first waits a
+    /// little, so that its work does not count in the turnaround of the previous round.
+    fn compute_proving_start(&self, quantile: f64) -> f64 {
+        let (first_send_s, last_send_s) = self.get_send_window();
+        PROVING_SHARE * (first_send_s + quantile * (last_send_s - first_send_s))
+    }
+
+    /// Returns the earliest and the latest send time. The earliest leaves time to fetch the model and prove.
+    fn get_send_window(&self) -> (f64, f64) {
+        let last_send_s = self.round.duration_s - self.arrival.margin_s;
+        let preparation_s = 2.0 + self.round.dimension as f64 * 1e-5;
+        (preparation_s.min(last_send_s / 2.0), last_send_s)
+    }
+
+    /// Returns the turn of each of `roles` in the workload's round `round_index`, from 1.
+    /// A bank that sits out has none.
+    pub fn schedule_round(&self, roles: &[BankRole], round_index: u32) -> Vec<Option<Turn>> {
+        let mut generator = self.create_generator("arrivals", round_index);
+        let mut participants = self.shuffle_indices(&mut generator);
+        // One bank of each behavior takes part in the last round, so that no behavior is left out by chance.
+        let is_guaranteed = round_index == self.rounds && self.banks.participation > 0.0;
+        let mut missing_behaviors: BTreeSet<_> = self
+            .behaviors
+            .iter()
+            .filter(|_| is_guaranteed)
+            .map(|share| share.kind)
+            .collect();
+        participants.retain(|&index| {
+            let behavior = roles[index].behavior;
+            let is_drawn = generator.random_bool(self.banks.participation);
+            (missing_behaviors.remove(&behavior) || is_drawn)
+                && (round_index > 1 || behavior != Behavior::Replay)
+        });
+        let (_, last_send_s) = self.get_send_window();
+        let burst_count =
+            (self.arrival.burst_fraction * participants.len() as f64).round() as usize;
+        let mut arrivals: Vec<_> = (participants.iter().enumerate())
+            .map(|(rank, &index)| {
+                let send_s = self.compute_send_time(rank < burst_count, generator.random());
+                (send_s.min(last_send_s - roles[index].upload_s), index)
+            })
+            .collect();
+        arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
+
+        let honest_roles = participants
+            .iter()
+            .map(|&index| roles[index])
+            .filter(|role| role.behavior.is_honest());
+        let honest_banks: Vec<_> = honest_roles.map(|role| role.bank).collect();
+        // Proofs start in send order, so that early senders on a busy machine do not wait for late ones.
+        let mut turns = vec![None; roles.len()];
+        for (rank, &(send_s, index)) in arrivals.iter().enumerate() {
+            let prove_s = self
+                .compute_proving_start(rank as f64 / arrivals.len() as f64)
+                .min(PROVING_SHARE * send_s);
+            let is_thief =
+                roles[index].behavior == Behavior::StolenProof && !honest_banks.is_empty();
+            let victim = is_thief.then(|| honest_banks[index % honest_banks.len()]);
+            turns[index] = Some(Turn {
+                prove_s,
+                send_s,
+                resend_count: 0,
+                victim,
+            });
+        }
+        self.distribute_resends(&mut turns, roles, &mut generator);
+        turns
+    }
+
+    /// Maps `quantile`, from 0 to 1, to a send time in or before the burst.
+    fn compute_send_time(&self, is_in_burst: bool, quantile: f64) -> f64 {
+        let (first_send_s, last_send_s) = self.get_send_window();
+        let burst_start_s = (last_send_s - self.arrival.burst_window_s).max(first_send_s);
+        let position = match self.arrival.shape {
+            _ if !is_in_burst => return first_send_s + quantile * (burst_start_s - first_send_s),
+            BurstShape::Uniform => quantile,
+            BurstShape::Ramp => quantile.sqrt(),
+            // The exponential distribution, truncated at the start of the window.
+            BurstShape::Spike => 1.0 + (quantile + (1.0 - quantile) * (-10.0f64).exp()).ln() / 10.0,
+        };
+        burst_start_s + position * (last_send_s - burst_start_s)
+    }
+
+    /// The same banks are the busiest in every round.
+    fn distribute_resends(
+        &self,
+        turns: &mut [Option<Turn>],
+        roles: &[BankRole],
+        generator: &mut ChaCha8Rng,
+    ) {
+        let mut senders = self.shuffle_indices(&mut self.create_generator("resends", 0));
+        senders.retain(|&index| {
+            turns[index].is_some() && roles[index].behavior != Behavior::CommitOnly
+        });
+        let weights =
+            (1..=senders.len()).map(|rank| (rank as f64).powf(-self.retries.zipf_exponent));
+        let Ok(ranks) = WeightedIndex::new(weights) else {
+            return;
+        };
+        for rank in generator
+            .sample_iter(ranks)
+            .take(self.retries.extra_requests as usize)
+        {
+            turns[senders[rank]]
+                .as_mut()
+                .expect("senders have turns")
+                .resend_count += 1;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The ranges of a workload's values.
+
+use std::{fmt::Debug, ops::RangeInclusive};
+
+use anyhow::{Context, ensure};
+use proofgate_checker::{Behavior, FaultAction};
+use proofgate_core::BankId;
+
+use super::{Fault, FaultTarget, Topology, Workload, schedule::BankRole};
+
+const MAX_SECONDS: f64 = 7.0 * 86_400.0;
+
+/// NaN is outside every range.
+fn check_range<T: PartialOrd + Debug>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> anyhow::Result<()> {
+    ensure!(
+        range.contains(&value),
+        "{key} is {value:?}; expected {:?} to {:?}",
+        range.start(),
+        range.end()
+    );
+    Ok(())
+}
+
+impl Topology {
+    /// Checks the numbers of nodes and threads.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            [3, 5, 7].contains(&self.coordinators),
+            "coordinators is {}; expected 3, 5 or 7",
+            self.coordinators
+        );
+        check_range("verifiers", self.verifiers, 0..=256)?;
+        check_range("threads_per_verifier", self.threads_per_verifier, 1..=1_024)?;
+        check_range("ingest_nodes", self.ingest_nodes, 0..=256)?;
+        Ok(())
+    }
+}
+
+impl Workload {
+    /// Checks every value. The error names the key.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let Self {
+            cluster,
+            round,
+            banks,
+            arrival,
+            retries,
+            ..
+        } = self;
+        check_range("rounds", self.rounds, 1..=1_000_000)?;
+        cluster.validate()?;
+        check_range("round.dimension", round.dimension, 1..=1 << 22)?;
+        check_range("round.coordinate_bound", round.coordinate_bound, 1..=32_767)?;
+        check_range("round.l2_bound", round.l2_bound, 1..=3_037_000_499)?;
+        check_range("round.duration_s", round.duration_s, 0.1..=MAX_SECONDS)?;
+        check_range(
+            "round.min_participants",
+            round.min_participants,
+            1..=1_000_000,
+        )?;
+        check_range("banks.count", banks.count, 1..=1_000_000)?;
+        check_range("banks.processes", banks.processes.unwrap_or(1), 1..=10_000)?;
+        check_range("banks.participation", banks.participation, 0.0..=1.0)?;
+        check_range("arrival.burst_fraction", arrival.burst_fraction, 0.0..=1.0)?;
+        check_range(
+            "arrival.burst_window_s",
+            arrival.burst_window_s,
+            0.0..=MAX_SECONDS,
+        )?;
+        check_range("arrival.margin_s", arrival.margin_s, 0.0..=MAX_SECONDS)?;
+        ensure!(
+            arrival.margin_s < round.duration_s,
+            "arrival.margin_s is {}; expected less than round.duration_s, {}",
+            arrival.margin_s,
+            round.duration_s
+        );
+        check_range(
+            "retries.extra_requests",
+            retries.extra_requests,
+            0..=10_000_000,
+        )?;
+        check_range("retries.zipf_exponent", retries.zipf_exponent, 0.0..=100.0)?;
+        self.validate_behaviors()?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            self.validate_fault(fault)
+                .with_context(|| format!("fault {}", index + 1))?;
+        }
+        self.to_settings().validate().map_err(anyhow::Error::msg)
+    }
+
+    fn validate_behaviors(&self) -> anyhow::Result<()> {
+        for share in &self.behaviors {
+            check_range("behavior.fraction", share.fraction, 0.0..=1.0)?;
+            ensure!(
+                share.kind != Behavior::OtherInvalid,
+                "behavior.kind other_invalid cannot be simulated"
+            );
+            self.describe_update(
+                BankRole {
+                    bank: BankId(1),
+                    behavior: share.kind,
+                    upload_s: 0.0,
+                },
+                1,
+                0,
+            )
+            .validate()?;
+            if let Some(duration_s) = share.duration_s {
+                ensure!(
+                    share.kind == Behavior::SlowUpload,
+                    "behavior.duration_s applies to kind slow_upload only"
+                );
+                check_range("behavior.duration_s", duration_s, 0.0..=MAX_SECONDS)?;
+            }
+        }
+        let (covered_count, bank_count) = (
+            self.behaviors
+                .iter()
+                .map(|share| share.count_banks(self.banks.count))
+                .sum::<usize>(),
+            self.banks.count,
+        );
+        ensure!(
+            covered_count <= bank_count as usize,
+            "the behaviors take {covered_count} banks, but banks.count is {bank_count}"
+        );
+        Ok(())
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {
+        ensure!(
+            fault.action != FaultAction::Degrade,
+            "action degrade cannot be simulated"
+        );
+        check_range("round", fault.round, 1..=self.rounds)?;
+        check_range("at_s", fault.at_s, -self.round.duration_s..=MAX_SECONDS)?;
+        check_range(
+            "duration_s",
+            fault.duration_s.unwrap_or(0.0),
+            0.0..=MAX_SECONDS,
+        )?;
+        let (candidate_count, candidates) = match fault.target {
+            FaultTarget::Follower => (self.cluster.coordinators - 1, "followers"),
+            FaultTarget::Verifier => (self.cluster.verifiers, "verifiers"),
+            FaultTarget::Ingest if self.cluster.ingest_nodes == 0 => {
+                (self.cluster.coordinators, "ingest roles")
+            }
+            FaultTarget::Ingest => (self.cluster.ingest_nodes, "ingest nodes"),
+            _ => {
+                ensure!(
+                    fault.count.is_none_or(|count| count == 1),
+                    "count applies to the targets follower, verifier and ingest only"
+                );
+                return Ok(());
+            }
+        };
+        let count = fault.count.unwrap_or(1);
+        ensure!(
+            (1..=candidate_count).contains(&count),
+            "count is {count}; the cluster has {candidate_count} {candidates}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! The commands that run a cluster on one machine, simulate banks and measure.
+
+mod bench;
+mod cluster;
+mod demo;
+mod load;
+mod simulate;
+
+use anyhow::Context;
+use clap::Subcommand;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(Subcommand)]
+pub enum LocalCommand {
+    /// Train a fraud classifier on a local consortium with cheaters in it
+    Demo(demo::DemoOptions),
+    #[command(hide = true)]
+    DemoBank(demo::DemoBankOptions),
+    /// Create the keys and files of a test cluster, all in one directory
+    Init(cluster::InitOptions),
+    /// Run a test cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run a workload on a local cluster, and check every promise
+    Simulate(simulate::SimulateOptions),
+    /// Run some of a workload's banks against a cluster that is up
+    Load(load::LoadOptions),
+    /// Open a workload's rounds on a cluster that is up, and record their results
+    RunRounds(load::RunRoundsOptions),
+    /// Search files for a workload's plain updates
+    Scan(simulate::ScanOptions),
+    /// Check recorded histories against every promise
+    Check(simulate::CheckOptions),
+    /// Measure speed on this machine
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
+}
+
+impl LocalCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Demo(options) => options.run(),
+            Self::DemoBank(options) => options.run(),
+            Self::Init(options) => options.run(),
+            Self::Cluster(command) => command.run(),
+            Self::Simulate(options) => options.run(),
+            Self::Load(options) => options.run(),
+            Self::RunRounds(options) => options.run(),
+            Self::Scan(options) => options.run(),
+            Self::Check(options) => options.run(),
+            Self::Bench(command) => command.run(),
+        }
+    }
+}
+
+/// Runs `work`, or drops it and returns `None` on SIGINT or SIGTERM.
+async fn run_until_signal<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    tokio::select! {
+        result = work => result.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    }
+}
+
+/// Runs `work`. A signal is an error.
+async fn run_interruptibly<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    run_until_signal(work)
+        .await?
+        .context("interrupted by a signal")
+}
+
+fn find_binary() -> anyhow::Result<std::path::PathBuf> {
+    std::env::current_exe().context("cannot find the path of this program")
+}
