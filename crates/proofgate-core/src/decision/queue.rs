@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::{Agreement, Verdict};
 use crate::{Principal, Refusal, SubmissionId};
 
-/// A submission is unverifiable after this many verifiers have crashed while leasing nothing else.
-const MAX_SOLO_CRASHES: u32 = 4;
+/// A submission is unverifiable after `CRASHED_NODE_QUORUM` distinct nodes have each crashed
+/// `SOLO_CRASHES_PER_NODE` times while leasing nothing else. One faulty node is never enough.
+const CRASHED_NODE_QUORUM: usize = 2;
+const SOLO_CRASHES_PER_NODE: u32 = 2;
 /// The delay before a submission whose body could not be fetched is leased again.
 const RELEASE_DELAY: Duration = Duration::from_millis(100);
 
@@ -53,9 +55,15 @@ struct Job {
     agreeing_count: usize,
     lease_count: usize,
     not_before: Duration,
-    /// Set once a verifier crashed while it leased this job, which is then leased alone.
-    is_suspect: bool,
-    solo_crash_count: u32,
+    /// The nodes that crashed while they leased this job, which is then leased alone.
+    crashes: BTreeMap<Principal, Crashes>,
+}
+
+#[derive(Debug, Default)]
+struct Crashes {
+    solo_count: u32,
+    /// The expiry of the lease that the latest crash ended. Until then only other nodes get the job.
+    not_before: Duration,
 }
 
 #[derive(Debug)]
@@ -66,9 +74,25 @@ struct Lease {
 }
 
 impl Job {
+    fn is_suspect(&self) -> bool {
+        !self.crashes.is_empty()
+    }
+
+    fn is_unverifiable(&self) -> bool {
+        let crashes = self.crashes.values();
+        crashes
+            .filter(|crashes| crashes.solo_count >= SOLO_CRASHES_PER_NODE)
+            .count()
+            >= CRASHED_NODE_QUORUM
+    }
+
     fn is_available(&self, node: Principal, quorum: usize, now: Duration) -> bool {
         let active = || self.leases.iter().filter(|lease| lease.expiry > now);
         now >= self.not_before
+            && self
+                .crashes
+                .get(&node)
+                .is_none_or(|crashes| now >= crashes.not_before)
             && self.agreeing_count + active().count() < quorum
             && active().all(|lease| lease.node != node)
             && self.verdicts.iter().all(|(voter, _)| *voter != node)
@@ -106,8 +130,7 @@ impl LeaseQueue {
             agreeing_count: 0,
             lease_count: 0,
             not_before: Duration::ZERO,
-            is_suspect: false,
-            solo_crash_count: 0,
+            crashes: BTreeMap::new(),
         });
     }
 
@@ -133,10 +156,11 @@ impl LeaseQueue {
                 .leases
                 .extract_if(.., |lease| lease.node == verifier.node)
             {
-                job.is_suspect = true;
-                job.solo_crash_count += u32::from(lease.is_solo);
+                let crashes = job.crashes.entry(verifier.node).or_default();
+                crashes.solo_count += u32::from(lease.is_solo);
+                crashes.not_before = lease.expiry;
             }
-            if job.solo_crash_count >= MAX_SOLO_CRASHES {
+            if job.is_unverifiable() {
                 let verdict = Verdict::from_refusal(job.submission, Refusal::Unverifiable);
                 unverifiable.push(Agreement {
                     verdict,
@@ -163,7 +187,7 @@ impl LeaseQueue {
         expiry: Duration,
     ) -> Vec<(SubmissionId, usize)> {
         let mut is_solo = false;
-        if self.jobs.values().any(|job| job.is_suspect) {
+        if self.jobs.values().any(Job::is_suspect) {
             let held = || {
                 self.jobs
                     .values()
@@ -173,7 +197,7 @@ impl LeaseQueue {
             is_solo = self
                 .jobs
                 .values()
-                .any(|job| job.is_suspect && job.is_available(node, self.quorum, now));
+                .any(|job| job.is_suspect() && job.is_available(node, self.quorum, now));
             if held().any(|lease| is_solo || lease.is_solo) {
                 return Vec::new();
             }
@@ -182,7 +206,7 @@ impl LeaseQueue {
         let available = self
             .jobs
             .values_mut()
-            .filter(|job| job.is_suspect == is_solo && job.is_available(node, quorum, now));
+            .filter(|job| job.is_suspect() == is_solo && job.is_available(node, quorum, now));
         available
             .take(if is_solo { 1 } else { capacity })
             .map(|job| {
