@@ -187,7 +187,8 @@ impl LeaseQueue {
         expiry: Duration,
     ) -> Vec<(SubmissionId, usize)> {
         let mut is_solo = false;
-        if self.jobs.values().any(Job::is_suspect) {
+        let has_suspect = self.jobs.values().any(Job::is_suspect);
+        if has_suspect {
             let held = || {
                 self.jobs
                     .values()
@@ -207,7 +208,7 @@ impl LeaseQueue {
             .jobs
             .values_mut()
             .filter(|job| job.is_suspect() == is_solo && job.is_available(node, quorum, now));
-        available
+        let leased: Vec<_> = available
             .take(if is_solo { 1 } else { capacity })
             .map(|job| {
                 job.leases.retain(|lease| lease.node != node);
@@ -219,7 +220,15 @@ impl LeaseQueue {
                 job.lease_count += 1;
                 (job.submission, job.lease_count - 1)
             })
-            .collect()
+            .collect();
+        if has_suspect && !leased.is_empty() {
+            // The node has other work now, so its next crash is no evidence against an expired lease.
+            let leases = self.jobs.values_mut().flat_map(|job| &mut job.leases);
+            leases
+                .filter(|lease| lease.node == node && lease.expiry <= now)
+                .for_each(|lease| lease.is_solo = false);
+        }
+        leased
     }
 
     /// Ends the lease of `node` on `submission` without a verdict.
