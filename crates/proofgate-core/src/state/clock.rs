@@ -10,7 +10,7 @@ pub const MAX_TICK_MS: u64 = 600;
 /// The slowest upload, in bytes per second, for which the body window is long enough.
 pub const MIN_UPLOAD_RATE: u64 = 500_000;
 const BASE_BODY_WINDOW_MS: u64 = 4_000;
-/// The longest that a backlog of uploads may pause the body window.
+/// The most round time for which a backlog of uploads or slow ticks may delay the body window.
 const MAX_BACKLOG_MS: u64 = 600_000;
 
 /// The time of one round.
@@ -90,11 +90,15 @@ impl RoundClock {
     /// Advances the body window of a closed round, and returns whether it has run out.
     pub(super) fn tick_after_deadline(&mut self, tick: Tick) -> bool {
         let elapsed_ms = tick.elapsed_ms.min(MAX_TICK_MS);
+        let is_gap = tick.elapsed_ms > MAX_TICK_MS;
         let is_backlog = tick.uploads == UploadCondition::Backlog || tick.disturbance.is_some();
-        if tick.elapsed_ms > MAX_TICK_MS || tick.uploads == UploadCondition::Unavailable {
+        if tick.uploads == UploadCondition::Unavailable {
             self.restart_body_window();
-        } else if is_backlog && self.backlog_ms < MAX_BACKLOG_MS {
+        } else if (is_gap || is_backlog) && self.backlog_ms < MAX_BACKLOG_MS {
             self.backlog_ms += elapsed_ms;
+            if is_gap {
+                self.restart_body_window();
+            }
         } else {
             self.body_elapsed_ms += elapsed_ms;
         }
