@@ -160,12 +160,13 @@ impl ClusterState {
 }
 
 fn check_open(round: &Round) -> Result<(), Refusal> {
-    if round.phase == Phase::Open {
-        Ok(())
-    } else {
-        Err(Refusal::Late {
-            round: round.get_number(),
-        })
+    let number = round.get_number();
+    match round.phase {
+        Phase::Open => Ok(()),
+        Phase::Aborted if round.clock.get_remaining_ms() > 0 => {
+            Err(Refusal::RoundAborted { round: number })
+        }
+        _ => Err(Refusal::Late { round: number }),
     }
 }
 
