@@ -251,7 +251,14 @@ impl ClusterState {
 
     fn revoke(&mut self, principal: Principal, changes: &mut Changes) -> Result<(), String> {
         if principal.role == Role::Coordinator {
-            let members = &self.committees.get_latest().members;
+            let next_committee = self
+                .next_committee
+                .as_ref()
+                .map(|next| &next.statement.members);
+            let mut committees = [&self.committees.get_latest().members]
+                .into_iter()
+                .chain(&self.next_members)
+                .chain(next_committee);
             let is_left = |member: &&Member| {
                 member.id.0 != principal.id
                     && !self
@@ -260,7 +267,8 @@ impl ClusterState {
                         .revoked_principals
                         .contains(&member.id.into())
             };
-            if members.iter().filter(is_left).count() <= members.len() / 2 {
+            if committees.any(|members| members.iter().filter(is_left).count() <= members.len() / 2)
+            {
                 return Err(format!(
                     "revoking {principal} would leave no majority of coordinators"
                 ));
