@@ -250,7 +250,7 @@ impl Ledger {
                         None => attempt.holders.push(holder),
                     }
                 }
-                if !had_body {
+                if !had_body && !attempt.holders.is_empty() {
                     self.stored.push(id);
                 }
             }

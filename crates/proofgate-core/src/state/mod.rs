@@ -129,7 +129,16 @@ impl ClusterState {
             Command::Submit { header, commitment } => {
                 self.apply_header(header, commitment, changes)
             }
-            Command::Round(number, command) => {
+            Command::Round(number, mut command) => {
+                // A report may reach the log after the revocation of a node that it names.
+                if let RoundCommand::Body {
+                    report: BodyReport::Stored(holders),
+                    ..
+                } = &mut command
+                {
+                    let revoked = &self.roster.exclusions.revoked_principals;
+                    holders.retain(|holder| !revoked.contains(&holder.node));
+                }
                 if let Some(round) = self
                     .round
                     .as_mut()
