@@ -43,6 +43,19 @@ impl OptimizerState {
         self.get_vector_count() == 0
     }
 
+    /// Checks that the state is empty, or belongs to a model with `dimension` trained coordinates.
+    pub fn check_dimension(&self, dimension: usize) -> Result<(), ModelError> {
+        let value_count = (self.as_bytes().len() - HEADER_LENGTH) / size_of::<f32>();
+        match value_count.checked_div(self.get_vector_count().into()) {
+            Some(actual) if actual != dimension => Err(ModelError::DimensionMismatch {
+                subject: "optimizer state",
+                expected: dimension,
+                actual,
+            }),
+            _ => Ok(()),
+        }
+    }
+
     fn get_vector_count(&self) -> u8 {
         self.as_bytes()[PREFIX.len()]
     }
@@ -56,20 +69,12 @@ impl OptimizerState {
         modify: impl FnOnce(&mut [[u8; 4]]) -> T,
     ) -> Result<(T, Self), ModelError> {
         let mut encoding = if self.get_vector_count() == vector_count {
+            self.check_dimension(dimension)?;
             self.as_bytes().to_vec()
         } else {
             encode_zeros(vector_count, dimension)
         };
         let values = encoding[HEADER_LENGTH..].as_chunks_mut().0;
-        if let Some(actual) = values.len().checked_div(vector_count.into())
-            && actual != dimension
-        {
-            return Err(ModelError::DimensionMismatch {
-                subject: "optimizer state",
-                expected: dimension,
-                actual,
-            });
-        }
         Ok((modify(values), Self(HashedBytes::new(encoding))))
     }
 }

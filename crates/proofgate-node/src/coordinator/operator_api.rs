@@ -43,9 +43,10 @@ async fn load_model(
 ) -> Result<Result<(), String>, Status> {
     let (model, optimizer_state) = (request.model.clone(), request.optimizer_state.clone());
     let decode = move || {
-        OptimizerState::decode(optimizer_state)
-            .and(Model::decode(model))
-            .map(|model| model.dimension() as u64)
+        let dimension = Model::decode(model)?.dimension();
+        OptimizerState::decode(optimizer_state)?
+            .check_dimension(dimension)
+            .map(|()| dimension as u64)
     };
     let dimension = match run_blocking(decode).await {
         Ok(dimension) => dimension,
