@@ -39,7 +39,7 @@ impl Node {
             role.as_str()
         );
         let client = Client::new(&identity, config.proxy.as_deref());
-        let monitor = Arc::new(Monitor::new(principal));
+        let monitor = Arc::new(Monitor::new(&identity));
         Ok(Arc::new(Self {
             config,
             consortium,
@@ -65,6 +65,7 @@ impl Node {
         if let Some(address) = self.config.monitor_address {
             tasks.spawn_fallible(crate::monitor::serve(address, self.monitor.clone()));
         }
+        tasks.spawn(self.monitor.clone().watch_certificate_expiry());
         tracing::info!(node = %self.principal, "started");
         let (mut terminate, mut interrupt) = (
             signal(SignalKind::terminate())?,

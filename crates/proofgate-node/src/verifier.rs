@@ -209,6 +209,11 @@ impl Verifier {
     }
 
     fn verify_work(&self, work: &Work) -> ReportVerdicts {
+        let _timer = self
+            .node
+            .monitor
+            .metrics
+            .time_verification(work.proofs.len());
         if self.node.principal.role == Role::Coordinator {
             // On Linux this lowers only the calling thread, so the stand-in's heartbeats stay on time.
             _ = rustix::process::setpriority_process(None, STAND_IN_NICENESS);

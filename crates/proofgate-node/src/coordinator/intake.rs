@@ -98,12 +98,14 @@ pub(super) async fn handle_submit(
     let is_known = Principal::from(id.bank) == peer.principal
         && find_attempt(&coordinator.applied.read(), round, id).is_some();
     if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
+        coordinator.node.monitor.metrics.record_refusal(&refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
     loop {
         let changed = coordinator.applied.watch_bank(id.bank);
         let progress = coordinator.get_progress(round, id)?;
         if !matches!(progress, Progress::Pending) || timeout_at(wait_end, changed).await.is_err() {
+            coordinator.node.monitor.metrics.record_progress(&progress);
             return Ok(progress);
         }
     }
@@ -154,6 +156,7 @@ impl Coordinator {
         id: SubmissionId,
     ) -> Result<Result<(), Refusal>, Status> {
         let (_in_flight, start) = (self.intake.headers_in_flight.read().await, Instant::now());
+        let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
         let checked = check_signer(&header, id.bank, peer).and_then(|()| match &commitment {
             Some(commitment) if commitment.statement.round != round => {

@@ -67,6 +67,7 @@ pub(super) async fn handle_upload(
     // A received body is stored even if the bank disconnects.
     let monitored = ingest.clone();
     let store = async move {
+        let _timer = ingest.node.monitor.metrics.time_store(length);
         if let Err(refusal) = check_body(&bodies, &header, &body).await {
             return Err(ingest.report_mismatch(&header, refusal).await);
         }

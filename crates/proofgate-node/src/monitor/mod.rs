@@ -1,38 +1,62 @@
-//! Metrics, alarms and health of one node.
+//! Metrics, alarms and health of one node. `docs/monitoring.md` lists them.
+
+mod metrics;
+mod server;
+mod status_metrics;
 
 use std::{
     collections::BTreeMap,
-    net::SocketAddr,
+    convert::Infallible,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
 use proofgate_core::Principal;
 use proofgate_proto::status::{Alarm, ClusterStatus};
+use proofgate_transport::Identity;
+use serde::Serialize;
+
+use self::metrics::Metrics;
+pub(crate) use self::server::serve;
 
 /// An alarm stays raised for this long after its latest occurrence.
 const ALARM_DURATION: Duration = Duration::from_secs(900);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 86_400);
 
 type StatusSource = Box<dyn Fn() -> Option<ClusterStatus> + Send + Sync>;
 
 pub(crate) struct Monitor {
-    node: Principal,
+    identity: Identity,
     alarms: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_connected: AtomicBool,
+    pub metrics: Metrics,
     /// Set on coordinators.
     pub status_source: OnceLock<StatusSource>,
 }
 
+/// The contents of `/status.json`.
+#[derive(Serialize)]
+struct NodeReport {
+    node: Principal,
+    is_ready: bool,
+    /// On a coordinator, those of all nodes.
+    alarms: Vec<Alarm>,
+    /// Only a coordinator has a view of the cluster.
+    cluster: Option<ClusterStatus>,
+}
+
 impl Monitor {
-    pub fn new(node: Principal) -> Self {
+    pub fn new(identity: &Identity) -> Self {
         Self {
-            node,
+            identity: identity.clone(),
             alarms: Mutex::default(),
             is_connected: AtomicBool::new(false),
+            metrics: Metrics::new(),
             status_source: OnceLock::new(),
         }
     }
@@ -49,7 +73,7 @@ impl Monitor {
         alarms
             .iter()
             .map(|(kind, (_, message))| Alarm {
-                node: self.node,
+                node: self.identity.principal(),
                 kind: (*kind).to_owned(),
                 message: message.clone(),
             })
@@ -60,9 +84,37 @@ impl Monitor {
     pub fn set_connected(&self, is_connected: bool) {
         self.is_connected.store(is_connected, Ordering::Relaxed);
     }
-}
 
-/// Serves the monitor on `address`.
-pub(crate) async fn serve(_address: SocketAddr, _monitor: Arc<Monitor>) -> anyhow::Result<()> {
-    std::future::pending().await
+    /// Raises an alarm while the node's certificate is about to expire.
+    pub async fn watch_certificate_expiry(self: Arc<Self>) -> Infallible {
+        loop {
+            let expiry = self.identity.certificate_expiry();
+            let validity = expiry.duration_since(SystemTime::now()).unwrap_or_default();
+            if validity < EXPIRY_WARNING_PERIOD {
+                let message = format!(
+                    "the certificate expires in {} hours",
+                    validity.as_secs() / 3_600
+                );
+                self.raise_alarm("certificate_expiring", message);
+            }
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn build_report(&self) -> NodeReport {
+        let cluster = self.status_source.get().and_then(|get_status| get_status());
+        let (is_ready, alarms) = match &cluster {
+            Some(cluster) => (cluster.is_ready, cluster.alarms.clone()),
+            None => (
+                self.is_connected.load(Ordering::Relaxed),
+                self.list_alarms(),
+            ),
+        };
+        NodeReport {
+            node: self.identity.principal(),
+            is_ready,
+            alarms,
+            cluster,
+        }
+    }
 }

@@ -1,0 +1,119 @@
+//! The counters and histograms of one node's own work.
+
+use std::time::Instant;
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        family::Family,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+use proofgate_core::{Outcome, Refusal};
+use proofgate_proto::bank::Progress;
+
+pub(crate) struct Metrics {
+    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
+    header_seconds: Histogram,
+    upload_bytes: Counter,
+    store_seconds: Histogram,
+    proofs: Counter,
+    verification_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(super) fn new() -> Self {
+        // From 1 ms to 65 s.
+        let create_histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 17));
+        Self {
+            outcomes: Family::default(),
+            header_seconds: create_histogram(),
+            upload_bytes: Counter::default(),
+            store_seconds: create_histogram(),
+            proofs: Counter::default(),
+            verification_seconds: create_histogram(),
+        }
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register(
+            "outcomes",
+            "Final answers to submissions, resends included",
+            self.outcomes.clone(),
+        );
+        registry.register(
+            "header_seconds",
+            "Time to log a header",
+            self.header_seconds.clone(),
+        );
+        registry.register(
+            "upload_bytes",
+            "Bytes of the bodies that banks uploaded",
+            self.upload_bytes.clone(),
+        );
+        registry.register(
+            "store_seconds",
+            "Time to make a received body durable on f + 1 nodes",
+            self.store_seconds.clone(),
+        );
+        registry.register(
+            "proofs",
+            "Proofs that this verifier checked",
+            self.proofs.clone(),
+        );
+        registry.register(
+            "verification_seconds",
+            "Time to check one batch of proofs",
+            self.verification_seconds.clone(),
+        );
+    }
+
+    pub fn record_refusal(&self, refusal: &Refusal) {
+        self.outcomes
+            .get_or_create(&[("outcome", refusal.get_reason())])
+            .inc();
+    }
+
+    pub fn record_progress(&self, progress: &Progress) {
+        match progress {
+            Progress::Decided(Outcome::Refused(refusal)) => self.record_refusal(refusal),
+            Progress::Decided(Outcome::Accepted(_)) => {
+                _ = self
+                    .outcomes
+                    .get_or_create(&[("outcome", "accepted")])
+                    .inc()
+            }
+            Progress::NeedsBody(_) | Progress::Pending => {}
+        }
+    }
+
+    pub fn time_header(&self) -> Timer {
+        Timer::start(&self.header_seconds)
+    }
+
+    pub fn time_store(&self, byte_count: usize) -> Timer {
+        self.upload_bytes.inc_by(byte_count as u64);
+        Timer::start(&self.store_seconds)
+    }
+
+    pub fn time_verification(&self, proof_count: usize) -> Timer {
+        self.proofs.inc_by(proof_count as u64);
+        Timer::start(&self.verification_seconds)
+    }
+}
+
+/// Records its own lifetime in a histogram.
+pub(crate) struct Timer(Histogram, Instant);
+
+impl Timer {
+    fn start(histogram: &Histogram) -> Self {
+        Self(histogram.clone(), Instant::now())
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        self.0.observe(self.1.elapsed().as_secs_f64());
+    }
+}

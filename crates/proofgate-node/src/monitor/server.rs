@@ -1,0 +1,107 @@
+//! The read-only HTTP server of the page, the metrics and the health checks.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use anyhow::Context;
+use axum::{
+    Json, Router,
+    extract::{Request, State},
+    http::{StatusCode, header, uri::Authority},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::{MethodRouter, get},
+};
+
+use super::Monitor;
+
+const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
+    ),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::CACHE_CONTROL, "no-store"),
+];
+
+type MonitorState = State<Arc<Monitor>>;
+
+/// Serves `monitor` on `address`.
+pub(crate) async fn serve(address: SocketAddr, monitor: Arc<Monitor>) -> anyhow::Result<()> {
+    let listener = proofgate_transport::bind(address)
+        .with_context(|| format!("cannot listen on monitor_address {address}"))?;
+    let router = Router::new()
+        .route(
+            "/",
+            serve_file("text/html; charset=utf-8", include_str!("page/index.html")),
+        )
+        .route(
+            "/dashboard.css",
+            serve_file(
+                "text/css; charset=utf-8",
+                include_str!("page/dashboard.css"),
+            ),
+        )
+        .route(
+            "/dashboard.js",
+            serve_file(
+                "text/javascript; charset=utf-8",
+                include_str!("page/dashboard.js"),
+            ),
+        )
+        .route(
+            "/status.json",
+            get(async |State(monitor): MonitorState| Json(monitor.build_report())),
+        )
+        .route(
+            "/metrics",
+            get(async |State(monitor): MonitorState| {
+                (
+                    [(header::CONTENT_TYPE, OPENMETRICS)],
+                    monitor.encode_metrics(),
+                )
+            }),
+        )
+        .route("/healthz", get("alive\n"))
+        .route("/readyz", get(check_readiness))
+        .layer(middleware::from_fn(check_host))
+        .with_state(monitor);
+    Ok(axum::serve(listener, router).await?)
+}
+
+fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<Monitor>> {
+    get(([(header::CONTENT_TYPE, content_type)], text))
+}
+
+async fn check_readiness(State(monitor): MonitorState) -> (StatusCode, &'static str) {
+    match monitor.build_report().is_ready {
+        true => (StatusCode::OK, "ready\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "not ready: no contact with a leader, or not yet a voter\n",
+        ),
+    }
+}
+
+/// Refuses every DNS name but `localhost`. Otherwise a web page whose name its owner rebinds to
+/// this address could read the responses in an operator's browser.
+async fn check_host(request: Request, next: Next) -> Response {
+    let authority = request
+        .headers()
+        .get(header::HOST)
+        .and_then(|value| Authority::try_from(value.as_bytes()).ok());
+    let host = authority.as_ref().map_or("", Authority::host);
+    if host.eq_ignore_ascii_case("localhost")
+        || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    {
+        return (RESPONSE_HEADERS, next.run(request).await).into_response();
+    }
+    (
+        StatusCode::MISDIRECTED_REQUEST,
+        "the Host header must be an IP address or localhost\n",
+    )
+        .into_response()
+}

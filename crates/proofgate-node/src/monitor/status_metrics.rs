@@ -1,0 +1,167 @@
+//! The gauges that a scrape derives from the node's report, so that they agree with the page.
+
+use std::{sync::atomic::AtomicU64, time::SystemTime};
+
+use prometheus_client::{
+    metrics::{
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
+    registry::Registry,
+};
+use proofgate_core::state::Phase;
+use proofgate_proto::status::ClusterStatus;
+
+use super::Monitor;
+
+impl Monitor {
+    /// Returns all metrics in the OpenMetrics text format.
+    pub(super) fn encode_metrics(&self) -> String {
+        let (report, mut registry) = (self.build_report(), Registry::with_prefix("proofgate"));
+        self.metrics.register(&mut registry);
+        let expiry = self
+            .identity
+            .certificate_expiry()
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
+        register_gauges(
+            &mut registry,
+            [
+                (
+                    "ready",
+                    "Whether the node is in contact with a leader and, if a coordinator, votes",
+                    report.is_ready.into(),
+                ),
+                (
+                    "certificate_expiry_timestamp_seconds",
+                    "When the node's certificate expires",
+                    expiry.as_secs_f64(),
+                ),
+            ],
+        );
+        let alarms = report.alarms.into_iter().map(|alarm| {
+            (
+                vec![("node", alarm.node.to_string()), ("kind", alarm.kind)],
+                1,
+            )
+        });
+        register_family(&mut registry, "alarm", "Raised alarms", alarms);
+        if let Some(cluster) = &report.cluster {
+            register_cluster(&mut registry, cluster);
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+}
+
+fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
+    let find_latest = |phase| {
+        cluster
+            .rounds
+            .iter()
+            .find(|round| round.phase == phase)
+            .map_or(0.0, |round| round.round as f64)
+    };
+    register_gauges(
+        registry,
+        [
+            (
+                "leader",
+                "Whether this coordinator leads",
+                (cluster.leader == Some(cluster.coordinator)).into(),
+            ),
+            ("raft_term", "The Raft term", cluster.term as f64),
+            (
+                "raft_applied_index",
+                "The latest applied log entry",
+                cluster.applied_index as f64,
+            ),
+            (
+                "voters",
+                "Coordinators that vote",
+                cluster.voters.len() as f64,
+            ),
+            (
+                "paused",
+                "Whether the opening of rounds is paused",
+                cluster.is_paused.into(),
+            ),
+            ("banks", "Enrolled banks", cluster.bank_count.into()),
+            (
+                "published_round",
+                "The latest retained round that was published, or 0",
+                find_latest(Phase::Published),
+            ),
+            (
+                "aborted_round",
+                "The latest retained round that was aborted, or 0",
+                find_latest(Phase::Aborted),
+            ),
+        ],
+    );
+    let nodes = cluster
+        .nodes
+        .iter()
+        .map(|node| (vec![("node", node.node.to_string())], node.is_up.into()));
+    register_family(
+        registry,
+        "node_up",
+        "Whether the leader has heard from the node recently",
+        nodes,
+    );
+    let Some(round) = cluster.rounds.first() else {
+        return;
+    };
+    register_gauges(
+        registry,
+        [
+            ("round", "The latest opened round", round.round as f64),
+            (
+                "round_remaining_seconds",
+                "Time until its deadline",
+                round.remaining_ms as f64 / 1e3,
+            ),
+            (
+                "round_extension_seconds",
+                "The sum of its extensions",
+                round.extension_ms as f64 / 1e3,
+            ),
+            (
+                "round_pending",
+                "Its on-time submissions that await a body or a decision",
+                round.pending_count.into(),
+            ),
+            (
+                "round_accepted",
+                "Its accepted submissions",
+                round.accepted_count.into(),
+            ),
+        ],
+    );
+    let refusals = round
+        .refusals
+        .iter()
+        .map(|(reason, &count)| (vec![("reason", reason.clone())], count));
+    register_family(registry, "round_refused", "Its logged refusals", refusals);
+}
+
+fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, f64); N]) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_family(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+    samples: impl Iterator<Item = (Vec<(&'static str, String)>, u32)>,
+) {
+    let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for (labels, value) in samples {
+        family.get_or_create(&labels).set(value.into());
+    }
+    registry.register(name, help, family);
+}
