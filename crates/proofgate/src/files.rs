@@ -10,7 +10,6 @@ use std::{
 use anyhow::{Context, ensure};
 
 /// Reads the file at `path`.
-#[allow(dead_code)]
 pub fn read_bytes(path: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

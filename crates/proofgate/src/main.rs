@@ -1,18 +1,30 @@
 //! The `proofgate` command line.
 
+mod audit;
 mod authority;
+mod client_options;
 mod consortium;
+mod export;
 mod files;
 mod identity;
 mod local;
 mod logging;
+mod model;
 mod node;
+mod operator;
 mod output;
 mod runtime;
+mod status;
+mod submit;
 
 use std::{io::Write, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+
+use crate::runtime::run_single_threaded;
+
+/// Distinct from 1, any other error, and from 2, invalid arguments.
+const REFUSAL_EXIT_STATUS: u8 = 3;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +43,21 @@ struct Arguments {
 enum Command {
     #[command(flatten)]
     Local(local::LocalCommand),
+    /// Show the round and, to an operator, the nodes and the alarms
+    Status(status::StatusOptions),
+    /// Download a certified model
+    #[command(subcommand)]
+    Model(model::ModelCommand),
+    /// Prove and submit a bank's trained weights. A refusal has exit status 3
+    Submit(submit::SubmitOptions),
+    /// Verify a receipt
+    #[command(subcommand)]
+    Receipt(audit::ReceiptCommand),
+    /// Check that a round's model follows from its proven updates
+    #[command(subcommand)]
+    Audit(audit::AuditCommand),
+    /// Change the model, the settings, the membership and the rounds
+    Operator(operator::OperatorOptions),
     /// Run the consortium's certificate authority
     #[command(subcommand)]
     Ca(authority::AuthorityCommand),
@@ -47,6 +74,12 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.logging.install_subscriber();
     proofgate_transport::raise_open_file_limit();
     match arguments.command {
+        Command::Status(options) => run_single_threaded(options.run()),
+        Command::Model(command) => run_single_threaded(command.run()),
+        Command::Submit(options) => run_single_threaded(options.run()),
+        Command::Receipt(command) => command.run(),
+        Command::Audit(command) => run_single_threaded(command.run()),
+        Command::Operator(options) => run_single_threaded(options.run()),
         Command::Ca(command) => command.run(),
         Command::Identity(options) => options.run(),
         Command::Consortium(command) => command.run(),
@@ -60,8 +93,11 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // If stderr is closed too, the exit status is the only report.
-            _ = writeln!(std::io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
+            _ = writeln!(std::io::stderr(), "error: {}", output::format_error(&error));
+            match error.downcast_ref() {
+                Some(proofgate_client::Error::Refused(_)) => ExitCode::from(REFUSAL_EXIT_STATUS),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -1,7 +1,5 @@
 //! The asynchronous runtimes of the commands.
 
-#![allow(dead_code)]
-
 use anyhow::Context;
 use tokio::runtime::Builder;
 

@@ -1,0 +1,164 @@
+//! Fetches audit bundles, and verifies bundles and receipts offline.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::Subcommand;
+use proofgate_client::{
+    audit::{self, AuditBundle, AuditReport},
+    read_receipt,
+};
+use proofgate_core::RoundResult;
+use proofgate_proto::load_consortium;
+
+use crate::{
+    client_options::ClientOptions,
+    files::{read_bytes, write_file},
+    output::{print_json, print_line},
+};
+
+#[derive(Subcommand)]
+pub enum AuditCommand {
+    /// Download the public record of a retained round
+    Fetch {
+        /// The round [default: the latest ended one]
+        #[arg(long)]
+        round: Option<u64>,
+        /// Include every participant's proof. The round must have run with retain_proofs = true
+        #[arg(long)]
+        proofs: bool,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Verify a bundle, and the proofs in it, without a network or an identity
+    Verify {
+        /// A file from `audit fetch`
+        bundle: PathBuf,
+        /// Also check that the update of this receipt is included exactly once
+        #[arg(long, value_name = "FILE")]
+        receipt: Option<PathBuf>,
+        /// The cluster's root of trust
+        #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
+        consortium: PathBuf,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ReceiptCommand {
+    /// Verify a receipt without a network, against the coordinators that this bank or operator knows
+    Verify {
+        /// A receipt file
+        receipt: PathBuf,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+}
+
+impl AuditCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Fetch {
+                round,
+                proofs,
+                output,
+                client,
+            } => {
+                let bundle = client
+                    .open_session()?
+                    .fetch_audit_bundle(round, proofs)
+                    .await?;
+                write_file(&output, bundle.encode())?;
+                print_line(format_args!(
+                    "wrote the bundle of round {} to {}",
+                    bundle.announcement.statement.round,
+                    output.display()
+                ))
+            }
+            Self::Verify {
+                bundle,
+                receipt,
+                consortium,
+                json,
+            } => {
+                let report = verify_bundle(&bundle, receipt.as_deref(), &consortium)?;
+                if json {
+                    print_json(&report)
+                } else {
+                    print_report(&report)
+                }
+            }
+        }
+    }
+}
+
+fn verify_bundle(
+    path: &Path,
+    receipt: Option<&Path>,
+    consortium: &Path,
+) -> anyhow::Result<AuditReport> {
+    let consortium = load_consortium(consortium)?;
+    let receipt = receipt
+        .map(read_receipt)
+        .transpose()?
+        .map(|accepted| accepted.receipt);
+    AuditBundle::decode(&read_bytes(path)?)
+        .and_then(|bundle| audit::verify(&consortium, &bundle, receipt.as_ref()))
+        .with_context(|| format!("the audit of {} failed", path.display()))
+}
+
+fn print_report(report: &AuditReport) -> anyhow::Result<()> {
+    let AuditReport {
+        round, model_hash, ..
+    } = report;
+    print_line(format_args!(
+        "verified: the chain of certificates up to round {round}"
+    ))?;
+    let participant_count = match &report.result {
+        RoundResult::Published(publication) => publication.participant_count,
+        RoundResult::Aborted(reason) => {
+            return print_line(format_args!(
+                "verified: the round left model {model_hash} unchanged, because {reason}"
+            ));
+        }
+    };
+    print_line(format_args!(
+        "verified: the commitments of {participant_count} banks open to the aggregate"
+    ))?;
+    print_line(format_args!(
+        "verified: model {model_hash} follows from the aggregate"
+    ))?;
+    match report.included_bank {
+        Some(bank) => print_line(format_args!(
+            "verified: the receipted update of bank {bank} is included exactly once"
+        )),
+        None => print_line("not checked: the inclusion of an update (no --receipt)"),
+    }?;
+    match report.verified_proof_count {
+        0 => print_line("not checked: the proofs (the bundle was fetched without --proofs)"),
+        count => print_line(format_args!("verified: the bounds in {count} proofs")),
+    }
+}
+
+impl ReceiptCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self::Verify {
+            receipt: path,
+            client,
+        } = self;
+        let receipt = read_receipt(&path)?.receipt;
+        receipt
+            .verify(&client.open_session()?.get_committees())
+            .with_context(|| format!("{} is not a valid receipt", path.display()))?;
+        let (round, acceptance) = (receipt.get_round(), receipt.acceptance);
+        print_line(format_args!(
+            "verified: a majority of coordinators accepted submission {} of bank {} in round {round}",
+            acceptance.submission, acceptance.bank
+        ))
+    }
+}

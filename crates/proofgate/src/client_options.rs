@@ -1,0 +1,36 @@
+//! The options of the commands that act as a bank or an operator.
+
+use std::{path::PathBuf, time::Duration};
+
+use clap::Args;
+use proofgate_client::{ClientConfig, Session};
+
+/// The request timeout without a configuration file. It is short because a person is waiting.
+const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ClientOptions {
+    /// A bank's or an operator's configuration file. Without one, consortium.toml, identity/ and state/ are in the current directory
+    #[arg(long, global = true, env = "PROOFGATE_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The longest time without an answer from any node [default: the file's timeouts.request, or 30s]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+impl ClientOptions {
+    pub fn load_config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = ClientConfig::default();
+        config.timeouts.request = INTERACTIVE_TIMEOUT;
+        if let Some(path) = &self.config {
+            config = ClientConfig::load(path)?;
+        }
+        config.timeouts.request = self.timeout.unwrap_or(config.timeouts.request);
+        Ok(config)
+    }
+
+    pub fn open_session(&self) -> anyhow::Result<Session> {
+        Ok(Session::open(&self.load_config()?)?)
+    }
+}

@@ -1,0 +1,296 @@
+//! The operator's commands.
+
+use std::{
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use proofgate_client::Operator;
+use proofgate_core::{
+    BankId, CoordinatorId, Digest, Principal, PublicKey, Role,
+    state::{Operation, OperationRecord, Roster},
+};
+use proofgate_model::{Model, OptimizerState};
+use proofgate_proto::read_toml;
+
+use crate::{
+    client_options::ClientOptions,
+    export::export_cluster,
+    files::{expand_directories, read_bytes},
+    identity::read_subject,
+    output::{print_json, print_line},
+};
+
+#[derive(Args)]
+pub struct OperatorOptions {
+    #[command(subcommand)]
+    command: OperatorCommand,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Subcommand)]
+enum OperatorCommand {
+    /// Set the initial model, before round 1
+    LoadModel(LoadModelOptions),
+    #[command(flatten)]
+    Action(Action),
+    /// Print the next round's settings, as a file for `configure`
+    Settings,
+    /// Print the enrolled banks, the revocations and the drained nodes
+    Roster {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print every operator action with its time and its operator, oldest first
+    Log {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Save the certificate chain, the retained models, the settings, the roster and the log
+    Export {
+        /// The directory to write. Models that it already has are not fetched again
+        #[arg(long, value_name = "DIRECTORY")]
+        output: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct LoadModelOptions {
+    /// A safetensors file
+    model: PathBuf,
+    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors and running statistics are always excluded
+    #[arg(long = "exclude", value_name = "PATTERN")]
+    excluded_patterns: Vec<String>,
+    /// The optimizer state to continue from, as `export` writes it
+    #[arg(long, value_name = "FILE")]
+    optimizer_state: Option<PathBuf>,
+}
+
+/// The commands that map to one [`Operation`].
+#[derive(Subcommand)]
+enum Action {
+    /// Replace all settings, from the next round on. A missing key takes its default
+    Configure {
+        /// A TOML file, such as the output of `settings`
+        settings: PathBuf,
+    },
+    /// Add banks, from the next round on; one invalid certificate refuses all
+    Enroll {
+        /// The banks' certificates, or directories of .crt files
+        #[arg(required = true)]
+        certificates: Vec<PathBuf>,
+    },
+    /// Replace a bank's key at once, and revoke the old key
+    RotateKey {
+        /// The bank's certificate for its new key
+        certificate: PathBuf,
+    },
+    /// Lock out a bank, a node or an operator, at once and permanently
+    Revoke {
+        /// Such as bank-17 or verifier-2
+        principal: Principal,
+    },
+    /// Stop giving new work to a node
+    Drain {
+        /// Such as ingest-1 or verifier-2
+        node: Principal,
+    },
+    /// End a drain
+    Undrain {
+        /// Such as ingest-1 or verifier-2
+        node: Principal,
+    },
+    /// Replace a coordinator once the current round has ended
+    ReplaceCoordinator {
+        /// The coordinator that leaves, such as coordinator-2
+        old: Principal,
+        /// The new coordinator's output of `identity describe-coordinator`
+        #[arg(long = "with", value_name = "FILE")]
+        description: PathBuf,
+    },
+    /// Open no further round; the current one runs to its end
+    Pause,
+    /// Open rounds
+    Resume {
+        /// Pause again after opening this many rounds
+        #[arg(long = "rounds", value_name = "COUNT")]
+        round_limit: Option<NonZeroU64>,
+    },
+    /// End a round without applying it, which voids its receipts
+    Abort {
+        /// The number of the round in progress
+        round: u64,
+        /// The reason, which every bank reads in the round's certificate
+        #[arg(long)]
+        reason: String,
+    },
+}
+
+impl OperatorOptions {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let operator = Operator::from_session(self.client.open_session()?)?;
+        match self.command {
+            OperatorCommand::LoadModel(options) => options.load_model(&operator).await,
+            OperatorCommand::Action(action) => {
+                let operation = action.into_operation()?;
+                operator.operate(operation.clone()).await?;
+                match operation {
+                    Operation::Enroll(banks) => {
+                        print_line(format_args!("done: enroll {} banks", banks.len()))
+                    }
+                    Operation::Configure(_) => {
+                        print_line("done: configure, from the next round on")
+                    }
+                    operation => print_line(format_args!("done: {operation}")),
+                }
+            }
+            OperatorCommand::Settings => print_line(
+                toml::to_string(&operator.get_administration().await?.settings)?.trim_end(),
+            ),
+            OperatorCommand::Roster { json } => {
+                let roster = operator.get_administration().await?.roster;
+                if json {
+                    print_json(&roster)
+                } else {
+                    print_roster(&roster)
+                }
+            }
+            OperatorCommand::Log { json } => {
+                let records = operator.get_administration().await?.operations;
+                if json {
+                    print_json(&records)
+                } else {
+                    records.iter().try_for_each(|record| print_record(record))
+                }
+            }
+            OperatorCommand::Export { output } => export_cluster(&operator, &output).await,
+        }
+    }
+}
+
+impl LoadModelOptions {
+    async fn load_model(&self, operator: &Operator) -> anyhow::Result<()> {
+        let model = Model::import(&read_bytes(&self.model)?, &self.excluded_patterns)
+            .with_context(|| self.model.display().to_string())?;
+        let optimizer_state = match &self.optimizer_state {
+            Some(path) => OptimizerState::decode(read_bytes(path)?.into())
+                .with_context(|| path.display().to_string())?,
+            None => OptimizerState::default(),
+        };
+        operator.load_model(&model, &optimizer_state).await?;
+        print_line(format_args!(
+            "done: load model {} with {} trained parameters",
+            Digest(model.hash()),
+            model.dimension()
+        ))?;
+        let tensors = model.tensors();
+        let mut excluded = tensors
+            .iter()
+            .filter(|tensor| !model.is_trained(&tensor.name));
+        excluded.try_for_each(|tensor| {
+            print_line(format_args!("excluded from training: {:?}", tensor.name))
+        })
+    }
+}
+
+impl Action {
+    fn into_operation(self) -> anyhow::Result<Operation> {
+        Ok(match self {
+            Self::Configure { settings } => Operation::Configure(read_toml(&settings)?),
+            Self::Enroll { certificates } => {
+                let paths = expand_directories(&certificates, "crt")?;
+                Operation::Enroll(
+                    paths
+                        .iter()
+                        .map(|path| read_bank_key(path))
+                        .collect::<Result<_, _>>()?,
+                )
+            }
+            Self::RotateKey { certificate } => {
+                read_bank_key(&certificate).map(|(bank, key)| Operation::RotateKey(bank, key))?
+            }
+            Self::Revoke { principal } => Operation::Revoke(principal),
+            Self::Drain { node } => Operation::Drain(node),
+            Self::Undrain { node } => Operation::Undrain(node),
+            Self::ReplaceCoordinator { old, description } => {
+                ensure!(
+                    old.role == Role::Coordinator,
+                    "expected a coordinator, found {old}"
+                );
+                Operation::ReplaceCoordinator {
+                    old: CoordinatorId(old.id),
+                    new: read_toml(&description)?,
+                }
+            }
+            Self::Pause => Operation::Pause,
+            Self::Resume { round_limit } => Operation::Resume {
+                round_limit: round_limit.map(u64::from),
+            },
+            Self::Abort { round, reason } => Operation::Abort { round, reason },
+        })
+    }
+}
+
+fn read_bank_key(certificate: &Path) -> anyhow::Result<(BankId, PublicKey)> {
+    let subject = read_subject(certificate)?;
+    ensure!(
+        subject.principal.role == Role::Bank,
+        "{}: expected the certificate of a bank, found {}",
+        certificate.display(),
+        subject.principal
+    );
+    Ok((BankId(subject.principal.id), subject.public_key))
+}
+
+fn print_roster(roster: &Roster) -> anyhow::Result<()> {
+    let exclusions = &roster.exclusions;
+    let banks = roster.banks.iter().map(|(bank, enrollment)| {
+        format!(
+            "enrolled bank-{bank} with key {} from round {}",
+            enrollment.key, enrollment.first_round
+        )
+    });
+    banks
+        .chain(
+            exclusions
+                .revoked_keys
+                .iter()
+                .map(|key| format!("revoked key {key}")),
+        )
+        .chain(
+            exclusions
+                .revoked_principals
+                .iter()
+                .map(|principal| format!("revoked {principal}")),
+        )
+        .chain(
+            exclusions
+                .drained_nodes
+                .iter()
+                .map(|node| format!("drained {node}")),
+        )
+        .try_for_each(print_line)
+}
+
+fn print_record(record: &OperationRecord) -> anyhow::Result<()> {
+    // The end of the year 9999, after which RFC 3339 has no notation.
+    const MAX_UNIX_TIME_S: u64 = 253_402_300_799;
+    let time =
+        SystemTime::UNIX_EPOCH + Duration::from_secs(record.unix_time_s.min(MAX_UNIX_TIME_S));
+    let refusal = record
+        .error
+        .as_ref()
+        .map_or(String::new(), |error| format!(" (refused: {error})"));
+    print_line(format_args!(
+        "{} {} {}{refusal}",
+        humantime::format_rfc3339_seconds(time),
+        record.operator,
+        record.description
+    ))
+}

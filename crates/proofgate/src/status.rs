@@ -1,0 +1,180 @@
+//! Shows the state of the cluster: all of it to an operator, and the round to a bank.
+
+use std::{fmt::Write, time::Duration};
+
+use clap::Args;
+use proofgate_client::Operator;
+use proofgate_core::{Principal, Role, state::Phase};
+use proofgate_proto::{
+    bank::RoundInfo,
+    status::{ClusterStatus, RoundStatus},
+};
+use serde_json::json;
+
+use crate::{
+    client_options::ClientOptions,
+    output::{print_json, print_line},
+};
+
+const MAX_PRINTED_ROUND_COUNT: usize = 6;
+
+#[derive(Args)]
+pub struct StatusOptions {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+impl StatusOptions {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let session = self.client.open_session()?;
+        if session.get_identity().principal().role == Role::Bank {
+            return self.print_round_info(&session.get_round().await?);
+        }
+        let status = Operator::from_session(session)?.get_status().await?;
+        if self.json {
+            print_json(&status)
+        } else {
+            print_line(format_cluster(&status)?.trim_end())
+        }
+    }
+
+    fn print_round_info(&self, info: &RoundInfo) -> anyhow::Result<()> {
+        let latest = info
+            .latest_certificate
+            .as_ref()
+            .map(|certificate| &certificate.statement);
+        if self.json {
+            let current = info.current.as_ref().map(|current| {
+                json!({
+                    "announcement": current.announcement.statement,
+                    "phase": current.phase,
+                    "remaining_ms": current.remaining_ms,
+                    "is_on_roster": current.is_on_roster,
+                })
+            });
+            return print_json(&json!({"current": current, "latest_certificate": latest}));
+        }
+        let Some(current) = &info.current else {
+            return print_line(format_args!(
+                "no round is in progress; {} have ended",
+                latest.map_or(0, |latest| latest.round)
+            ));
+        };
+        let announcement = &current.announcement.statement;
+        print_line(format_args!(
+            "round {}: {}\nmodel {}\nthis bank is {} the round's roster",
+            announcement.round,
+            format_phase(current.phase, current.remaining_ms),
+            announcement.base.model.hash,
+            if current.is_on_roster { "on" } else { "not on" }
+        ))
+    }
+}
+
+fn format_phase(phase: Phase, remaining_ms: u64) -> String {
+    match phase {
+        Phase::Open => format!(
+            "open for {}",
+            humantime::format_duration(Duration::from_secs(remaining_ms.div_ceil(1_000)))
+        ),
+        _ => format!("{phase:?}").to_lowercase(),
+    }
+}
+
+fn format_round(round: &RoundStatus) -> String {
+    let mut parts = vec![
+        format_phase(round.phase, round.remaining_ms),
+        format!("{} accepted", round.accepted_count),
+    ];
+    parts.extend((round.pending_count > 0).then(|| format!("{} pending", round.pending_count)));
+    parts.extend(
+        round
+            .refusals
+            .iter()
+            .map(|(reason, count)| format!("{count} {reason}")),
+    );
+    parts
+        .extend((round.extension_ms > 0).then(|| format!("extended by {} ms", round.extension_ms)));
+    parts.extend(
+        round
+            .abort_reason
+            .as_ref()
+            .map(|reason| format!("because {reason}")),
+    );
+    parts.join(", ")
+}
+
+fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    writeln!(
+        text,
+        "cluster {:.16}, as coordinator-{} sees it in term {}",
+        status.cluster_id, status.coordinator, status.term
+    )?;
+    if !status.is_ready {
+        writeln!(
+            text,
+            "NOT READY: it has no contact with a majority, so this view may be stale"
+        )?;
+    }
+    writeln!(
+        text,
+        "model   {}",
+        status
+            .model_hash
+            .map_or("not loaded".into(), |hash| hash.to_string())
+    )?;
+    writeln!(text, "banks   {}", status.bank_count)?;
+    writeln!(
+        text,
+        "rounds  {}",
+        if status.is_paused {
+            "paused"
+        } else {
+            "running"
+        }
+    )?;
+    for round in status.rounds.iter().take(MAX_PRINTED_ROUND_COUNT) {
+        writeln!(text, "  {:>5}  {}", round.round, format_round(round))?;
+    }
+    writeln!(text, "nodes")?;
+    for node in &status.nodes {
+        let is_node = |&id| Principal::from(id) == node.node;
+        let flags = [
+            (node.is_up, "up"),
+            (!node.is_up, "DOWN"),
+            (status.voters.iter().any(is_node), "voter"),
+            (status.leader.iter().any(is_node), "leader"),
+            (node.is_drained, "drained"),
+        ];
+        let flags: Vec<_> = flags
+            .into_iter()
+            .filter_map(|(is_set, name)| is_set.then_some(name))
+            .collect();
+        let address = node
+            .address
+            .as_deref()
+            .unwrap_or_default()
+            .escape_debug()
+            .to_string();
+        writeln!(
+            text,
+            "  {:<16} {address:<28} {}",
+            node.node,
+            flags.join(", ")
+        )?;
+    }
+    for alarm in &status.alarms {
+        writeln!(
+            text,
+            "ALARM {} on {}: {:?}",
+            alarm.kind.escape_debug(),
+            alarm.node,
+            alarm.message
+        )?;
+    }
+    Ok(text)
+}
