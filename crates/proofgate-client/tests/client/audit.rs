@@ -412,18 +412,18 @@ async fn a_receipt_must_be_valid_and_of_a_published_round() {
 }
 
 #[tokio::test]
-async fn only_the_proofs_reveal_an_accepted_update_outside_the_bounds() {
-    let cluster = Cluster::start(2).await;
+async fn only_the_proofs_reveal_an_accepted_update_over_the_norm_bound() {
+    let cluster = Cluster::start(20).await;
     let (bank, honest_bank) = (cluster.open_bank(BANK.0), cluster.open_bank(0));
     honest_bank
         .submit(
             &honest_bank.await_next_round().await.unwrap(),
-            vec![0_i16; 2],
+            vec![0_i16; 20],
         )
         .await
         .unwrap();
     let (session, context) = (bank.get_session(), cluster.lock_service().get_context());
-    let update = prove_unchecked(&context, BANK.0, &[i32::from(COORDINATE_BOUND) + 1, 0]);
+    let update = prove_unchecked(&context, BANK.0, &[i32::from(COORDINATE_BOUND); 20]);
     session
         .send(
             &Submission::sign(

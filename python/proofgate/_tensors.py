@@ -1,0 +1,64 @@
+"""Converts NumPy arrays and PyTorch tensors to and from row-major little-endian bytes."""
+
+import sys
+from collections.abc import Mapping
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from proofgate.errors import InvalidTensorError
+
+Weights: TypeAlias = Mapping[str, Any]
+"""NumPy arrays or PyTorch tensors by name, such as a `state_dict`."""
+
+_EncodedTensor: TypeAlias = tuple[str, str, tuple[int, ...], bytes]
+
+_NUMPY_DTYPES: dict[str, np.dtype[Any]] = {
+    "BOOL": np.dtype("?"),
+    **{f"F{8 * size}": np.dtype(f"<f{size}") for size in (2, 4, 8)},
+    **{f"I{8 * size}": np.dtype(f"<i{size}") for size in (1, 2, 4, 8)},
+    **{f"U{8 * size}": np.dtype(f"<u{size}") for size in (1, 2, 4, 8)},
+}
+_DTYPE_NAMES = {dtype: name for name, dtype in _NUMPY_DTYPES.items()}
+
+
+def encode_tensors(weights: Weights) -> list[_EncodedTensor]:
+    """Copy each tensor in its own dtype, whatever its strides, byte order or device."""
+    if not isinstance(weights, Mapping):
+        raise TypeError(
+            f"weights is a {type(weights).__name__}; expected a mapping from names to tensors"
+        )
+    tensors = []
+    for name, value in weights.items():
+        try:
+            tensors.append((name, *_encode_tensor(value)))
+        except (TypeError, ValueError, RuntimeError) as error:
+            raise InvalidTensorError(f'tensor "{name}" cannot be read: {error}') from error
+    return tensors
+
+
+def _encode_tensor(value: Any) -> tuple[str, tuple[int, ...], bytes]:
+    # A caller that has a PyTorch tensor has imported torch; no other caller pays for the import.
+    torch = sys.modules.get("torch")
+    if torch is not None and isinstance(value, torch.Tensor):
+        if value.dtype == torch.bfloat16:
+            return "BF16", *_encode_tensor(value.detach().view(torch.int16))[1:]
+        value = value.numpy(force=True)
+    array = np.asarray(value)
+    dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder("<")
+    # JAX and Keras hold bfloat16 in the NumPy extension dtype of ml_dtypes.
+    dtype_name = _DTYPE_NAMES.get(dtype) or {"bfloat16": "BF16"}.get(dtype.name)
+    if dtype_name is None:
+        raise TypeError(f"its dtype is {dtype}; expected a float, an integer or bool")
+    return dtype_name, array.shape, array.astype(dtype, copy=False).tobytes()
+
+
+def decode_tensor(name: str, dtype_name: str, shape: list[int], data: bytearray) -> NDArray[Any]:
+    """Return a writable array over `data`. NumPy has no bfloat16, so that becomes float32."""
+    if dtype_name == "BF16":
+        bits: NDArray[Any] = np.frombuffer(data, "<u2").astype("<u4") << 16
+        return bits.view("<f4").reshape(shape)
+    if dtype_name not in _NUMPY_DTYPES:
+        raise InvalidTensorError(f'tensor "{name}" has dtype {dtype_name}, which NumPy lacks')
+    return np.frombuffer(data, _NUMPY_DTYPES[dtype_name]).reshape(shape)

@@ -1,0 +1,121 @@
+"""A bank and its rounds. Every call blocks, releases the GIL and can be interrupted by Ctrl-C."""
+
+import itertools
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+
+from proofgate import _native
+from proofgate._tensors import Weights, encode_tensors
+from proofgate.model import Model
+
+_logger = logging.getLogger("proofgate")
+
+
+@dataclass(frozen=True)
+class Clipping:
+    """How an update was changed to satisfy the bounds of its round."""
+
+    original_l2_norm: float
+    """The L2 norm of the update before clipping."""
+    l2_scale_factor: float
+    """The factor, from 0 to 1, that was applied to every coordinate."""
+    clipped_coordinate_count: int
+    """The number of coordinates that still exceeded the coordinate bound, and were clamped."""
+
+    @property
+    def is_clipped(self) -> bool:
+        """Whether either bound changed the update."""
+        return self.l2_scale_factor < 1 or self.clipped_coordinate_count > 0
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A verified acceptance. The update is in the next model, unless the round is aborted."""
+
+    round_number: int
+    submission_digest: str
+    path: Path
+    """The file with the coordinators' signatures, for `proofgate audit`."""
+    clipping: Clipping | None
+    """None only if another program quantized this round's submission itself."""
+
+
+@dataclass(frozen=True)
+class RoundEnd:
+    """The verified end of a round."""
+
+    model: Model
+    """The model after the round. An aborted round leaves it unchanged."""
+    participant_count: int
+    """The number of updates in the model; 0 if the round was aborted."""
+    abort_reason: str | None
+    """Why the round was aborted, which voids its receipts; None if it was published."""
+
+
+class Round:
+    """A round that the bank can take part in.
+
+    `model` is the model to train from. `l2_bound` and `coordinate_bound` limit the update, which is
+    the trained weights minus `model`.
+    """
+
+    def __init__(self, native: _native.Round) -> None:
+        self._native = native
+        self._end: RoundEnd | None = None
+        self.number = native.get_number()
+        self.model = Model(native.get_model())
+        self.l2_bound, self.coordinate_bound = native.get_bounds()
+
+    def __repr__(self) -> str:
+        return f"Round(number={self.number}, model={self.model!r})"
+
+    @property
+    def remaining_seconds(self) -> float:
+        """The time until the deadline, which the service may extend."""
+        return self._native.get_remaining_seconds()
+
+    def submit(self, weights: Weights) -> Receipt:
+        """Clip, mask, prove and send the difference between `weights` and `model`.
+
+        A round has one submission per bank: a second call returns the outcome of the first.
+        Raises `InvalidTensorError`, `RefusedError` or `ServiceTimeoutError`.
+        """
+        digest, path, clipping = self._native.submit(encode_tensors(weights))
+        return Receipt(self.number, digest, path, Clipping(*clipping) if clipping else None)
+
+    def await_end(self) -> RoundEnd:
+        """Wait until the round is published or aborted."""
+        if self._end is None:
+            model, participant_count, abort_reason = self._native.await_end()
+            self._end = RoundEnd(Model(model), participant_count, abort_reason)
+        return self._end
+
+
+class Bank:
+    """A member bank, configured by the `bank.toml` at `config_path`."""
+
+    def __init__(self, config_path: str | PathLike[str]) -> None:
+        self._native = _native.Bank(config_path)
+        self.id = self._native.get_id()
+
+    def await_next_round(self) -> Round:
+        """Wait for an open round that this bank has not joined yet.
+
+        A submission that is unfinished, even from a process that crashed, is completed first.
+        """
+        return Round(self._native.await_next_round())
+
+    def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:
+        """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort."""
+        for _ in itertools.count() if round_count is None else range(round_count):
+            training_round = self.await_next_round()
+            yield training_round
+            if (reason := training_round.await_end().abort_reason) is not None:
+                _logger.warning("round %d was aborted: %s", training_round.number, reason)
+
+    def fetch_model(self, round_number: int | None = None) -> Model:
+        """Download the model after `round_number`; by default the latest. 0 is the initial one."""
+        return Model(self._native.fetch_model(round_number))

@@ -1,0 +1,112 @@
+//! A bank and its rounds.
+
+use std::{path::PathBuf, time::Instant};
+
+use proofgate_client::BankConfig;
+use proofgate_core::RoundResult;
+use pyo3::{prelude::*, pybacked::PyBackedBytes};
+
+use crate::{
+    errors::convert_error,
+    model::{Model, Tensor, view_tensors},
+    runtime::run_call,
+};
+
+/// The submission digest, the receipt file, and the fields of the clip report.
+type Receipt = (String, PathBuf, Option<(f64, f64, usize)>);
+
+#[pyclass(frozen, module = "proofgate._native")]
+pub struct Bank(proofgate_client::Bank);
+
+#[pymethods]
+impl Bank {
+    #[new]
+    fn new(py: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
+        run_call(py, async {
+            proofgate_client::Bank::open(&BankConfig::load(&config_path)?)
+        })
+        .map(Self)
+    }
+
+    fn get_id(&self) -> u32 {
+        self.0.get_id().0
+    }
+
+    fn await_next_round(&self, py: Python<'_>) -> PyResult<Round> {
+        let round = run_call(py, self.0.await_next_round())?;
+        Ok(Round {
+            bank: self.0.clone(),
+            round,
+        })
+    }
+
+    fn fetch_model(&self, py: Python<'_>, round: Option<u64>) -> PyResult<Model> {
+        Ok(Model(
+            run_call(py, self.0.get_session().get_model(round))?.into(),
+        ))
+    }
+}
+
+#[pyclass(frozen, module = "proofgate._native")]
+pub struct Round {
+    bank: proofgate_client::Bank,
+    round: proofgate_client::Round,
+}
+
+#[pymethods]
+impl Round {
+    fn get_number(&self) -> u64 {
+        self.round.get_number()
+    }
+
+    fn get_model(&self) -> Model {
+        Model(self.round.model.clone())
+    }
+
+    /// Returns the L2 bound and the coordinate bound, in model units.
+    fn get_bounds(&self) -> (f64, f64) {
+        let plan = &self.round.announcement.statement.plan;
+        (
+            (plan.squared_norm_bound as f64).sqrt() * plan.scale,
+            f64::from(plan.coordinate_bound) * plan.scale,
+        )
+    }
+
+    fn get_remaining_seconds(&self) -> f64 {
+        self.round
+            .deadline
+            .saturating_duration_since(Instant::now())
+            .as_secs_f64()
+    }
+
+    fn submit(&self, py: Python<'_>, tensors: Vec<Tensor<PyBackedBytes>>) -> PyResult<Receipt> {
+        let views = view_tensors(&tensors)?;
+        let update = py
+            .detach(|| self.round.model.compute_update(&views))
+            .map_err(convert_error)?;
+        let accepted = run_call(py, self.bank.submit(&self.round, update))?;
+        let clipping = accepted.clipping.map(|report| {
+            (
+                report.original_l2_norm,
+                report.l2_scale_factor,
+                report.clipped_coordinate_count,
+            )
+        });
+        Ok((
+            accepted.receipt.acceptance.submission.to_string(),
+            self.bank.get_receipt_path(self.get_number()),
+            clipping,
+        ))
+    }
+
+    /// Returns the model after the round, the participant count and the abort reason.
+    fn await_end(&self, py: Python<'_>) -> PyResult<(Model, u32, Option<String>)> {
+        let ended = run_call(py, self.bank.await_round_end(&self.round))?;
+        Ok(match &ended.certificate.statement.result {
+            RoundResult::Published(publication) => {
+                (Model(ended.model), publication.participant_count, None)
+            }
+            RoundResult::Aborted(reason) => (Model(ended.model), 0, Some(reason.to_string())),
+        })
+    }
+}

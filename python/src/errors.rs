@@ -1,0 +1,29 @@
+//! Converts the client's errors to the exceptions of `proofgate.errors`.
+
+use proofgate_client::Error;
+use proofgate_core::Refusal;
+use pyo3::{PyErr, import_exception};
+
+import_exception!(proofgate.errors, ConfigurationError);
+import_exception!(proofgate.errors, InvalidTensorError);
+import_exception!(proofgate.errors, LateError);
+import_exception!(proofgate.errors, ProofgateError);
+import_exception!(proofgate.errors, RefusedError);
+import_exception!(proofgate.errors, ServiceTimeoutError);
+
+pub fn convert_error(error: impl Into<Error>) -> PyErr {
+    let error = error.into();
+    let message = error.to_string();
+    match error {
+        Error::Refused(refusal @ Refusal::Late { .. }) => {
+            LateError::new_err((message, refusal.get_reason()))
+        }
+        Error::Refused(refusal) => RefusedError::new_err((message, refusal.get_reason())),
+        Error::Model(_) => InvalidTensorError::new_err(message),
+        Error::Timeout { .. } => ServiceTimeoutError::new_err(message),
+        Error::File(_) | Error::Identity(_) | Error::WrongRole { .. } => {
+            ConfigurationError::new_err(message)
+        }
+        _ => ProofgateError::new_err(message),
+    }
+}

@@ -1,0 +1,56 @@
+//! Runs async calls without the GIL, and lets Ctrl-C interrupt them.
+
+use std::{sync::LazyLock, time::Duration};
+
+use proofgate_client::Error;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::errors::{ProofgateError, convert_error};
+
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Workers only drive connections. Calls run on the calling thread, and proofs on a separate pool.
+const WORKER_COUNT: usize = 2;
+
+/// The runtime, and the id of the process that has its threads.
+static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(WORKER_COUNT)
+        .enable_all()
+        .build();
+    (
+        runtime.expect("the process can start threads"),
+        std::process::id(),
+    )
+});
+
+/// Blocks until `call` completes, or cancels it when a signal handler raises an exception.
+pub fn run_call<T: Send>(
+    py: Python<'_>,
+    call: impl Future<Output = Result<T, Error>> + Send,
+) -> PyResult<T> {
+    let (runtime, process_id) = &*RUNTIME;
+    if *process_id != std::process::id() {
+        return Err(ProofgateError::new_err(
+            "this process was forked after proofgate started its threads; use the multiprocessing start method \"spawn\"",
+        ));
+    }
+    py.detach(|| {
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                result = call => result.map_err(convert_error),
+                exception = wait_for_signal() => Err(exception),
+            }
+        })
+    })
+}
+
+async fn wait_for_signal() -> PyErr {
+    loop {
+        tokio::time::sleep(SIGNAL_CHECK_INTERVAL).await;
+        if let Some(Err(exception)) = Python::try_attach(|py| py.check_signals()) {
+            return exception;
+        }
+    }
+}
