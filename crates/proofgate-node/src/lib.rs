@@ -4,6 +4,7 @@ mod batcher;
 mod blob_cache;
 mod config;
 mod coordinator;
+mod failpoint;
 mod files;
 mod ingest;
 mod link;

@@ -16,7 +16,7 @@ use proofgate_transport::Status;
 use tokio::time::sleep;
 
 use crate::{
-    NodeConfig,
+    NodeConfig, failpoint,
     link::Link,
     node::{Node, Tasks, run_blocking},
     rpc::{FetchProofs, FetchedProof, LeaseWork, ReportVerdicts},
@@ -115,6 +115,7 @@ impl Verifier {
             let (has_backlog, verifier) = (work.has_backlog, self.clone());
             let verify = async {
                 let report = run_blocking(move || verifier.verify_work(&work)).await;
+                failpoint::trigger("proofs_verified");
                 // If the report is lost, the lease expires.
                 let link = self.link.clone();
                 tokio::spawn(async move { link.call_leader(report, CALL_TIMEOUT).await });
@@ -131,6 +132,7 @@ impl Verifier {
     }
 
     async fn fetch_work(&self) -> Option<Work> {
+        failpoint::wait_while_armed("lease").await;
         let work = self.try_fetch_work().await;
         if work.is_err() {
             sleep(RETRY_DELAY).await;
@@ -266,7 +268,12 @@ fn verify_isolating_panics(
     inputs: &[ProofInput],
 ) -> Vec<Verdict> {
     match (
-        std::panic::catch_unwind(AssertUnwindSafe(|| verify_batch(context, inputs))),
+        std::panic::catch_unwind(AssertUnwindSafe(|| {
+            for id in ids {
+                failpoint::trigger(format_args!("verify_bank_{}", id.bank));
+            }
+            verify_batch(context, inputs)
+        })),
         ids,
     ) {
         (Ok(results), _) => {

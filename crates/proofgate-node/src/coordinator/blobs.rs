@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::Coordinator;
 use crate::{
     blob_cache::{BlobCache, slice_range},
+    failpoint,
     files::{list_file_names, prepare_directory, write_durably},
     monitor::Monitor,
     node::{run_blocking, to_retry},
@@ -59,6 +60,7 @@ impl BlobStore {
     }
 
     fn write_file(&self, blob: BlobRef, bytes: &[u8]) -> io::Result<()> {
+        failpoint::check_disk_space("blob_write")?;
         self.garbage.lock().remove(&blob.hash);
         write_durably(&self.get_path(blob.hash), &[bytes])
     }

@@ -10,6 +10,7 @@ use proofgate_core::{
 use tokio::time::sleep;
 
 use super::{Coordinator, RETRY_DELAY};
+use crate::failpoint;
 
 impl Coordinator {
     pub(super) async fn endorse_statements(self: Arc<Self>) -> Infallible {
@@ -22,6 +23,7 @@ impl Coordinator {
             let signing_key = self.node.identity.signing_key();
             let signatures = unsigned
                 .into_iter()
+                .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
                 .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
                 .collect();
             if self
@@ -70,5 +72,14 @@ impl Coordinator {
                 .retain(|(subject, _)| is_confirmed || !matches!(subject, Subject::Certificate(_)));
         }
         unsigned
+    }
+}
+
+fn get_failpoint_name(subject: Subject) -> &'static str {
+    match subject {
+        Subject::Announcement(_) => "sign_announcement",
+        Subject::Batch(..) => "sign_receipts",
+        Subject::Certificate(_) => "sign_certificate",
+        Subject::Committee(_) => "sign_committee",
     }
 }

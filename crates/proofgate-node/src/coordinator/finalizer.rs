@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::ReleaseMaskSum,
 };
@@ -69,6 +70,7 @@ impl Coordinator {
                 .applied
                 .wait_for(|state| find_seal(state, finalized_round))
                 .await;
+            failpoint::trigger("seal_applied");
             let (number, masked_sum) = (seal.announcement.statement.round, seal.masked_sum);
             // Once a majority has certified the round, its blobs are downloaded instead.
             let result = tokio::select! {
@@ -77,8 +79,10 @@ impl Coordinator {
             };
             match result {
                 Ok(attestation) => {
+                    failpoint::wait_while_armed("result_stored").await;
                     self.attestation.send_replace(Some((number, attestation)));
                     self.log_attestation(number, attestation).await;
+                    failpoint::trigger("result_attested");
                     finalized_round = number;
                 }
                 Err(Failure::Unavailable(status)) => {
@@ -240,6 +244,7 @@ impl Coordinator {
                 &MaskedSum::decode(&parameters, &masked_sum)?,
                 &mask_sums.collect::<Result<Vec<_>, _>>()?,
             )?;
+            failpoint::trigger("unmasked");
             audit(&parameters, &own_sums.commitments, &aggregate)?;
             Ok(Arc::new(aggregate))
         };

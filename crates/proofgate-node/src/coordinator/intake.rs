@@ -12,7 +12,7 @@ use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Coordinator;
-use crate::{node::to_retry, rpc::FlushHeaders};
+use crate::{failpoint, node::to_retry, rpc::FlushHeaders};
 
 /// A coordinator that takes this long to log a header, or to run a ready task, is overloaded.
 const SLOW_HEADER: Duration = Duration::from_millis(750);
@@ -175,6 +175,7 @@ impl Coordinator {
             Some(_) => Ok(true),
             None => state.check_header(&header).map(|_| false),
         };
+        failpoint::trigger("header_received");
         let logged = self
             .log_command(
                 is_logged,
@@ -184,6 +185,7 @@ impl Coordinator {
                 },
             )
             .await?;
+        failpoint::trigger("header_logged");
         self.intake.observe_delay(start, SLOW_HEADER);
         Ok(logged)
     }

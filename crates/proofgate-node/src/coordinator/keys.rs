@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
+    failpoint,
     files::write_durably,
     node::{run_blocking, to_retry},
     rpc::CheckMaskClaims,
@@ -223,6 +224,7 @@ impl Coordinator {
                 .wait_for_milestone(|milestone| milestone.announced >= request.round),
         )
         .await;
+        failpoint::trigger("claims_requested");
         let (keys, subset) = (self.get_round_keys(request.round)?, request.subset as usize);
         run_blocking(move || {
             let key = keys

@@ -21,6 +21,7 @@ use tokio::{
 
 use super::{Coordinator, keys::RoundKeys};
 use crate::{
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::ReleaseMaskSum,
 };
@@ -79,6 +80,7 @@ pub(super) async fn handle_release(
             coordinator.id
         ))
     })?;
+    failpoint::trigger("mask_release");
     let encode = move || Some(sums.masks.get(subset as usize)?.as_ref()?.encode().into());
     run_blocking(encode)
         .await

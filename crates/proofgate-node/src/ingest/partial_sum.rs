@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::{Ingest, store::RoundBodies};
 use crate::{
+    failpoint,
     node::run_blocking,
     rpc::{ListAccepted, SumBodies},
 };
@@ -130,6 +131,7 @@ pub(super) async fn handle_sum(
     _: Peer,
     request: SumBodies,
 ) -> Result<Result<Bytes, Vec<SubmissionId>>, Status> {
+    failpoint::trigger("sum_requested");
     let round = request.round;
     let bodies = ingest.open_round(round).await?;
     let update = move |sum: &mut PartialSum, bodies: &RoundBodies| {
@@ -138,6 +140,9 @@ pub(super) async fn handle_sum(
         }
         sum.retain_members(bodies, &request.submissions);
         let missing = sum.add_members(bodies, &request.submissions);
+        if failpoint::trigger("wrong_sum") {
+            *sum = PartialSum::new(bodies);
+        }
         if missing.is_empty() {
             Ok(sum.sum.encode().into())
         } else {

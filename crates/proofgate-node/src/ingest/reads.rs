@@ -14,6 +14,7 @@ use proofgate_transport::{Peer, Status};
 use super::{Ingest, store::RoundBodies};
 use crate::{
     blob_cache::slice_range,
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::{FetchProofs, FetchedProof},
 };
@@ -24,6 +25,7 @@ pub(super) async fn handle_fetch(
     fetch: FetchProofs,
 ) -> Result<Vec<Option<FetchedProof>>, Status> {
     let bodies = ingest.open_round(fetch.round).await?;
+    failpoint::trigger("proofs_requested");
     let ids = fetch.submissions.clone();
     let proofs: Vec<_> = ingest
         .read_bodies(move || ids.into_iter().map(|id| read_proof(&bodies, id)).collect())

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use proofgate_core::{BankId, Digest, Header, SubmissionId, encoding};
 
-use crate::files::sync_parent;
+use crate::{failpoint, files::sync_parent};
 
 const FORMAT_VERSION: u8 = 1;
 /// A record starts with one length byte, then the versioned header, then zeros.
@@ -95,6 +95,7 @@ impl Segment {
             prefix[0] = encoded.len() as u8;
             prefix[1..=encoded.len()].copy_from_slice(&encoded);
             self.file.write_all_at(&prefix, self.get_offset(slot))?;
+            failpoint::check_disk_space("body_write")?;
             self.file
                 .write_all_at(payload, self.get_offset(slot) + PREFIX_BYTES as u64)?;
         }

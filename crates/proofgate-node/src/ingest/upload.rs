@@ -13,6 +13,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::{Ingest, store::RoundBodies};
 use crate::{
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::StoreReplica,
 };
@@ -71,8 +72,10 @@ pub(super) async fn handle_upload(
         if let Err(refusal) = check_body(&bodies, &header, &body).await {
             return Err(ingest.report_mismatch(&header, refusal).await);
         }
+        failpoint::trigger("body_received");
         let holders = ingest.store_copies(&bodies, &header, body, &[]).await?;
         drop((reservation, slot));
+        failpoint::trigger("body_stored");
         let log_index = ingest
             .report_body(
                 header.round,
@@ -80,6 +83,7 @@ pub(super) async fn handle_upload(
                 BodyReport::Stored(holders),
             )
             .await?;
+        failpoint::trigger("body_logged");
         Ok(Uploaded { log_index })
     };
     let storing = tokio::spawn(async move {
@@ -109,6 +113,7 @@ pub(super) async fn handle_replica(
         .await
         .map_err(|refusal| Status::data_loss(refusal.to_string()))?;
     bodies.store(header, body).await?;
+    failpoint::trigger("replica_stored");
     Ok(ingest.get_holder())
 }
 

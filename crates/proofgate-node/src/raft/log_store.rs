@@ -17,7 +17,7 @@ use super::{
     Entry, LogId, OpenError, RaftTypes, Vote,
     write_counter::{DiskPosition, WriteCounter},
 };
-use crate::files::sync_parent;
+use crate::{failpoint, files::sync_parent};
 
 const FILE_NAME: &str = "log.redb";
 const FORMAT_VERSION: u8 = 1;
@@ -219,6 +219,7 @@ fn commit_writes(
     metadata: &mut Metadata,
     writes: &[Write],
 ) -> Result<(), redb::Error> {
+    failpoint::check_disk_space("log_write")?;
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(ENTRIES)?;
     for write in writes {

@@ -16,7 +16,10 @@ use proofgate_core::{Digest, encoding};
 use serde::{Deserialize, Serialize};
 
 use super::OpenError;
-use crate::files::{sync_parent, write_durably};
+use crate::{
+    failpoint,
+    files::{sync_parent, write_durably},
+};
 
 const FILE_NAME: &str = "write-counter";
 const FORMAT_VERSION: u8 = 1;
@@ -71,6 +74,7 @@ impl WriteCounter {
 
     /// Overwrites the record, which has a fixed length and lies within one sector.
     pub fn store_count(&self, write_count: u64) -> io::Result<()> {
+        failpoint::trigger("counter_write");
         self.file.write_all_at(
             &encode(DiskPosition {
                 raft_id: self.raft_id,

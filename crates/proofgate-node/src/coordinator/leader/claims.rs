@@ -13,7 +13,7 @@ use proofgate_transport::{Endpoint, Status};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 use super::{Leader, RETRY_DELAY};
-use crate::{node::to_retry, rpc::CheckMaskClaims};
+use crate::{failpoint, node::to_retry, rpc::CheckMaskClaims};
 
 const CONCURRENT_BATCHES: usize = 8;
 /// A batch has this many agreements or coordinates at most. It becomes one log entry and one signed Merkle root.
@@ -102,8 +102,10 @@ impl Leader {
                 ),
             );
         }
+        failpoint::trigger("claims_checked");
         self.commit_persistently(number, RoundCommand::Decide(decisions))
             .await;
+        failpoint::trigger("decisions_logged");
     }
 
     /// Returns, for each agreement, whether it has a claim for `subset` that matches.

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::{Leader, RETRY_DELAY};
 use crate::{
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::SumBodies,
     view::View,
@@ -78,6 +79,7 @@ impl Leader {
         recount: usize,
         failed_nodes: &mut BTreeSet<Principal>,
     ) -> Result<(), Status> {
+        failpoint::wait_while_armed("seal").await;
         let (coordinator, view) = (&self.coordinator, self.build_view());
         let planned = coordinator.applied.inspect_round(number, |round| {
             (
@@ -120,6 +122,7 @@ impl Leader {
             total.encode()
         });
         let masked_sum = coordinator.replicate_blob(total.await.into()).await?;
+        failpoint::trigger("sum_replicated");
         self.commit_persistently(
             number,
             RoundCommand::Seal {

@@ -7,7 +7,7 @@ use proofgate_core::state::{ClusterState, Command, Disturbance, Phase, RoundComm
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Leader, RETRY_DELAY};
-use crate::rpc::FlushHeaders;
+use crate::{failpoint, rpc::FlushHeaders};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(350);
@@ -35,6 +35,7 @@ impl Leader {
         let coordinator = &self.coordinator;
         let mut last_tick = Instant::now();
         loop {
+            failpoint::wait_while_armed("tick").await;
             let remaining_ms = coordinator
                 .applied
                 .inspect_round(number, |round| {
@@ -66,6 +67,9 @@ impl Leader {
                 disturbance,
                 uploads: self.get_upload_condition(),
             });
+            if is_deadline {
+                failpoint::trigger("deadline");
+            }
             // If the tick extends the round, the deadline that follows it is ignored.
             let commands = [tick]
                 .into_iter()

@@ -1,0 +1,60 @@
+//! Failpoints: named steps at which a test makes a running node crash, pause or fail.
+//!
+//! They exist only with the feature `failpoints`, which the fault tests enable. A failpoint is armed
+//! while a file with its name lies in a directory of the path list `PROOFGATE_FAILPOINTS`. The file
+//! holds `crash` (SIGKILL), `pause` (SIGSTOP), `panic` or `fail`, and then ` once` if the first
+//! process to get there disarms it. That process writes its id to `<name>.fired`.
+
+use std::{io, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Does nothing, and returns false.
+#[cfg(not(feature = "failpoints"))]
+#[inline(always)]
+pub(crate) fn trigger(_name: impl std::fmt::Display) -> bool {
+    false
+}
+
+/// Performs the action of failpoint `name` if it is armed, and returns whether that is `fail`.
+#[cfg(feature = "failpoints")]
+pub(crate) fn trigger(name: impl std::fmt::Display) -> bool {
+    use std::fs;
+
+    use rustix::process::{Signal, getpid, kill_process};
+
+    let Some(directories) = std::env::var_os("PROOFGATE_FAILPOINTS") else {
+        return false;
+    };
+    let mut paths = std::env::split_paths(&directories).map(|path| path.join(name.to_string()));
+    let Some((action, path)) = paths.find_map(|path| Some((fs::read_to_string(&path).ok()?, path)))
+    else {
+        return false;
+    };
+    if action.ends_with(" once") && fs::remove_file(&path).is_err() {
+        return false;
+    }
+    _ = fs::write(path.with_extension("fired"), std::process::id().to_string());
+    match action.trim_end_matches(" once") {
+        "crash" => _ = kill_process(getpid(), Signal::KILL),
+        "pause" => _ = kill_process(getpid(), Signal::STOP),
+        "fail" => return true,
+        action => panic!("failpoint {name} has the action {action:?}"),
+    }
+    false
+}
+
+/// Returns `ENOSPC` while failpoint `name` is armed with `fail`.
+pub(crate) fn check_disk_space(name: &str) -> io::Result<()> {
+    if trigger(name) {
+        return Err(rustix::io::Errno::NOSPC.into());
+    }
+    Ok(())
+}
+
+/// Waits while failpoint `name` is armed with `fail`.
+pub(crate) async fn wait_while_armed(name: &str) {
+    while trigger(name) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
