@@ -1,0 +1,221 @@
+//! Frozen vectors of the signed formats, computed without this crate. A change that fails a test
+//! here invalidates the signatures that banks have stored, and needs a new `Statement::DOMAIN`.
+
+use ed25519_dalek::SigningKey;
+use proofgate_core::{encoding::*, *};
+use proofgate_model::{Optimizer, TrainingPlan};
+
+use crate::{assert_matches, support::OPERATOR};
+
+const STATE: ModelState = ModelState {
+    model: create_blob(4, 5),
+    optimizer_state: create_blob(6, 7),
+};
+
+const fn create_digest(byte: u8) -> Digest {
+    Digest([byte; 32])
+}
+
+const fn create_blob(byte: u8, length: u64) -> BlobRef {
+    BlobRef {
+        hash: create_digest(byte),
+        length,
+    }
+}
+
+/// `expected_bytes` is hexadecimal; `01*32` stands for 32 bytes of value 1.
+#[track_caller]
+fn assert_frozen<T: Statement + serde::de::DeserializeOwned>(
+    statement: &T,
+    expected_bytes: &str,
+    expected_digest: &str,
+) {
+    let expand_field = |field: &str| {
+        field
+            .strip_suffix("*32")
+            .map_or(field.to_owned(), |byte| byte.repeat(32))
+    };
+    let expected_bytes: String = expected_bytes.split(' ').map(expand_field).collect();
+    assert_eq!(hex::encode(encode(statement)), expected_bytes);
+    assert_eq!(
+        decode::<T>(&hex::decode(expected_bytes).unwrap())
+            .unwrap()
+            .compute_digest()
+            .to_string(),
+        expected_digest
+    );
+}
+
+#[test]
+fn bank_statements_are_frozen() {
+    let (cluster_id, round, model_hash, bank) =
+        (create_digest(1), 300, create_digest(2), BankId(17));
+    let commitment = Commitment {
+        cluster_id,
+        round,
+        model_hash,
+        bank,
+        limits: (4_096, 127, 10_000),
+        bytes: vec![0xaa, 0xbb, 0xcc].into(),
+    };
+    assert_frozen(
+        &commitment,
+        "01*32 ac02 02*32 11 8020 7f 904e 03 aabbcc",
+        "31de7763add580dd56dfd1619dbdb160b1bf0e5c46b8616481d07f054f21fbd1",
+    );
+    let header = Header {
+        cluster_id,
+        round,
+        model_hash,
+        bank,
+        commitment: create_digest(3),
+        proof: create_digest(4),
+        masked_update: create_digest(5),
+    };
+    assert_frozen(
+        &header,
+        "01*32 ac02 02*32 11 03*32 04*32 05*32",
+        "8704c519371515a43559bb0bf39ffbe94a87e877182b174897b479914d294d1f",
+    );
+    let mut signed = BankSigned::sign(header, &SigningKey::from_bytes(&[9; 32]));
+    assert_eq!(
+        hex::encode(signed.signature.to_bytes()),
+        "0bf02d5f959d3f3ba42c26b1f2921f8d1ea76a158c6751c9b20fa4c2b562b385ca6eeaf628af42edb264caa4f497f49c036f0b61147f65fb1113198605652109"
+    );
+    assert_eq!(signed.verify(), Ok(()));
+    signed.statement.round += 1;
+    assert_matches!(signed.verify(), Err(SignatureError::Invalid { .. }));
+}
+
+#[test]
+fn acceptances_are_frozen() {
+    let batch = AcceptanceBatch {
+        cluster_id: create_digest(1),
+        round: 300,
+        index: 2,
+        leaf_count: 3,
+        root: create_digest(4),
+    };
+    assert_frozen(
+        &batch,
+        "01*32 ac02 02 03 04*32",
+        "a88867548a0169a2ff67a2b1aeeade9defffc263697e769331dce1dad62e4281",
+    );
+    let leaves = (0..3).map(|bank| Acceptance {
+        bank: BankId(bank),
+        submission: create_digest(1),
+        commitment: create_digest(2),
+    });
+    assert_eq!(
+        AcceptanceTree::build(leaves).get_root().to_string(),
+        "538899ae971f53df2ad5e473d7476c70bf44fe21b923e10a4fbcd11772b30617"
+    );
+}
+
+#[test]
+fn committee_is_frozen() {
+    let member = Member {
+        id: CoordinatorId(3),
+        address: "a:1".into(),
+        signing_key: PublicKey([4; 32]),
+        wrapping_key: PublicKey([5; 32]),
+    };
+    assert_frozen(
+        &Committee {
+            cluster_id: create_digest(1),
+            version: 2,
+            first_round: 300,
+            members: vec![member],
+        },
+        "01*32 02 ac02 01 03 03613a31 04*32 05*32",
+        "be99cd37e4ee04340d44adc7a5c1fc78971b76c23890e28d852dce51ba98f660",
+    );
+}
+
+#[test]
+fn announcement_is_frozen() {
+    let announcement = Announcement {
+        cluster_id: create_digest(1),
+        round: 300,
+        previous_certificate: create_digest(2),
+        base: STATE,
+        plan: TrainingPlan {
+            dimension: 4_096,
+            coordinate_bound: 127,
+            squared_norm_bound: 10_000,
+            scale: 0.5,
+            optimizer: Optimizer::FedAvg { learning_rate: 1.0 },
+        },
+        duration_ms: 600_000,
+        bank_count: 3_000,
+        min_participants: 10,
+        subset_keys: vec![PublicKey([8; 32])],
+    };
+    assert_frozen(
+        &announcement,
+        "01*32 ac02 02*32 04*32 05 06*32 07 8020 7f 904e 000000000000e03f 00 000000000000f03f c0cf24 b817 0a 01 08*32",
+        "606780909bf9838713bbb5bf550f7454cd07999a0f0a5e5d3e3b8ae1e57e6e85",
+    );
+}
+
+#[test]
+fn certificates_are_frozen() {
+    let certify = |result| Certificate {
+        cluster_id: create_digest(1),
+        round: 300,
+        previous_certificate: create_digest(2),
+        announcement: create_digest(3),
+        state: STATE,
+        result,
+    };
+    let publication = Publication {
+        participant_count: 8,
+        accepted_root: create_digest(9),
+        participants: create_blob(10, 11),
+        aggregate: create_blob(12, 13),
+    };
+    assert_frozen(
+        &certify(RoundResult::Published(publication)),
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 00 08 09*32 0a*32 0b 0c*32 0d",
+        "749a117506c9b7a05924304c2bd1615b058ee437566d508db37a8fbc007fa45b",
+    );
+    let certify_abort = |reason| certify(RoundResult::Aborted(reason));
+    assert_frozen(
+        &certify_abort(AbortReason::TooFewParticipants {
+            accepted: 1,
+            required: 10,
+        }),
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 01 00 01 0a",
+        "4f3cd3b555188f84e178106b0e213cbe257c394b50da8de2b70953b69a468635",
+    );
+    assert_frozen(
+        &certify_abort(AbortReason::DataLost { lost_count: 2 }),
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 01 01 02",
+        "daa4cdc21fbf01ccde8700ac1a7df7e7a6e243a0843696b3fb171195684c27b9",
+    );
+    assert_frozen(
+        &certify_abort(AbortReason::Operator {
+            operator: OPERATOR,
+            reason: "ok".into(),
+        }),
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 01 02 04 01 026f6b",
+        "d8228a42320c2c4ae20e71e6aca1d9a97c627502c1972bd88b7114511273f6cf",
+    );
+}
+
+#[test]
+fn stored_record_names_its_version() {
+    assert_eq!(Participants(Vec::new()).encode(), [1, 0]);
+    assert_matches!(
+        Participants::decode(&[2, 0]),
+        Err(DecodeError::UnsupportedVersion {
+            found: 2,
+            supported: 1
+        })
+    );
+    assert_matches!(
+        Participants::decode(&[1, 0, 0]),
+        Err(DecodeError::TrailingBytes(1))
+    );
+    assert_matches!(Participants::decode(&[1]), Err(DecodeError::Invalid(_)));
+}

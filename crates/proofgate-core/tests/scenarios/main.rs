@@ -1,0 +1,22 @@
+//! Scenarios of the state machine, the signed formats and the lease queue.
+
+mod admission;
+mod clock;
+mod formats;
+mod lease_queue;
+mod operations;
+mod rounds;
+mod signatures;
+#[path = "../support/mod.rs"]
+mod support;
+
+/// Asserts that `$value` matches `$pattern`, and prints it otherwise.
+macro_rules! assert_matches {
+    ($value:expr, $pattern:pat $(if $guard:expr)?) => {
+        match $value {
+            $pattern $(if $guard)? => {}
+            other => panic!("expected {}, found {other:?}", stringify!($pattern $(if $guard)?)),
+        }
+    };
+}
+use assert_matches;

@@ -1,0 +1,261 @@
+//! Decisions, seals, publication and aborts.
+
+use proofgate_core::{state::*, *};
+
+use crate::{
+    assert_matches,
+    support::{cluster::*, proofs::*, *},
+};
+
+#[test]
+fn receipt_needs_a_verdict_quorum_and_a_majority_of_signatures() {
+    let mut cluster = Cluster::start();
+    let (proof, submission) = cluster.prepare(0, ProofKind::Valid(0));
+    cluster.submit(&submission);
+    cluster.apply_to_round(RoundCommand::Decide(vec![
+        proof.create_decision(get_id(&submission), 1),
+    ]));
+    assert_eq!(cluster.get_round().ledger.get_pending_count(), 1);
+    cluster.decide(proof, &submission);
+    let endorsement = create_endorsement(&cluster.state, CoordinatorId(1)).unwrap();
+    let Command::Endorse { signatures, .. } = endorsement.clone() else {
+        unreachable!()
+    };
+    for command in [
+        endorsement.clone(),
+        endorsement,
+        Command::Endorse {
+            coordinator: CoordinatorId(9),
+            signatures,
+        },
+    ] {
+        cluster.apply(command);
+        assert_eq!(cluster.get_outcome(&submission), None);
+    }
+    cluster.endorse(3);
+    cluster
+        .get_receipt(&submission)
+        .verify(&cluster.state.committees)
+        .unwrap();
+}
+
+#[test]
+fn repeated_and_conflicting_decisions_count_once() {
+    let mut cluster = Cluster::start();
+    let (proof, first) = cluster.prepare(0, ProofKind::Valid(0));
+    let second = alter_header(&first, &derive_key(BankId(0), 0), |header| {
+        header.proof = Digest::default()
+    });
+    cluster.submit(&first);
+    cluster.submit(&second);
+    let mut decisions = [&first, &first, &second]
+        .map(|submission| proof.create_decision(get_id(submission), 2))
+        .to_vec();
+    decisions.push(
+        cluster
+            .prepare(0, ProofKind::OverBound)
+            .0
+            .create_decision(get_id(&first), 2),
+    );
+    for _ in 0..2 {
+        cluster.apply_to_round(RoundCommand::Decide(decisions.clone()));
+        cluster.advance();
+        assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
+        assert_eq!(cluster.get_receipt(&first).batch.statement.leaf_count, 1);
+        assert_matches!(
+            cluster.get_refusal(&second),
+            Some(Refusal::AlreadyAccepted { .. })
+        );
+    }
+}
+
+#[test]
+fn seal_needs_the_deadline_every_decision_and_the_whole_set() {
+    let mut cluster = Cluster::start();
+    cluster.accept_banks(0..2);
+    cluster.seal(2);
+    assert_eq!(cluster.get_round().phase, Phase::Open);
+    let (proof, pending) = cluster.prepare(2, ProofKind::Valid(0));
+    cluster.submit(&pending);
+    cluster.close();
+    cluster.seal(2);
+    cluster.decide(proof, &pending);
+    cluster.seal(2);
+    cluster.attest(1, &[1]);
+    let round = cluster.get_round();
+    assert_eq!(
+        (round.phase, round.masked_sum, round.attestations.len()),
+        (Phase::Closed, None, 0)
+    );
+    cluster.seal(3);
+    cluster.seal(2);
+    assert_eq!(
+        (cluster.get_round().phase, cluster.get_round().masked_sum),
+        (Phase::Sealed, Some(create_blob(&3u32)))
+    );
+}
+
+#[test]
+fn publication_needs_a_majority_of_equal_attestations() {
+    let mut cluster = Cluster::start();
+    cluster.accept_banks(0..2);
+    cluster.close();
+    cluster.seal(2);
+    let expected = create_attestation(cluster.get_round(), &[1]);
+    for (coordinator, value) in [(1, 1), (1, 1), (9, 1), (2, 2)] {
+        cluster.attest(coordinator, &[value]);
+        assert_eq!(cluster.get_round().phase, Phase::Sealed);
+    }
+    cluster.attest(3, &[1]);
+    assert!(
+        cluster
+            .operate(Operation::Abort {
+                round: 1,
+                reason: String::new()
+            })
+            .is_err()
+    );
+    cluster.endorse(1);
+    assert!(cluster.state.get_certificate(1).is_none());
+    cluster.advance();
+    let (certificate, next) = (
+        cluster.get_certificate(1),
+        &cluster.get_round().announcement.statement,
+    );
+    assert_eq!(
+        (certificate.state, certificate.get_publication()),
+        (expected.state, Some(&expected.publication))
+    );
+    assert_eq!(
+        (next.round, next.base, next.previous_certificate),
+        (2, expected.state, certificate.compute_digest())
+    );
+}
+
+#[test]
+fn round_with_too_few_participants_aborts_and_keeps_the_model() {
+    for accepted in 0..2 {
+        let mut cluster = Cluster::start();
+        let base = cluster.get_round().announcement.statement.base;
+        cluster.accept_banks(0..accepted);
+        cluster.close();
+        cluster.seal(accepted);
+        assert_eq!(cluster.get_round().masked_sum, None);
+        cluster.advance();
+        assert_eq!(
+            cluster.get_certificate(1).result,
+            RoundResult::Aborted(AbortReason::TooFewParticipants {
+                accepted,
+                required: 2
+            })
+        );
+        assert_eq!(
+            (
+                cluster.get_certificate(1).state,
+                cluster.get_round().announcement.statement.base
+            ),
+            (base, base)
+        );
+    }
+}
+
+#[test]
+fn aborted_sealed_round_is_never_published() {
+    let mut cluster = Cluster::start();
+    cluster.accept_banks(0..2);
+    cluster.close();
+    cluster.seal(2);
+    cluster.attest(1, &[1]);
+    cluster
+        .operate(Operation::Abort {
+            round: 1,
+            reason: "audit".into(),
+        })
+        .unwrap();
+    cluster.attest(2, &[1]);
+    cluster.advance();
+    assert_eq!(
+        cluster.get_certificate(1).result,
+        RoundResult::Aborted(AbortReason::Operator {
+            operator: OPERATOR,
+            reason: "audit".into()
+        })
+    );
+    assert_eq!(cluster.get_certificate(1).state, create_model_state(0, &0));
+}
+
+#[test]
+fn lost_body_aborts_the_round_unless_it_is_uploaded_again() {
+    for is_uploaded in [false, true] {
+        let mut cluster = Cluster::start();
+        let submission = cluster.accept_banks(0..2).remove(0);
+        cluster.close();
+        cluster.tick(3_900);
+        cluster.report_body(1, &submission, BodyReport::Lost);
+        assert_eq!(
+            cluster.report_body(2, &submission, BodyReport::Lost).banks,
+            [BankId(0)]
+        );
+        cluster.tick(3_900);
+        if is_uploaded {
+            cluster.store(&submission);
+        }
+        cluster.tick(1_000);
+        let result = cluster
+            .get_round()
+            .certificate
+            .clone()
+            .map(|certificate| certificate.statement.result);
+        assert_eq!(
+            result,
+            (!is_uploaded).then_some(RoundResult::Aborted(AbortReason::DataLost {
+                lost_count: 1
+            }))
+        );
+    }
+}
+
+#[test]
+fn certificate_waits_for_the_signatures_of_every_receipt() {
+    let mut cluster = Cluster::start();
+    let (proof, submission) = cluster.prepare(0, ProofKind::Valid(0));
+    cluster.submit(&submission);
+    cluster.decide(proof, &submission);
+    cluster.close();
+    for coordinator in [1, 2].map(CoordinatorId) {
+        let Some(Command::Endorse { mut signatures, .. }) =
+            create_endorsement(&cluster.state, coordinator)
+        else {
+            unreachable!()
+        };
+        signatures.retain(|(subject, _)| *subject == Subject::Certificate(1));
+        assert_eq!(signatures.len(), 1);
+        cluster.apply(Command::Endorse {
+            coordinator,
+            signatures,
+        });
+    }
+    assert!(cluster.state.get_certificate(1).is_none());
+    cluster.advance();
+    assert_eq!(
+        (
+            cluster.get_receipt(&submission).get_round(),
+            cluster.state.certificates.len()
+        ),
+        (1, 1)
+    );
+}
+
+#[test]
+fn whole_log_of_earlier_rounds_changes_nothing_when_repeated() {
+    let mut cluster = Cluster::start();
+    for _ in 0..2 {
+        cluster.accept_banks(0..3);
+        cluster.publish();
+    }
+    let state = cluster.state.clone();
+    for command in cluster.log.clone() {
+        cluster.apply(command);
+        assert_eq!(cluster.state, state);
+    }
+}

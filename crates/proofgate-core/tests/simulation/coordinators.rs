@@ -1,0 +1,333 @@
+//! Replicas that lag, crash and restore snapshots, and the tasks of followers and of the leader.
+
+use proofgate_core::{decision::*, state::*, *};
+use proofgate_proof::{MaskSum, MaskedSum, unmask};
+use rand::{RngExt, seq::IteratorRandom};
+
+use crate::{
+    support::{proofs::*, *},
+    world::*,
+};
+
+const TICK_INTERVAL_MS: u64 = 200;
+/// The probability per step that a task proposes what its replica still lacks.
+const RETRY_PROBABILITY: f64 = 0.6;
+
+pub struct Replica {
+    pub id: CoordinatorId,
+    pub state: ClusterState,
+    pub applied_count: usize,
+    /// The number of applied entries and the encoded state.
+    snapshot: (usize, Vec<u8>),
+    /// Set while the replica is down.
+    pub restart_at_ms: Option<u64>,
+}
+
+impl Replica {
+    pub fn new(id: CoordinatorId, state: &ClusterState) -> Self {
+        Self {
+            id,
+            state: state.clone(),
+            applied_count: 0,
+            snapshot: (0, encoding::encode(state)),
+            restart_at_ms: None,
+        }
+    }
+
+    pub fn apply_entries(&mut self, log: &[Entry]) {
+        for entry in &log[self.applied_count..] {
+            entry.apply_to(&mut self.state);
+        }
+        self.applied_count = log.len();
+    }
+}
+
+/// The leader's soft state, which a change of leader loses.
+pub struct Leader {
+    replica_index: usize,
+    pub round: u64,
+    pub queue: LeaseQueue,
+    stored_cursor: usize,
+    /// Proposed until their submissions are no longer pending.
+    decisions: Vec<Decision>,
+    last_tick_ms: u64,
+    paused_until_ms: u64,
+}
+
+impl World {
+    fn is_voting(&self, replica: &Replica) -> bool {
+        replica.restart_at_ms.is_none()
+            && !self.is_revoked(replica.id)
+            && self
+                .head
+                .committees
+                .get_latest()
+                .find_member(replica.id)
+                .is_some()
+    }
+
+    pub fn run_replicas(&mut self) {
+        for index in 0..self.replicas.len() {
+            if let Some(restart_at_ms) = self.replicas[index].restart_at_ms {
+                if self.now_ms >= restart_at_ms {
+                    self.restart_replica(index);
+                }
+            } else if !self.rng.random_bool(self.rates.replica_lag) {
+                let replica = &mut self.replicas[index];
+                let lag = self.rng.random_range(0..3) * usize::from(self.rates.replica_lag > 0.0);
+                replica.apply_entries(
+                    &self.log[..self
+                        .log
+                        .len()
+                        .saturating_sub(lag)
+                        .max(replica.applied_count)],
+                );
+                if self.rng.random_bool(0.03) {
+                    replica.snapshot = (replica.applied_count, encoding::encode(&replica.state));
+                    assert!(
+                        replica.applied_count < self.log.len() || replica.state == self.head,
+                        "replica_agreement: coordinator {} differs",
+                        replica.id
+                    );
+                }
+            }
+            if self.is_voting(&self.replicas[index]) && self.rng.random_bool(RETRY_PROBABILITY) {
+                self.run_follower_tasks(index);
+            }
+        }
+    }
+
+    fn restart_replica(&mut self, index: usize) {
+        let source_index = if self.rng.random_bool(0.7) {
+            index
+        } else {
+            self.rng.random_range(0..self.replicas.len())
+        };
+        self.count_event(if source_index == index {
+            "snapshot restored"
+        } else {
+            "snapshot installed"
+        });
+        let (applied_count, bytes) = self.replicas[source_index].snapshot.clone();
+        let replica = &mut self.replicas[index];
+        *replica = Replica {
+            applied_count,
+            state: encoding::decode(&bytes).unwrap(),
+            snapshot: (applied_count, bytes),
+            restart_at_ms: None,
+            id: replica.id,
+        };
+    }
+
+    fn run_follower_tasks(&mut self, index: usize) {
+        let Replica { id, state, .. } = &self.replicas[index];
+        let mut commands = Vec::from_iter(create_endorsement(state, *id));
+        let committee = state.committees.get_latest();
+        if state.next_subset_keys.len() < committee.count_subsets() {
+            for (members, subset) in committee.list_subsets().iter().zip(0..) {
+                let responsible = members[(self.now_ms / STEP_MS) as usize % members.len()];
+                if responsible.id == *id && !state.next_subset_keys.contains_key(&subset) {
+                    commands.push(create_key_offer(state, subset));
+                }
+            }
+        }
+        if let Some(round) = state
+            .round
+            .as_ref()
+            .filter(|round| round.phase == Phase::Sealed && !round.attestations.contains_key(id))
+        {
+            let attestation = Box::new(create_attestation(round, &self.unmask_round(round)));
+            commands.push(Command::Round(
+                round.get_number(),
+                RoundCommand::Attest {
+                    coordinator: *id,
+                    attestation,
+                },
+            ));
+        }
+        commands
+            .into_iter()
+            .for_each(|command| self.send(Message::Propose(command)));
+    }
+
+    /// Removes the masks of the accepted set from the sealed sum.
+    fn unmask_round(&self, round: &Round) -> Vec<i32> {
+        let parameters = round.to_context().parameters;
+        let mut mask_sums = vec![MaskSum::new(&parameters); parameters.subset_count()];
+        for attempt in round.ledger.list_accepted(0) {
+            let masks = &self.find_request(attempt.id).proof.mask_sums;
+            mask_sums
+                .iter_mut()
+                .zip(masks)
+                .for_each(|(sum, mask)| sum.merge(mask));
+        }
+        let aggregate = unmask(
+            &parameters,
+            &self.masked_sums[&round.masked_sum.unwrap()],
+            &mask_sums,
+        );
+        aggregate
+            .expect("exactly_once: the sealed sum is that of the accepted set")
+            .values()
+            .to_vec()
+    }
+
+    pub fn run_leader(&mut self) {
+        let voters: Vec<_> = (0..self.replicas.len())
+            .filter(|&index| self.is_voting(&self.replicas[index]))
+            .collect();
+        if voters.len() < self.head.committees.get_latest().get_majority() {
+            self.leader = None;
+            return;
+        }
+        let Some(mut leader) = self
+            .leader
+            .take()
+            .filter(|leader| voters.contains(&leader.replica_index))
+        else {
+            if self.rng.random_bool(0.4) {
+                self.commit(Entry::NewTerm);
+                self.leader = Some(Leader {
+                    replica_index: voters.into_iter().choose(&mut self.rng).unwrap(),
+                    round: 0,
+                    queue: LeaseQueue::new(1),
+                    stored_cursor: 0,
+                    decisions: Vec::new(),
+                    last_tick_ms: self.now_ms,
+                    paused_until_ms: 0,
+                });
+            }
+            return;
+        };
+        if self.rng.random_bool(self.rates.leader_pause) {
+            leader.paused_until_ms = self.now_ms + self.rng.random_range(0..2_000);
+        }
+        if self.now_ms >= leader.paused_until_ms {
+            self.run_leader_tasks(&mut leader);
+        }
+        self.leader = Some(leader);
+    }
+
+    fn run_leader_tasks(&mut self, leader: &mut Leader) {
+        let Some(round) = self
+            .head
+            .round
+            .clone()
+            .filter(|round| round.is_deciding() && round.is_endorsed(&round.announcement))
+        else {
+            leader.last_tick_ms = self.now_ms;
+            return;
+        };
+        let number = round.get_number();
+        if leader.round != number {
+            (leader.round, leader.stored_cursor, leader.last_tick_ms) = (number, 0, self.now_ms);
+            leader.queue = LeaseQueue::new(round.settings.verdict_quorum);
+        }
+        let is_pending = |id| {
+            round
+                .ledger
+                .find_attempt(id)
+                .is_some_and(|attempt| attempt.status == AttemptStatus::Pending)
+        };
+        let stored = round.ledger.get_stored();
+        stored[leader.stored_cursor..]
+            .iter()
+            .filter(|&&id| is_pending(id))
+            .for_each(|&id| leader.queue.push(id));
+        leader.stored_cursor = stored.len();
+        self.head
+            .roster
+            .exclusions
+            .revoked_principals
+            .iter()
+            .for_each(|&node| leader.queue.discard_verdicts(node));
+        leader
+            .decisions
+            .retain(|decision| is_pending(decision.get_submission()));
+        if !leader.decisions.is_empty() && self.rng.random_bool(RETRY_PROBABILITY) {
+            self.propose_to_round(number, RoundCommand::Decide(leader.decisions.clone()));
+        }
+        // A real leader seals only when `is_ready_to_seal`. The state machine must ignore an early seal.
+        if round.is_ready_to_seal() || self.rng.random_bool(self.rates.disturbance) {
+            self.propose_seal(&round);
+        }
+        let elapsed_ms = self.now_ms - leader.last_tick_ms;
+        if elapsed_ms >= TICK_INTERVAL_MS {
+            leader.last_tick_ms = self.now_ms;
+            let mut tick = create_tick(elapsed_ms);
+            if self.rng.random_bool(self.rates.disturbance) {
+                tick.disturbance = [Disturbance::Overload, Disturbance::UnreachableCoordinator]
+                    .into_iter()
+                    .choose(&mut self.rng);
+                tick.uploads = [UploadCondition::Backlog, UploadCondition::Unavailable]
+                    .into_iter()
+                    .choose(&mut self.rng)
+                    .unwrap();
+            }
+            self.commit(Entry::Command(Command::Round(
+                number,
+                RoundCommand::Tick(tick),
+            )));
+            if round.phase == Phase::Open && elapsed_ms >= round.clock.get_remaining_ms() {
+                self.commit(Entry::Command(Command::Round(
+                    number,
+                    RoundCommand::Deadline,
+                )));
+            }
+        }
+    }
+
+    fn propose_seal(&mut self, round: &Round) {
+        let mut sum = MaskedSum::new(&round.to_context().parameters);
+        for attempt in round.ledger.list_accepted(0) {
+            if !self.has_readable_copy(attempt) {
+                return;
+            }
+            sum.add(&self.find_request(attempt.id).proof.update.masked_update)
+                .unwrap();
+        }
+        let masked_sum = BlobRef::compute(&sum.encode());
+        self.masked_sums.insert(masked_sum, sum);
+        self.propose_to_round(
+            round.get_number(),
+            RoundCommand::Seal {
+                participant_count: round.ledger.get_accepted_count(),
+                masked_sum,
+            },
+        );
+    }
+
+    pub fn record_verdict(&mut self, round: u64, node: Principal, verdict: Verdict) {
+        let (id, is_revoked) = (verdict.get_submission(), self.is_revoked(node));
+        let Some(leader) = self
+            .leader
+            .as_mut()
+            .filter(|leader| leader.round == round && !is_revoked)
+        else {
+            return;
+        };
+        let recorded = leader.queue.record(node, verdict);
+        if !recorded.dissenters.is_empty() {
+            self.count_event("verdicts disagree");
+        }
+        if let Some(agreement) = recorded.agreement {
+            // Claims that are not those of this proof come from a valid proof of the same bank.
+            let proof = self.find_request(id).proof;
+            let is_own = proof.mask_claims.as_deref() == Ok(agreement.get_mask_claims());
+            let claimed = if is_own {
+                proof
+            } else {
+                get_proof(&proof.context, proof.bank, ProofKind::Valid(0))
+            };
+            self.queue_decision(agreement.decide(&claimed.claim_matches));
+        }
+    }
+
+    pub fn queue_decision(&mut self, decision: Decision) {
+        self.leader
+            .as_mut()
+            .expect("only a leader decides")
+            .decisions
+            .push(decision);
+    }
+}

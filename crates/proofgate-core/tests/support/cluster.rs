@@ -1,0 +1,214 @@
+//! Drives one `ClusterState` through rounds without faults.
+
+use super::{proofs::*, *};
+
+pub const BANK_COUNT: u32 = 4;
+
+pub struct Cluster {
+    pub state: ClusterState,
+    /// Every applied command.
+    pub log: Vec<Command>,
+}
+
+impl Cluster {
+    /// Returns a paused cluster of 3 coordinators with no model and no bank.
+    pub fn create_empty() -> Self {
+        Self {
+            state: ClusterState::new(&create_consortium(3)),
+            log: Vec::new(),
+        }
+    }
+
+    /// Returns a cluster in which round 1 is announced.
+    pub fn start() -> Self {
+        let mut cluster = Self::create_empty();
+        for operation in list_setup_operations(create_settings(), BANK_COUNT) {
+            cluster.operate(operation).unwrap();
+        }
+        cluster.advance();
+        cluster
+    }
+
+    pub fn apply(&mut self, command: Command) -> Changes {
+        let mut changes = Changes::default();
+        self.log.push(command.clone());
+        self.state.apply(command, &mut changes);
+        changes
+    }
+
+    pub fn apply_to_round(&mut self, command: RoundCommand) -> Changes {
+        self.apply(Command::Round(self.get_round().get_number(), command))
+    }
+
+    pub fn operate(&mut self, operation: Operation) -> Result<(), String> {
+        self.apply(create_operate_command(self.log.len(), operation));
+        self.state
+            .operations
+            .last()
+            .unwrap()
+            .error
+            .clone()
+            .map_or(Ok(()), Err)
+    }
+
+    pub fn get_round(&self) -> &Round {
+        self.state.round.as_ref().expect("a round is in progress")
+    }
+
+    pub fn endorse(&mut self, coordinator: u32) {
+        if let Some(command) = create_endorsement(&self.state, CoordinatorId(coordinator)) {
+            self.apply(command);
+        }
+    }
+
+    /// Logs signatures and subset keys until none is missing.
+    pub fn advance(&mut self) {
+        let log_length = self.log.len();
+        for member in self.state.committees.get_latest().members.clone() {
+            self.endorse(member.id.0);
+        }
+        for subset in 0..3 {
+            if !self.state.next_subset_keys.contains_key(&subset) {
+                self.apply(create_key_offer(&self.state, subset));
+            }
+        }
+        if self.log.len() > log_length {
+            self.advance();
+        }
+    }
+
+    /// Returns a proof for the current round, and its signed submission.
+    pub fn prepare(&self, bank: u32, kind: ProofKind) -> (&'static Proof, Submission) {
+        let proof = get_proof(&self.get_round().to_context(), BankId(bank), kind);
+        (proof, proof.sign(&derive_key(BankId(bank), 0)))
+    }
+
+    pub fn prepare_valid(&self, bank: u32) -> Submission {
+        self.prepare(bank, ProofKind::Valid(0)).1
+    }
+
+    /// Logs the commitment and the header, and returns the refusal, if there is one.
+    pub fn submit(&mut self, submission: &Submission) -> Option<Refusal> {
+        self.apply(Command::Submit {
+            header: submission.header.clone(),
+            commitment: Some(submission.commitment.clone()),
+        });
+        self.get_refusal(submission)
+    }
+
+    pub fn report_body(
+        &mut self,
+        node: u32,
+        submission: &Submission,
+        report: BodyReport,
+    ) -> Changes {
+        self.apply_to_round(RoundCommand::Body {
+            node: get_ingest(node),
+            submission: get_id(submission),
+            report,
+        })
+    }
+
+    /// Stores the body on ingest nodes 1 and 2.
+    pub fn store(&mut self, submission: &Submission) {
+        self.report_body(1, submission, create_stored_report([1, 2].map(get_ingest)));
+    }
+
+    pub fn decide(&mut self, proof: &Proof, submission: &Submission) {
+        self.apply_to_round(RoundCommand::Decide(vec![
+            proof.create_decision(get_id(submission), 2),
+        ]));
+    }
+
+    /// Takes one submission from its header to its signed outcome.
+    pub fn process(&mut self, bank: u32, kind: ProofKind) -> Submission {
+        let (proof, submission) = self.prepare(bank, kind);
+        self.submit(&submission);
+        self.store(&submission);
+        self.decide(proof, &submission);
+        self.advance();
+        submission
+    }
+
+    pub fn accept_banks(&mut self, banks: std::ops::Range<u32>) -> Vec<Submission> {
+        banks
+            .map(|bank| self.process(bank, ProofKind::Valid(0)))
+            .collect()
+    }
+
+    pub fn tick(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 100 {
+            self.apply_to_round(RoundCommand::Tick(create_tick(100)));
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.tick(self.get_round().clock.get_remaining_ms());
+        self.apply_to_round(RoundCommand::Deadline);
+    }
+
+    pub fn seal(&mut self, participant_count: u32) {
+        self.apply_to_round(RoundCommand::Seal {
+            participant_count,
+            masked_sum: create_blob(&participant_count),
+        });
+    }
+
+    pub fn attest(&mut self, coordinator: u32, aggregate: &[i32]) {
+        let attestation = Box::new(create_attestation(self.get_round(), aggregate));
+        self.apply_to_round(RoundCommand::Attest {
+            coordinator: CoordinatorId(coordinator),
+            attestation,
+        });
+    }
+
+    /// Closes, seals, publishes and certifies the current round.
+    pub fn publish(&mut self) {
+        self.close();
+        self.seal(self.get_round().ledger.get_accepted_count());
+        for member in self.get_round().committee.members.clone() {
+            self.attest(member.id.0, &[1]);
+        }
+        assert_eq!(self.get_round().phase, Phase::Published);
+        self.advance();
+    }
+
+    pub fn get_outcome(&self, submission: &Submission) -> Option<Outcome> {
+        find_answer(&self.state, submission)
+    }
+
+    pub fn get_refusal(&self, submission: &Submission) -> Option<Refusal> {
+        match self.get_outcome(submission)? {
+            Outcome::Accepted(_) => None,
+            Outcome::Refused(refusal) => Some(refusal),
+        }
+    }
+
+    pub fn get_receipt(&self, submission: &Submission) -> Receipt {
+        match self.get_outcome(submission) {
+            Some(Outcome::Accepted(receipt)) => *receipt,
+            outcome => panic!("expected a receipt, found {outcome:?}"),
+        }
+    }
+
+    pub fn get_certificate(&self, round: u64) -> &Certificate {
+        &self
+            .state
+            .get_certificate(round)
+            .expect("the round is certified")
+            .statement
+    }
+}
+
+/// Returns the final answer of a coordinator with `state`: the logged outcome first, then admission.
+pub fn find_answer(state: &ClusterState, submission: &Submission) -> Option<Outcome> {
+    if let Ok(round) = state.get_round(submission.header.statement.round)
+        && let Some(attempt) = round.ledger.find_attempt(get_id(submission))
+    {
+        return round.ledger.get_outcome(attempt);
+    }
+    state
+        .check_header(&submission.header)
+        .err()
+        .map(Outcome::Refused)
+}

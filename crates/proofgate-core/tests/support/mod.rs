@@ -1,0 +1,188 @@
+//! Deterministic identities, commands and cached proofs.
+
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+pub mod cluster;
+pub mod proofs;
+
+use std::time::Duration;
+
+use ed25519_dalek::{Signer, SigningKey};
+use proofgate_core::{state::*, *};
+use proofgate_model::TrainingSettings;
+
+pub const DIMENSION: usize = 8;
+pub const COORDINATE_BOUND: u16 = 7;
+pub const OPERATOR: Principal = Principal::new(Role::Operator, 1);
+
+pub const fn get_verifier(id: u32) -> Principal {
+    Principal::new(Role::Verifier, id)
+}
+
+pub const fn get_ingest(id: u32) -> Principal {
+    Principal::new(Role::Ingest, id)
+}
+
+/// Derives the key of `principal` after `rotation_count` rotations.
+pub fn derive_key(principal: impl Into<Principal>, rotation_count: u32) -> SigningKey {
+    SigningKey::from_bytes(&compute_hash(&(principal.into(), rotation_count)).0)
+}
+
+pub fn get_public_key(key: &SigningKey) -> PublicKey {
+    PublicKey(key.verifying_key().to_bytes())
+}
+
+pub fn compute_hash(value: &impl serde::Serialize) -> Digest {
+    Digest::compute(&encoding::encode(value))
+}
+
+pub fn create_blob(label: &impl serde::Serialize) -> BlobRef {
+    BlobRef::compute(&encoding::encode(label))
+}
+
+pub fn create_member(id: u32) -> Member {
+    Member {
+        id: CoordinatorId(id),
+        address: format!("coordinator-{id}.invalid:7000"),
+        signing_key: get_public_key(&derive_key(CoordinatorId(id), 0)),
+        wrapping_key: PublicKey([id as u8; 32]),
+    }
+}
+
+pub fn create_consortium(coordinator_count: u32) -> Consortium {
+    Consortium {
+        format_version: 1,
+        cluster_id: Digest([7; 32]),
+        coordinators: (1..=coordinator_count).map(create_member).collect(),
+    }
+}
+
+pub fn create_settings() -> RoundSettings {
+    RoundSettings {
+        duration: Duration::from_secs(3),
+        recovery_window: Duration::from_secs(1),
+        min_participants: 2,
+        retained_rounds: 2,
+        training: TrainingSettings::from_integer_bounds(COORDINATE_BOUND, 20),
+        ..RoundSettings::default()
+    }
+}
+
+/// Returns the model after `round`. The model hash has two values, so that proofs can be cached;
+/// the hash of the optimizer state covers `content`.
+pub fn create_model_state(round: u64, content: &impl serde::Serialize) -> ModelState {
+    ModelState {
+        model: create_blob(&(round % 2)),
+        optimizer_state: create_blob(content),
+    }
+}
+
+pub fn create_enrollment(banks: impl IntoIterator<Item = u32>) -> Operation {
+    let banks = banks.into_iter().map(BankId);
+    Operation::Enroll(
+        banks
+            .map(|bank| (bank, get_public_key(&derive_key(bank, 0))))
+            .collect(),
+    )
+}
+
+/// Lists the operations that start a cluster with banks `0..bank_count`.
+pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Operation; 4] {
+    [
+        Operation::Configure(settings),
+        Operation::LoadModel {
+            state: create_model_state(0, &0),
+            dimension: DIMENSION as u64,
+        },
+        create_enrollment(0..bank_count),
+        Operation::Resume { round_limit: None },
+    ]
+}
+
+pub fn create_operate_command(sequence_number: usize, operation: Operation) -> Command {
+    Command::Operate {
+        id: compute_hash(&sequence_number),
+        operator: OPERATOR,
+        unix_time_s: 0,
+        operation: Box::new(operation),
+    }
+}
+
+pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
+    Command::OfferSubsetKey(SubsetKey {
+        committee_version: state.committees.get_latest().version,
+        round: state.get_next_round_number(),
+        subset,
+        public_key: PublicKey(proofs::get_subset_key(subset as usize).public_key()),
+        wrapped_keys: Vec::new(),
+    })
+}
+
+/// Signs every statement of `state` that needs the signature of `coordinator`.
+pub fn create_endorsement(state: &ClusterState, coordinator: CoordinatorId) -> Option<Command> {
+    let unsigned =
+        Some(state.list_unsigned(coordinator)).filter(|unsigned| !unsigned.is_empty())?;
+    let key = derive_key(coordinator, 0);
+    let signatures = unsigned
+        .into_iter()
+        .map(|(subject, digest)| (subject, key.sign(&digest.0)))
+        .collect();
+    Some(Command::Endorse {
+        coordinator,
+        signatures,
+    })
+}
+
+pub fn create_attestation(round: &Round, aggregate: &[i32]) -> Attestation {
+    let participants = round.ledger.to_participants();
+    Attestation {
+        state: create_model_state(
+            round.get_number(),
+            &(round.announcement.statement.base, aggregate),
+        ),
+        publication: Publication {
+            participant_count: participants.0.len() as u32,
+            accepted_root: participants.compute_root(),
+            participants: BlobRef::compute(&participants.encode()),
+            aggregate: create_blob(&aggregate),
+        },
+    }
+}
+
+pub fn create_tick(elapsed_ms: u64) -> Tick {
+    Tick {
+        elapsed_ms,
+        disturbance: None,
+        uploads: UploadCondition::Normal,
+    }
+}
+
+pub fn create_stored_report(nodes: impl IntoIterator<Item = Principal>) -> BodyReport {
+    BodyReport::Stored(
+        nodes
+            .into_iter()
+            .map(|node| Holder {
+                node,
+                incarnation: 0,
+            })
+            .collect(),
+    )
+}
+
+/// Returns `submission` with its header changed by `change` and signed again.
+pub fn alter_header(
+    submission: &Submission,
+    key: &SigningKey,
+    change: impl FnOnce(&mut Header),
+) -> Submission {
+    let mut header = submission.header.statement.clone();
+    change(&mut header);
+    Submission {
+        header: BankSigned::sign(header, key).into(),
+        ..submission.clone()
+    }
+}
+
+pub fn get_id(submission: &Submission) -> SubmissionId {
+    submission.header.statement.compute_id()
+}
