@@ -15,8 +15,10 @@ use crate::{Principal, Refusal, SubmissionId};
 /// `SOLO_CRASHES_PER_NODE` times while leasing nothing else. One faulty node is never enough.
 const CRASHED_NODE_QUORUM: usize = 2;
 const SOLO_CRASHES_PER_NODE: u32 = 2;
-/// The delay before a submission whose body could not be fetched is leased again.
+/// For this long after a node has released a lease, or let one expire, only other nodes get the
+/// submission. So a faulty node cannot keep it from them.
 const RELEASE_DELAY: Duration = Duration::from_millis(100);
+const EXPIRY_DELAY: Duration = Duration::from_millis(500);
 
 /// One run of a verifier process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,16 +56,11 @@ struct Job {
     /// The size of the largest group of equal verdicts.
     agreeing_count: usize,
     lease_count: usize,
-    not_before: Duration,
-    /// The nodes that crashed while they leased this job, which is then leased alone.
-    crashes: BTreeMap<Principal, Crashes>,
-}
-
-#[derive(Debug, Default)]
-struct Crashes {
-    solo_count: u32,
-    /// The expiry of the lease that the latest crash ended. Until then only other nodes get the job.
-    not_before: Duration,
+    /// The earliest time at which each node that has leased this job may lease it again.
+    not_before: Vec<(Principal, Duration)>,
+    /// The nodes that crashed while they leased this job, which is then leased alone, with the
+    /// number of their crashes on a solo lease.
+    crashes: BTreeMap<Principal, u32>,
 }
 
 #[derive(Debug)]
@@ -81,21 +78,26 @@ impl Job {
     fn is_unverifiable(&self) -> bool {
         let crashes = self.crashes.values();
         crashes
-            .filter(|crashes| crashes.solo_count >= SOLO_CRASHES_PER_NODE)
+            .filter(|&&solo_count| solo_count >= SOLO_CRASHES_PER_NODE)
             .count()
             >= CRASHED_NODE_QUORUM
     }
 
     fn is_available(&self, node: Principal, quorum: usize, now: Duration) -> bool {
-        let active = || self.leases.iter().filter(|lease| lease.expiry > now);
-        now >= self.not_before
+        let active = self.leases.iter().filter(|lease| lease.expiry > now);
+        self.agreeing_count + active.count() < quorum
             && self
-                .crashes
-                .get(&node)
-                .is_none_or(|crashes| now >= crashes.not_before)
-            && self.agreeing_count + active().count() < quorum
-            && active().all(|lease| lease.node != node)
+                .not_before
+                .iter()
+                .all(|&(other, time)| other != node || now >= time)
             && self.verdicts.iter().all(|(voter, _)| *voter != node)
+    }
+
+    /// Ends the lease of `node`, and keeps the job from that node until `time`.
+    fn exclude_node(&mut self, node: Principal, time: Duration) {
+        self.leases.retain(|lease| lease.node != node);
+        self.not_before.retain(|&(other, _)| other != node);
+        self.not_before.push((node, time));
     }
 }
 
@@ -129,7 +131,7 @@ impl LeaseQueue {
             verdicts: Vec::new(),
             agreeing_count: 0,
             lease_count: 0,
-            not_before: Duration::ZERO,
+            not_before: Vec::new(),
             crashes: BTreeMap::new(),
         });
     }
@@ -156,9 +158,7 @@ impl LeaseQueue {
                 .leases
                 .extract_if(.., |lease| lease.node == verifier.node)
             {
-                let crashes = job.crashes.entry(verifier.node).or_default();
-                crashes.solo_count += u32::from(lease.is_solo);
-                crashes.not_before = lease.expiry;
+                *job.crashes.entry(verifier.node).or_default() += u32::from(lease.is_solo);
             }
             if job.is_unverifiable() {
                 let verdict = Verdict::from_refusal(job.submission, Refusal::Unverifiable);
@@ -211,7 +211,7 @@ impl LeaseQueue {
         let leased: Vec<_> = available
             .take(if is_solo { 1 } else { capacity })
             .map(|job| {
-                job.leases.retain(|lease| lease.node != node);
+                job.exclude_node(node, expiry + EXPIRY_DELAY);
                 job.leases.push(Lease {
                     node,
                     expiry,
@@ -234,8 +234,7 @@ impl LeaseQueue {
     /// Ends the lease of `node` on `submission` without a verdict.
     pub fn release(&mut self, node: Principal, submission: SubmissionId, now: Duration) {
         if let Some(job) = self.find_job(submission) {
-            job.leases.retain(|lease| lease.node != node);
-            job.not_before = now + RELEASE_DELAY;
+            job.exclude_node(node, now + RELEASE_DELAY);
         }
     }
 
