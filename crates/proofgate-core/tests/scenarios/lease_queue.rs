@@ -67,17 +67,24 @@ fn oldest_jobs_go_to_a_quorum_of_distinct_nodes_until_leases_expire() {
 }
 
 #[test]
-fn released_job_is_leased_again_after_a_delay() {
+fn job_goes_to_other_nodes_first_after_a_release_or_an_expiry() {
     let mut queue = create_queue(1);
     lease_jobs(&mut queue, 0, 0);
     queue.release(get_verifier(0), get_submission(0), Duration::ZERO);
-    assert_eq!(
-        (
-            lease_jobs(&mut queue, 0, 99),
-            lease_jobs(&mut queue, 0, 100)
-        ),
-        (vec![], vec![0])
-    );
+    for (node, now_ms, expected) in [
+        (1, 0, 1),
+        (0, 99, 0),
+        (0, 100, 1),
+        (1, 1_499, 0),
+        (2, 1_499, 1),
+        (1, 1_500, 1),
+    ] {
+        assert_eq!(
+            lease_jobs(&mut queue, node, now_ms).len(),
+            expected,
+            "node {node} at {now_ms} ms"
+        );
+    }
 }
 
 #[test]
@@ -161,7 +168,7 @@ fn jobs_of_a_crashed_node_are_leased_alone_and_to_other_nodes_first() {
 fn one_node_in_a_crash_loop_makes_nothing_unverifiable() {
     let mut queue = create_queue(1);
     for second in 1..100 {
-        assert_eq!(lease_jobs(&mut queue, 0, second * 1_000), [0]);
+        assert_eq!(lease_jobs(&mut queue, 0, second * 2_000), [0]);
         assert!(restart_verifier(&mut queue, 0, second).is_empty());
     }
 }
@@ -194,12 +201,7 @@ fn crash_is_no_evidence_against_an_expired_lease_once_the_node_has_other_work() 
             get_submission(crash_number),
         );
         assert_eq!(lease_jobs(&mut queue, node, now_ms), [0]);
-        // Job 0 is delayed, so that the node gets the other job.
-        queue.release(
-            get_verifier(2),
-            get_submission(0),
-            Duration::from_millis(now_ms + 1_000),
-        );
+
         queue.push(other);
         assert_eq!(lease_jobs(&mut queue, node, now_ms + 1_000), [crash_number]);
         assert!(restart_verifier(&mut queue, node, crash_number.into()).is_empty());

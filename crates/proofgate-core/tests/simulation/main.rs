@@ -4,6 +4,7 @@
 //! `PROOFGATE_SIMULATION_SEED=17` runs one seed and prints its log.
 //! `PROOFGATE_SIMULATION_SEED_COUNT` sets the number of seeds.
 
+mod answers;
 mod banks;
 mod coordinators;
 mod faults;

@@ -24,6 +24,7 @@ enum VerifierFault {
     RefusesAll,
     CrashesOnAll,
     NeverAnswers,
+    ReleasesAll,
 }
 
 pub struct Verifier {
@@ -42,6 +43,7 @@ impl Verifier {
             Some(RefusesAll),
             Some(CrashesOnAll),
             Some(NeverAnswers),
+            Some(ReleasesAll),
         ]
         .choose(rng)
         .unwrap();
@@ -133,9 +135,12 @@ impl World {
     }
 
     pub fn run_verifiers(&mut self) {
-        self.verifiers.shuffle(&mut self.rng);
+        // The verifier that may be faulty always asks first.
+        self.verifiers[1..].shuffle(&mut self.rng);
         for index in 0..self.verifiers.len() {
-            if self.is_revoked(self.verifiers[index].id.node) || self.rng.random_bool(0.3) {
+            if self.is_revoked(self.verifiers[index].id.node)
+                || (index > 0 && self.rng.random_bool(0.3))
+            {
                 continue;
             }
             self.verify_work(index);
@@ -203,7 +208,10 @@ impl World {
                 .filter(|attempt| attempt.status == AttemptStatus::Pending)
             {
                 None => leader.queue.remove(submission),
-                Some(attempt) if !self.has_readable_copy(attempt) => {
+                Some(attempt)
+                    if !self.has_readable_copy(attempt)
+                        || self.verifiers[index].fault == Some(VerifierFault::ReleasesAll) =>
+                {
                     leader.queue.release(id.node, submission, now)
                 }
                 Some(_) => self.verifiers[index].work.push((leader.round, submission)),
