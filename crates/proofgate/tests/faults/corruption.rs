@@ -1,0 +1,241 @@
+//! Flipped bytes in each kind of stored data, and wrong partial sums.
+
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use proofgate_core::{BlobRef, Principal};
+use proofgate_node::rpc::Propose;
+
+use crate::{
+    support::{ANY_NODE, Cluster, Proven, Setup, wait_until},
+    verifiers::start_with_idle_verifiers,
+};
+
+/// Flips one byte of each occurrence of `pattern` in the file, and returns their number.
+fn corrupt_occurrences(path: &Path, pattern: &[u8]) -> usize {
+    let (bytes, file) = (
+        fs::read(path).unwrap(),
+        fs::File::options().write(true).open(path).unwrap(),
+    );
+    let offsets = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern));
+    offsets
+        .map(|offset| offset + pattern.len() / 2)
+        .map(|offset| file.write_all_at(&[!bytes[offset]], offset as u64).unwrap())
+        .count()
+}
+
+fn corrupt_file(path: &Path) {
+    assert_eq!(corrupt_occurrences(path, &fs::read(path).unwrap()), 1);
+}
+
+/// Corrupts one coordinator's copies of the masked updates, and returns that coordinator.
+fn corrupt_bodies(cluster: &Cluster, submissions: &[Proven]) -> Principal {
+    let corrupt_node = |&node: &Principal| {
+        let files = fs::read_dir(cluster.get_data_path(node).join("bodies"))
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let counts = files.map(|path| {
+            submissions
+                .iter()
+                .map(|proven| corrupt_occurrences(&path, &proven.parts.masked_update))
+                .sum::<usize>()
+        });
+        counts.sum::<usize>() > 0
+    };
+    cluster
+        .list_coordinators()
+        .into_iter()
+        .find(corrupt_node)
+        .unwrap()
+}
+
+#[tokio::test]
+async fn corrupt_body_is_not_judged() {
+    let cluster = start_with_idle_verifiers().await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.store_bodies(&honest).await;
+    let holder = corrupt_bodies(&cluster, &honest);
+    cluster.disarm_failpoint(ANY_NODE, "lease");
+    round.expect_receipts(&honest).await;
+    cluster.wait_for_alarm("corrupt_body", Some(holder)).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+/// The restart discards the holder's partial sum, which had the intact bytes.
+#[tokio::test]
+async fn corrupt_accepted_body_is_not_summed() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let holder = corrupt_bodies(&cluster, &round.submit_all().await);
+    cluster.nodes.restart_node(holder).unwrap();
+    cluster.wait_for_alarm("corrupt_body", Some(holder)).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn corrupt_blobs_are_never_served_and_are_replaced() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let mut blobs = Vec::new();
+    for _ in 0..2 {
+        cluster.run_round().await;
+        blobs.extend(
+            cluster
+                .get_session(1)
+                .get_model_state(None)
+                .await
+                .unwrap()
+                .0
+                .list_blobs(),
+        );
+    }
+    let get_path = |node, blob: BlobRef| {
+        cluster
+            .get_data_path(node)
+            .join(format!("blobs/{}", blob.hash))
+    };
+    let coordinators = cluster.list_coordinators();
+    let is_intact = |node, blob| {
+        fs::read(get_path(node, blob)).is_ok_and(|bytes| BlobRef::compute(&bytes) == blob)
+    };
+    let are_all_intact = async || {
+        coordinators
+            .iter()
+            .all(|&node| blobs.iter().all(|&blob| is_intact(node, blob)))
+    };
+    wait_until("every coordinator to store every blob", are_all_intact).await;
+    cluster.kill_nodes(&coordinators);
+    for &node in &coordinators[..2] {
+        blobs
+            .iter()
+            .for_each(|&blob| corrupt_file(&get_path(node, blob)));
+    }
+    cluster.start_nodes(&coordinators);
+
+    for &node in &coordinators[..2] {
+        for &blob in &blobs {
+            let request = proofgate_proto::bank::ReadBlob { blob, offset: 0 };
+            let read = async || {
+                cluster
+                    .get_session(1)
+                    .get_client()
+                    .call(
+                        &cluster.get_endpoint(node),
+                        request.clone(),
+                        Duration::from_secs(10),
+                    )
+                    .await
+                    .ok()
+            };
+            assert_eq!(
+                BlobRef::compute(&crate::support::wait_for("a blob", read).await),
+                blob
+            );
+        }
+        cluster.wait_for_alarm("corrupt_blob", Some(node)).await;
+    }
+    wait_until("the corrupt blobs to be replaced", are_all_intact).await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn coordinator_with_a_corrupt_log_rejoins() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let honest = round.submit_all().await;
+    let victim = cluster.wait_for_leader().await;
+    cluster.nodes.kill_node(victim);
+    let path = cluster.get_data_path(victim).join("raft/log.redb");
+    assert!(corrupt_occurrences(&path, &honest[0].submission.header.statement.proof.0) > 0);
+    cluster.start_nodes(&[victim]);
+    cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
+    cluster.make_indispensable(&[victim]).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+pub fn get_snapshot_path(cluster: &Cluster, coordinator: Principal) -> PathBuf {
+    cluster.get_data_path(coordinator).join("raft/snapshot")
+}
+
+/// Fills the log with empty entries and runs a round, after which every coordinator compacts its log.
+pub async fn run_round_with_compaction(cluster: &Cluster) -> Vec<Proven> {
+    let client = cluster.open_node_client(cluster.list_coordinators()[0]);
+    wait_until("1,500 log entries", async || {
+        let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+        let proposals =
+            (0..250).map(|_| client.call(&leader, Propose(Vec::new()), Duration::from_secs(10)));
+        join_all(proposals)
+            .await
+            .into_iter()
+            .flatten()
+            .any(|index| index >= 1_500)
+    })
+    .await;
+    let submissions = cluster.run_round().await;
+    wait_until("the snapshots", async || {
+        cluster
+            .list_coordinators()
+            .into_iter()
+            .all(|node| get_snapshot_path(cluster, node).exists())
+    })
+    .await;
+    submissions
+}
+
+#[tokio::test]
+async fn coordinator_with_a_corrupt_snapshot_rejoins() {
+    let cluster = Cluster::start(Setup::default()).await;
+    run_round_with_compaction(&cluster).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let victim = cluster.wait_for_leader().await;
+    cluster.nodes.kill_node(victim);
+    corrupt_file(&get_snapshot_path(&cluster, victim));
+    cluster.start_nodes(&[victim]);
+    cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
+    cluster.make_indispensable(&[victim]).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+/// If the leader gave up its disk now, no majority would remain.
+#[tokio::test]
+async fn leader_replaces_a_corrupt_snapshot_that_a_follower_needs() {
+    let cluster = Cluster::start(Setup::default()).await;
+    run_round_with_compaction(&cluster).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    coordinators
+        .iter()
+        .for_each(|&node| corrupt_file(&get_snapshot_path(&cluster, node)));
+    cluster.nodes.wipe_node(coordinators[2]).unwrap();
+    cluster.start_nodes(&coordinators[2..]);
+    cluster.make_indispensable(&coordinators[2..]).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+define_tests! {
+    sum_that_is_wrong_once_is_recounted: return_wrong_sums(Setup::default(), "coordinator", "fail once");
+    coordinator_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::default(), "coordinator-3", "fail");
+    ingest_node_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::new(3, 3), "ingest-2", "fail");
+}
+
+async fn return_wrong_sums(setup: Setup, scope: &str, action: &str) {
+    let cluster = Cluster::start(setup).await;
+    cluster.arm_failpoint(scope, "wrong_sum", action);
+    cluster.run_rounds_until_fired(scope, "wrong_sum").await;
+    cluster.wait_for_alarm("audit_failed", None).await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,81 @@
+//! Writes that fail with `ENOSPC`.
+
+use proofgate_core::state::Phase;
+use tokio::time::{Duration, sleep};
+
+use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+
+/// It stops rather than acknowledge what it has not stored, and keeps its log for when there is space.
+#[tokio::test]
+async fn leader_that_cannot_write_its_log_stops_and_returns() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.arm_failpoint(leader, "log_write", "fail");
+    round.submit_all().await;
+    round.finish().await;
+    wait_until("the exit", async || !cluster.nodes.list_exits().is_empty()).await;
+    cluster.disarm_failpoint(leader, "log_write");
+    cluster.make_indispensable(&[leader]).await;
+    cluster.run_round().await;
+    assert!(
+        cluster
+            .nodes
+            .list_exits()
+            .iter()
+            .all(|exit| exit.node == leader)
+    );
+    let alarms = cluster.nodes.get_status(leader).await.unwrap().alarms;
+    assert!(
+        alarms.iter().all(|alarm| alarm.kind != "disk_replaced"),
+        "{alarms:?}"
+    );
+}
+
+define_tests! {
+    leader_that_cannot_write_blobs_still_seals: fill_leader_disk("blob_write");
+    leader_that_cannot_write_bodies_is_bypassed: fill_leader_disk("body_write");
+}
+
+async fn fill_leader_disk(step: &str) {
+    let cluster = Cluster::start(Setup::default()).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.arm_failpoint(leader, step, "fail");
+    cluster.run_rounds_until_fired(leader, step).await;
+    cluster.wait_for_alarm("disk_error", Some(leader)).await;
+    cluster.disarm_failpoint(leader, step);
+    cluster.make_indispensable(&[leader]).await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn coordinators_take_over_from_full_ingest_nodes() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    cluster.arm_failpoint("ingest", "body_write", "fail");
+    cluster.run_rounds_until_fired("ingest", "body_write").await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn body_window_waits_while_no_node_can_store_a_body() {
+    const TWO_BODY_WINDOWS: Duration = Duration::from_secs(9);
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    for proven in &honest {
+        round.send_header(proven).await;
+    }
+    let free_space_late = async {
+        cluster.wait_for_failpoint(ANY_NODE, "body_write").await;
+        cluster.release_clock();
+        round.wait_for_phase(Phase::Closed).await;
+        sleep(TWO_BODY_WINDOWS).await;
+        cluster.hold_clock();
+        cluster.disarm_failpoint(ANY_NODE, "body_write");
+    };
+    tokio::join!(round.expect_receipts(&honest), free_space_late);
+    round.finish().await;
+    cluster.assert_no_exits();
+}

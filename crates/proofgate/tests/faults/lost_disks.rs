@@ -1,0 +1,166 @@
+//! Coordinators that return with an empty or an old disk.
+
+use std::fs;
+
+use proofgate_core::Principal;
+
+use self::Damage::{RollBack, RollBackWithIdentity, Wipe};
+use crate::{
+    corruption::{get_snapshot_path, run_round_with_compaction},
+    support::{Cluster, Setup, assert_stalls},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Damage {
+    Wipe,
+    RollBack,
+    /// The write counter goes back too, as when a whole virtual machine is restored.
+    RollBackWithIdentity,
+}
+
+define_tests! {
+    one_of_3_is_wiped: rejoin_minority(3, Wipe);
+    two_of_5_are_wiped: rejoin_minority(5, Wipe);
+    three_of_7_are_wiped: rejoin_minority(7, Wipe);
+    one_of_3_is_rolled_back: rejoin_minority(3, RollBack);
+    two_of_5_are_rolled_back: rejoin_minority(5, RollBack);
+    three_of_7_are_rolled_back: rejoin_minority(7, RollBack);
+    one_of_3_is_rolled_back_with_its_identity: rejoin_minority(3, RollBackWithIdentity);
+    two_of_5_are_rolled_back_with_their_identities: rejoin_minority(5, RollBackWithIdentity);
+    three_of_7_are_rolled_back_with_their_identities: rejoin_minority(7, RollBackWithIdentity);
+
+    wiped_disk_completes_no_majority_of_3: lose_acknowledging_majority(3, Wipe);
+    wiped_disk_completes_no_majority_of_5: lose_acknowledging_majority(5, Wipe);
+    wiped_disk_completes_no_majority_of_7: lose_acknowledging_majority(7, Wipe);
+    old_disk_completes_no_majority_of_3: lose_acknowledging_majority(3, RollBack);
+    old_disk_completes_no_majority_of_5: lose_acknowledging_majority(5, RollBack);
+    old_disk_completes_no_majority_of_7: lose_acknowledging_majority(7, RollBack);
+
+    one_of_3_rejoins_through_a_snapshot: rejoin_through_snapshot(3);
+    one_of_5_rejoins_through_a_snapshot: rejoin_through_snapshot(5);
+    one_of_7_rejoins_through_a_snapshot: rejoin_through_snapshot(7);
+}
+
+/// Backs up `coordinator`, and returns the function that later kills it and applies `damage`.
+fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> impl FnOnce() {
+    let counter_path = cluster
+        .nodes
+        .get_directory()
+        .get_node(coordinator)
+        .get_identity_path()
+        .join("write-counter");
+    // The counter is read first, so it is not ahead of the saved log.
+    let counter = fs::read(&counter_path).unwrap();
+    cluster.nodes.save_node_data(coordinator).unwrap();
+    move || {
+        match damage {
+            Wipe => cluster.nodes.wipe_node(coordinator).unwrap(),
+            RollBack | RollBackWithIdentity => cluster.nodes.roll_back_node(coordinator).unwrap(),
+        }
+        if damage == RollBackWithIdentity {
+            fs::write(counter_path, counter).unwrap();
+        }
+    }
+}
+
+/// The leader and further coordinators, `f` in all, lose the receipts of an open round. After they
+/// have rejoined, `f` others die.
+async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    let mut victims = cluster.list_leader_first().await;
+    // Only a leader records the write counts of followers, so it must outlive more than one rollback.
+    victims.rotate_left(usize::from(
+        damage == RollBackWithIdentity && coordinator_count > 3,
+    ));
+    victims.truncate(coordinator_count as usize / 2);
+    let damages: Vec<_> = victims
+        .iter()
+        .map(|&victim| prepare_damage(&cluster, victim, damage))
+        .collect();
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    for &victim in &victims {
+        cluster.wait_until_caught_up(victim).await;
+    }
+    damages.into_iter().for_each(|apply_damage| apply_damage());
+    cluster.start_nodes(&victims);
+    for &victim in &victims {
+        cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
+    }
+    cluster.make_indispensable(&victims).await;
+    round.expect_receipts(&honest[3..]).await;
+    round.finish().await;
+}
+
+/// A bare majority stores the receipts. All of it but one coordinator stops, and that one returns
+/// without them. With the coordinators that never had them, it would be a majority.
+async fn lose_acknowledging_majority(coordinator_count: u32, damage: Damage) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    let round = cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    let (stopped, others) = coordinators.split_at(coordinator_count as usize / 2);
+    let (&damaged, uninformed) = others.split_first().unwrap();
+    let apply_damage = prepare_damage(&cluster, damaged, damage);
+    cluster.kill_nodes(uninformed);
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+
+    cluster.kill_nodes(stopped);
+    apply_damage();
+    cluster.start_nodes(others);
+    for &coordinator in others {
+        cluster
+            .wait_for_status(coordinator, "an answer", |_| true)
+            .await;
+    }
+    tokio::join!(
+        assert_stalls("an election", cluster.wait_for_leader()),
+        assert_stalls(
+            "a read of the outcomes",
+            cluster.get_session(1).get_outcomes(1)
+        ),
+    );
+
+    cluster.start_nodes(&stopped[..1]);
+    let outcomes = cluster.get_session(1).get_outcomes(1).await.unwrap();
+    assert!(
+        matches!(
+            outcomes[..],
+            [(_, Some(proofgate_core::Outcome::Accepted(_)))]
+        ),
+        "{outcomes:?}"
+    );
+    cluster.wait_until_caught_up(damaged).await;
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+async fn rejoin_through_snapshot(coordinator_count: u32) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    let old = run_round_with_compaction(&cluster).await;
+    let round = cluster.open_round().await;
+    round.expect_receipts(&round.prove_honest()[1..]).await;
+    let coordinators = cluster.list_leader_first().await;
+    let (&victim, others) = coordinators.split_last().unwrap();
+    cluster.nodes.wipe_node(victim).unwrap();
+    cluster.start_nodes(&[victim]);
+    cluster.make_indispensable(&[victim]).await;
+    // A snapshot that the victim took itself would be of a later log index.
+    let read_snapshot = |node| fs::read(get_snapshot_path(&cluster, node)).unwrap();
+    assert!(
+        others
+            .iter()
+            .any(|&other| read_snapshot(other) == read_snapshot(victim))
+    );
+    round
+        .expect_refusal(
+            &round.sign_parts(1, Vec::new(), old[0].parts.clone()),
+            "replayed",
+        )
+        .await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,26 @@
+//! Faults at the worst instants, on real processes. `docs/guarantees.md` maps them to the promises.
+//!
+//! Round time is held at a failpoint until a test releases it, so no result depends on the speed of
+//! the machine. Every published model is compared with one computed from the receipted plain updates.
+
+/// Defines one test for each `name: future`.
+macro_rules! define_tests {
+    ($($name:ident: $test:expr;)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            $test.await;
+        }
+    )*};
+}
+
+mod banks;
+mod clocks;
+mod corruption;
+mod crashes;
+mod full_disks;
+mod leader_changes;
+mod lost_bodies;
+mod lost_disks;
+mod support;
+mod unmasking;
+mod verifiers;

@@ -1,0 +1,331 @@
+//! One round, as banks see it: submissions, receipts, and the exact check of its certificate.
+
+use std::{cell::RefCell, collections::BTreeMap};
+
+use futures::future::join_all;
+use proofgate_client::SendOptions;
+use proofgate_core::{
+    AbortReason, AcceptanceTree, Announcement, BankId, Certificate, Outcome, Receipt, RoundResult,
+    Submission,
+    state::{Operation, Phase},
+};
+use proofgate_model::apply_aggregate;
+use proofgate_proof::{ProvenUpdate, RoundContext, dishonest::prove_unchecked, prove};
+use proofgate_proto::bank::Progress;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    Cluster,
+    cluster::{COORDINATE_BOUND, DIMENSION},
+    run_with_timeout, wait_until,
+};
+
+/// The banks of [`Round::prove_honest`]. Each of three coordinators is the first choice of two.
+pub const HONEST_BANKS: std::ops::RangeInclusive<u32> = 1..=6;
+/// The bank of [`Round::prove_over_norm`].
+pub const CHEATER: u32 = 7;
+
+/// A submission with what it was made from.
+#[derive(Clone)]
+pub struct Proven {
+    pub bank: u32,
+    pub update: Vec<i16>,
+    pub parts: std::rc::Rc<ProvenUpdate>,
+    pub submission: Submission,
+}
+
+pub struct Round<'a> {
+    cluster: &'a Cluster,
+    pub number: u64,
+    announcement: Announcement,
+    context: RoundContext,
+    receipts: RefCell<BTreeMap<u32, (Proven, Receipt)>>,
+}
+
+impl Cluster {
+    /// Opens the next round. It stays open until the clock is released.
+    pub async fn open_round(&self) -> Round<'_> {
+        let number = self.latest_round.get() + 1;
+        self.latest_round.set(number);
+        self.operate(Operation::Resume {
+            round_limit: Some(1),
+        })
+        .await;
+        let info =
+            run_with_timeout("an announcement", self.get_session(1).await_round(number)).await;
+        let announcement = info
+            .unwrap()
+            .current
+            .unwrap()
+            .announcement
+            .statement
+            .clone();
+        assert_eq!(announcement.round, number);
+        assert_eq!(
+            announcement.base.model.hash.0,
+            self.expected_state.borrow().0.hash()
+        );
+        let context = announcement.to_context().unwrap();
+        Round {
+            cluster: self,
+            number,
+            announcement,
+            context,
+            receipts: RefCell::default(),
+        }
+    }
+
+    /// Runs and checks a round with six honest banks and a cheater, and returns their submissions.
+    pub async fn run_round(&self) -> Vec<Proven> {
+        let round = self.open_round().await;
+        let honest = round.submit_all().await;
+        round.finish().await;
+        honest
+    }
+}
+
+impl Round<'_> {
+    /// Proves an update within the bounds. Each round, bank and `variant` has another one.
+    pub fn prove_update(&self, bank: u32, variant: u64) -> Proven {
+        let mut generator =
+            StdRng::seed_from_u64(self.number << 32 | variant << 16 | u64::from(bank));
+        let update: Vec<i16> = (0..DIMENSION)
+            .map(|_| generator.random_range(-200..=200))
+            .collect();
+        let parts = prove(&self.context, bank, &update).unwrap().into();
+        self.sign_parts(bank, update, parts)
+    }
+
+    pub fn prove_honest(&self) -> Vec<Proven> {
+        HONEST_BANKS
+            .map(|bank| self.prove_update(bank, 0))
+            .collect()
+    }
+
+    pub fn prove_over_norm(&self) -> Proven {
+        let parts = prove_unchecked(
+            &self.context,
+            CHEATER,
+            &[i32::from(COORDINATE_BOUND); DIMENSION],
+        );
+        self.sign_parts(CHEATER, Vec::new(), parts.into())
+    }
+
+    /// Labels `parts` as the submission of `bank` in this round.
+    pub fn sign_parts(
+        &self,
+        bank: u32,
+        update: Vec<i16>,
+        parts: std::rc::Rc<ProvenUpdate>,
+    ) -> Proven {
+        let signing_key = self.cluster.get_session(bank).get_identity().signing_key();
+        let submission = Submission::sign(&self.context, BankId(bank), &parts, signing_key);
+        Proven {
+            bank,
+            update,
+            parts,
+            submission,
+        }
+    }
+
+    /// Sends `proven` until it has an outcome. A receipt enters the expected result of the round.
+    pub async fn send_submission(&self, proven: &Proven, options: SendOptions) -> Outcome {
+        let send = self
+            .cluster
+            .get_session(proven.bank)
+            .send(&proven.submission, options);
+        let outcome = run_with_timeout(&format!("the outcome of bank {}", proven.bank), send)
+            .await
+            .unwrap();
+        if let Outcome::Accepted(receipt) = &outcome {
+            self.record_receipt(proven, receipt);
+        }
+        outcome
+    }
+
+    /// Asserts that a bank never gets two different receipts in a round.
+    pub fn record_receipt(&self, proven: &Proven, receipt: &Receipt) {
+        let mut receipts = self.receipts.borrow_mut();
+        let (_, first) = receipts
+            .entry(proven.bank)
+            .or_insert((proven.clone(), receipt.clone()));
+        assert_eq!(first, receipt, "bank {} has two receipts", proven.bank);
+    }
+
+    pub async fn expect_receipt(&self, proven: &Proven, options: SendOptions) {
+        let outcome = self.send_submission(proven, options).await;
+        assert!(
+            matches!(outcome, Outcome::Accepted(_)),
+            "honest bank {} got {outcome:?}",
+            proven.bank
+        );
+    }
+
+    pub async fn expect_receipts(&self, submissions: &[Proven]) {
+        join_all(
+            submissions
+                .iter()
+                .map(|proven| self.expect_receipt(proven, SendOptions::default())),
+        )
+        .await;
+    }
+
+    pub async fn expect_refusal(&self, proven: &Proven, reason: &str) {
+        match self.send_submission(proven, SendOptions::default()).await {
+            Outcome::Refused(refusal) => assert_eq!(
+                refusal.get_reason(),
+                reason,
+                "bank {}: {refusal}",
+                proven.bank
+            ),
+            Outcome::Accepted(_) => panic!("bank {} got a receipt; expected {reason}", proven.bank),
+        }
+    }
+
+    /// Submits for the honest banks and the cheater at once, and returns the honest submissions.
+    pub async fn submit_all(&self) -> Vec<Proven> {
+        let (honest, cheat) = (self.prove_honest(), self.prove_over_norm());
+        tokio::join!(
+            self.expect_receipts(&honest),
+            self.expect_refusal(&cheat, "invalid_proof")
+        );
+        honest
+    }
+
+    /// Logs the header of `proven`, and sends no body.
+    pub async fn send_header(&self, proven: &Proven) -> Progress {
+        let send = self
+            .cluster
+            .get_session(proven.bank)
+            .send_header(&proven.submission, SendOptions::default());
+        run_with_timeout("a logged header", send).await.unwrap()
+    }
+
+    /// Sends headers and bodies, without waiting for decisions.
+    pub async fn store_bodies(&self, submissions: &[Proven]) {
+        let store = |proven| {
+            wait_until("a stored body", async move || {
+                match self.send_header(proven).await {
+                    Progress::NeedsBody(targets) => self.upload_body(proven, &targets).await,
+                    _ => true,
+                }
+            })
+        };
+        join_all(submissions.iter().map(store)).await;
+    }
+
+    /// Tries one upload, and returns whether the body is stored.
+    pub async fn upload_body(
+        &self,
+        proven: &Proven,
+        targets: &[proofgate_transport::Endpoint],
+    ) -> bool {
+        let (session, Submission { header, body, .. }) =
+            (self.cluster.get_session(proven.bank), &proven.submission);
+        session
+            .upload_body(&header.statement, body.clone(), targets, Default::default())
+            .await
+            .is_ok()
+    }
+
+    pub async fn wait_for_phase(&self, phase: Phase) {
+        wait_until(&format!("the phase {phase:?}"), async || {
+            let info = self
+                .cluster
+                .operator
+                .get_session()
+                .get_round()
+                .await
+                .unwrap();
+            info.current.is_some_and(|current| current.phase == phase)
+        })
+        .await;
+    }
+
+    /// Runs the clock to the deadline, and holds it again. Something else must keep the round from its seal.
+    pub async fn close(&self) {
+        self.cluster.release_clock();
+        self.wait_for_phase(Phase::Closed).await;
+        self.cluster.hold_clock();
+    }
+
+    /// Runs the clock, and checks that the round is published.
+    pub async fn finish(&self) {
+        self.cluster.release_clock();
+        self.expect_publication().await;
+        self.cluster.hold_clock();
+    }
+
+    /// Checks that every receipted bank gets the model that follows from exactly the receipted
+    /// updates, and the same receipt when it sends again. The banks upload again on request.
+    pub async fn expect_publication(&self) {
+        let (submissions, receipts): (Vec<_>, Vec<_>) =
+            self.receipts.borrow().values().cloned().unzip();
+        let sum: Vec<i32> = (0..DIMENSION)
+            .map(|index| {
+                submissions
+                    .iter()
+                    .map(|proven| i32::from(proven.update[index]))
+                    .sum()
+            })
+            .collect();
+        let (model, optimizer_state) = self.cluster.expected_state.borrow().clone();
+        let expected = apply_aggregate(
+            &model,
+            &optimizer_state,
+            &self.announcement.plan,
+            &sum,
+            receipts.len() as u32,
+        );
+        self.cluster.expected_state.replace(expected.unwrap());
+        let accepted_root =
+            AcceptanceTree::build(receipts.iter().map(|receipt| receipt.acceptance)).get_root();
+        let ends = submissions
+            .iter()
+            .map(|proven| self.check_certificate(proven.bank, Some(&proven.submission)));
+        for certificate in join_all(ends).await {
+            let publication = certificate.get_publication().unwrap();
+            assert_eq!(
+                (
+                    publication.participant_count as usize,
+                    publication.accepted_root
+                ),
+                (receipts.len(), accepted_root)
+            );
+        }
+        self.expect_receipts(&submissions).await;
+    }
+
+    /// Checks that the round is aborted and leaves the model unchanged. No bank uploads again.
+    pub async fn expect_abort(&self) -> AbortReason {
+        match self.check_certificate(1, None).await.result {
+            RoundResult::Aborted(reason) => reason,
+            result => panic!("expected an abort, found {result:?}"),
+        }
+    }
+
+    async fn check_certificate(&self, bank: u32, submission: Option<&Submission>) -> Certificate {
+        let session = self.cluster.get_session(bank);
+        let certified = run_with_timeout(
+            "a certificate",
+            session.await_certificate(self.number, None, submission),
+        )
+        .await
+        .unwrap();
+        let certificate = certified.certificate.statement.clone();
+        let model_bytes = session
+            .download(&certified.sources, certificate.state.model)
+            .await
+            .unwrap();
+        let (model, optimizer_state) = &*self.cluster.expected_state.borrow();
+        assert!(
+            model_bytes == model.as_bytes(),
+            "wrong model in {certificate:?}"
+        );
+        assert_eq!(
+            certificate.state.optimizer_state.hash.0,
+            optimizer_state.hash()
+        );
+        certificate
+    }
+}

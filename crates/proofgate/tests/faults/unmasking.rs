@@ -1,0 +1,160 @@
+//! At most one set is unmasked per round: two sets that differ by one bank would reveal its update.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use proofgate_core::{
+    AbortReason, Principal,
+    state::{Operation, Phase},
+};
+use proofgate_node::rpc::ReleaseMaskSum;
+
+use crate::support::{ANY_NODE, Cluster, Setup, wait_for};
+
+/// The subsets of three coordinators, each with its two members.
+const SUBSETS: [[u32; 2]; 3] = [[1, 2], [1, 3], [2, 3]];
+
+/// Asks each member of each subset for its mask sum in round 1, as a curious coordinator would.
+async fn request_releases(cluster: &Cluster) -> Vec<Option<Bytes>> {
+    let client = cluster.open_node_client(cluster.list_coordinators()[0]);
+    let holders = SUBSETS
+        .into_iter()
+        .zip(0..)
+        .flat_map(|(members, subset)| members.map(|id| (id, subset)));
+    join_all(holders.map(async |(id, subset)| {
+        let holder = cluster.get_endpoint(Principal::new(proofgate_core::Role::Coordinator, id));
+        client
+            .call(
+                &holder,
+                ReleaseMaskSum { round: 1, subset },
+                Duration::from_secs(2),
+            )
+            .await
+            .ok()
+    }))
+    .await
+}
+
+async fn assert_no_release(cluster: &Cluster) {
+    assert!(
+        request_releases(cluster).await.iter().all(Option::is_none),
+        "a mask sum was released"
+    );
+}
+
+async fn wait_for_releases(cluster: &Cluster) -> Vec<Bytes> {
+    wait_for("every release", async || {
+        request_releases(cluster).await.into_iter().collect()
+    })
+    .await
+}
+
+async fn abort_round(cluster: &Cluster) {
+    cluster
+        .operate(Operation::Abort {
+            round: 1,
+            reason: "test".into(),
+        })
+        .await;
+}
+
+#[tokio::test]
+async fn nothing_is_released_before_the_seal_or_after_an_abort() {
+    let cluster = Cluster::start(Setup::default()).await;
+    // The failpoint only records that a node got as far as a release.
+    cluster.arm_failpoint(ANY_NODE, "mask_release", "fail");
+    cluster.arm_failpoint(ANY_NODE, "seal", "fail");
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    assert_no_release(&cluster).await;
+    round.close().await;
+    assert_no_release(&cluster).await;
+    tokio::join!(assert_no_release(&cluster), abort_round(&cluster));
+    cluster.disarm_failpoint(ANY_NODE, "seal");
+    assert!(matches!(
+        round.expect_abort().await,
+        AbortReason::Operator { .. }
+    ));
+    assert_no_release(&cluster).await;
+    assert!(!cluster.has_fired(ANY_NODE, "mask_release"));
+    cluster
+        .run_rounds_until_fired(ANY_NODE, "mask_release")
+        .await;
+    cluster.assert_no_exits();
+}
+
+/// One update alone would be revealed by its sum.
+#[tokio::test]
+async fn round_with_too_few_participants_is_never_unmasked() {
+    let cluster = Cluster::start(Setup::default()).await;
+    cluster.arm_failpoint(ANY_NODE, "mask_release", "fail");
+    let round = cluster.open_round().await;
+    round.expect_receipts(&[round.prove_update(1, 0)]).await;
+    tokio::join!(assert_no_release(&cluster), async {
+        cluster.release_clock()
+    });
+    assert_eq!(
+        round.expect_abort().await,
+        AbortReason::TooFewParticipants {
+            accepted: 1,
+            required: 2
+        }
+    );
+    assert_no_release(&cluster).await;
+    assert!(!cluster.has_fired(ANY_NODE, "mask_release"));
+    cluster.assert_no_exits();
+}
+
+/// After the first releases, the leader loses its disk and two banks try to get in.
+#[tokio::test]
+async fn releases_stay_the_same_when_the_leader_dies_during_unmasking() {
+    let cluster = Cluster::start(Setup::default()).await;
+    cluster.arm_failpoint(ANY_NODE, "result_stored", "fail");
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let bodiless = round.prove_update(9, 0);
+    round.send_header(&bodiless).await;
+    cluster.release_clock();
+    round.wait_for_phase(Phase::Sealed).await;
+    let releases = wait_for_releases(&cluster).await;
+    assert!(releases.chunks(2).all(|holders| holders[0] == holders[1]));
+
+    let leader = cluster.wait_for_leader().await;
+    cluster.nodes.wipe_node(leader).unwrap();
+    round
+        .expect_refusal(&round.prove_update(8, 0), "late")
+        .await;
+    round.expect_refusal(&bodiless, "body_missing").await;
+    cluster.start_nodes(&[leader]);
+    assert!(wait_for_releases(&cluster).await == releases);
+
+    cluster.disarm_failpoint(ANY_NODE, "result_stored");
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}
+
+/// The sealed set cannot shrink either, and an abort ends the releases.
+#[tokio::test]
+async fn revocation_after_the_seal_changes_no_release() {
+    let cluster = Cluster::start(Setup::default()).await;
+    cluster.arm_failpoint(ANY_NODE, "result_stored", "fail");
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    cluster.release_clock();
+    let releases = wait_for_releases(&cluster).await;
+    cluster
+        .operate(Operation::Revoke(proofgate_core::BankId(2).into()))
+        .await;
+    cluster.nodes.kill_nodes();
+    cluster.start_nodes(&cluster.list_all_nodes());
+    assert!(wait_for_releases(&cluster).await == releases);
+
+    abort_round(&cluster).await;
+    round.expect_abort().await;
+    for coordinator in cluster.list_coordinators() {
+        cluster.wait_until_caught_up(coordinator).await;
+    }
+    assert_no_release(&cluster).await;
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,190 @@
+//! Verifiers that die, lie, obstruct, or crash on one proof.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use proofgate_core::{Refusal, Role, SubmissionId, decision::Verdict, encoding};
+use proofgate_node::rpc::{LeaseWork, ReportVerdicts};
+use proofgate_proof::{MaskClaim, Projection};
+
+use crate::support::{ANY_NODE, CHEATER, Cluster, Setup, wait_for};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Starts a cluster whose verifiers, stand-ins included, ask for no work until `lease` is disarmed.
+pub async fn start_with_idle_verifiers() -> Cluster {
+    Cluster::start_with(Setup::default(), |cluster| {
+        cluster.arm_failpoint(ANY_NODE, "lease", "fail")
+    })
+    .await
+}
+
+#[tokio::test]
+async fn stand_ins_decide_after_the_deadline_when_all_verifiers_are_dead() {
+    let cluster = start_with_idle_verifiers().await;
+    cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Verifier));
+    let round = cluster.open_round().await;
+    let (honest, cheat, bodiless) = (
+        round.prove_honest(),
+        round.prove_over_norm(),
+        round.prove_update(8, 0),
+    );
+    round.store_bodies(&honest).await;
+    round.store_bodies(std::slice::from_ref(&cheat)).await;
+    round.send_header(&bodiless).await;
+    cluster.release_clock();
+    // This refusal shows that both the deadline and the body window have passed.
+    wait_for("the end of the body window", async || {
+        cluster
+            .get_session(8)
+            .get_outcomes(1)
+            .await
+            .unwrap()
+            .remove(0)
+            .1
+    })
+    .await;
+    round.expect_refusal(&bodiless, "body_missing").await;
+
+    cluster.disarm_failpoint(ANY_NODE, "lease");
+    round.expect_receipts(&honest).await;
+    round.expect_refusal(&cheat, "invalid_proof").await;
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Misbehavior {
+    RefuseAll,
+    AcceptAll,
+    /// Says that it could not fetch any body.
+    ReleaseAll,
+    /// Takes leases and never answers.
+    HoldAll,
+    /// Claims to have restarted after each lease.
+    RestartAlways,
+}
+
+define_tests! {
+    one_verifier_that_refuses_all_is_outvoted: run_with_faulty_verifier(Misbehavior::RefuseAll);
+    one_verifier_that_accepts_all_is_outvoted: run_with_faulty_verifier(Misbehavior::AcceptAll);
+    one_verifier_that_releases_all_cannot_stall: run_with_faulty_verifier(Misbehavior::ReleaseAll);
+    one_verifier_that_holds_all_cannot_stall: run_with_faulty_verifier(Misbehavior::HoldAll);
+    one_verifier_that_restarts_always_refuses_nobody: run_with_faulty_verifier(Misbehavior::RestartAlways);
+    proof_that_panics_verifiers_is_refused_alone: submit_poisonous_proof("panic");
+    proof_that_kills_verifiers_is_refused_alone: submit_poisonous_proof("crash");
+}
+
+/// The faulty verifier is this test, with the identity of a fourth verifier. It gets every submission first.
+async fn run_with_faulty_verifier(misbehavior: Misbehavior) {
+    let cluster = start_with_idle_verifiers().await;
+    let round = cluster.open_round().await;
+    let mut submissions = round.prove_honest();
+    submissions.push(round.prove_over_norm());
+    round.store_bodies(&submissions).await;
+    let cheat = submissions.pop().unwrap();
+    let check_outcomes = async {
+        round.expect_receipts(&submissions).await;
+        round.expect_refusal(&cheat, "invalid_proof").await;
+    };
+    tokio::select! {
+        () = check_outcomes => {}
+        never = misbehave_forever(&cluster, misbehavior) => match never {},
+    }
+    if matches!(misbehavior, Misbehavior::RefuseAll | Misbehavior::AcceptAll) {
+        cluster.wait_for_alarm("verdict_disagreement", None).await;
+    }
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infallible {
+    let client = cluster.open_node_client(cluster.nodes.add_node(Role::Verifier).unwrap().0);
+    let (mut leased_banks, mut incarnation, mut is_alone) = (BTreeSet::new(), 0, true);
+    loop {
+        let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+        while let Ok(lease) = client
+            .call(&leader, LeaseWork { incarnation }, CALL_TIMEOUT)
+            .await
+        {
+            let Some(lease) = lease else { continue };
+            let ids: Vec<_> = lease
+                .submissions
+                .iter()
+                .map(|(header, _)| header.statement.compute_id())
+                .collect();
+            leased_banks.extend(ids.iter().map(|id| id.bank));
+            let mut report = ReportVerdicts {
+                round: lease.round,
+                verdicts: Vec::new(),
+                released: Vec::new(),
+            };
+            match misbehavior {
+                Misbehavior::RefuseAll => {
+                    report.verdicts = ids.into_iter().map(forge_refusal).collect()
+                }
+                Misbehavior::AcceptAll => {
+                    report.verdicts = ids.into_iter().map(forge_acceptance).collect()
+                }
+                Misbehavior::ReleaseAll => report.released = ids,
+                Misbehavior::HoldAll => {}
+                Misbehavior::RestartAlways => incarnation += 1,
+            }
+            // A repeated report must not count as a second verifier.
+            for _ in 0..2 {
+                _ = client.call(&leader, report.clone(), CALL_TIMEOUT).await;
+            }
+            let has_misbehaved = leased_banks.len() == CHEATER as usize
+                && (misbehavior != Misbehavior::RestartAlways || incarnation > 30);
+            if has_misbehaved && std::mem::take(&mut is_alone) {
+                cluster.disarm_failpoint(ANY_NODE, "lease");
+            }
+        }
+    }
+}
+
+fn forge_refusal(id: SubmissionId) -> Verdict {
+    Verdict::from_refusal(
+        id,
+        Refusal::InvalidProof {
+            detail: "forged".into(),
+        },
+    )
+}
+
+/// No constructor gives a valid verdict without a verified proof, so this one is decoded from bytes.
+/// If it were believed, its missing claims would turn the outcome into `mask_mismatch`.
+fn forge_acceptance(id: SubmissionId) -> Verdict {
+    let fields = (
+        id,
+        None::<Projection>,
+        Ok::<Vec<MaskClaim>, Refusal>(Vec::new()),
+    );
+    encoding::decode(&encoding::encode(&fields)).unwrap()
+}
+
+/// Every verifier, stand-ins included, fails on any batch that holds the proof of bank 3.
+async fn submit_poisonous_proof(action: &str) {
+    let cluster = start_with_idle_verifiers().await;
+    let round = cluster.open_round().await;
+    let mut honest = round.prove_honest();
+    round.store_bodies(&honest).await;
+    let poisonous = honest.remove(2);
+    cluster.arm_failpoint(ANY_NODE, "verify_bank_3", action);
+    cluster.disarm_failpoint(ANY_NODE, "lease");
+    tokio::join!(
+        round.expect_receipts(&honest),
+        round.expect_refusal(&poisonous, "unverifiable")
+    );
+    cluster.wait_for_alarm("unverifiable_proof", None).await;
+    round.finish().await;
+    let exits = cluster.nodes.list_exits();
+    assert!(
+        exits
+            .iter()
+            .all(|exit| action == "crash" && exit.node.role == Role::Verifier),
+        "{exits:?}"
+    );
+
+    cluster.disarm_failpoint(ANY_NODE, "verify_bank_3");
+    cluster.run_round().await;
+}
