@@ -131,7 +131,7 @@ pub(super) async fn handle_sum(
     _: Peer,
     request: SumBodies,
 ) -> Result<Result<Bytes, Vec<SubmissionId>>, Status> {
-    failpoint::trigger("sum_requested");
+    failpoint::wait_while_armed("sum_requested").await;
     let round = request.round;
     let bodies = ingest.open_round(round).await?;
     let update = move |sum: &mut PartialSum, bodies: &RoundBodies| {

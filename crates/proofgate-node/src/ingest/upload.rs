@@ -72,7 +72,7 @@ pub(super) async fn handle_upload(
         if let Err(refusal) = check_body(&bodies, &header, &body).await {
             return Err(ingest.report_mismatch(&header, refusal).await);
         }
-        failpoint::trigger("body_received");
+        failpoint::wait_while_armed("body_received").await;
         let holders = ingest.store_copies(&bodies, &header, body, &[]).await?;
         drop((reservation, slot));
         failpoint::trigger("body_stored");

@@ -106,8 +106,9 @@ async fn paused_leader_cannot_close_the_extended_round() {
         .unwrap()
         .current
         .unwrap();
+    let has_time_to_retry = current.remaining_ms >= 2_000 || current.extension_ms == 8_000;
     assert!(
-        current.phase == Phase::Open && current.extension_ms > 3_000,
+        current.phase == Phase::Open && current.extension_ms > 0 && has_time_to_retry,
         "{current:?}"
     );
     cluster.nodes.resume_node(old_leader);

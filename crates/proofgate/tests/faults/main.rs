@@ -17,7 +17,7 @@ mod banks;
 mod clocks;
 mod corruption;
 mod crashes;
-mod full_disks;
+mod failing_disks;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;

@@ -15,7 +15,7 @@ use proofgate_core::{
 };
 use proofgate_proof::{MaskedSum, SumError};
 use proofgate_transport::{Endpoint, Status};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Leader, RETRY_DELAY};
 use crate::{
@@ -25,8 +25,10 @@ use crate::{
     view::View,
 };
 
-/// A holder may have to read all of its bodies again. One that goes silent is given up on much sooner.
-const SUM_TIMEOUT: Duration = Duration::from_secs(300);
+/// A holder gets this long, plus the time to read all of its bodies again at `MIN_SUM_RATE` bytes per
+/// second, plus the time that earlier attempts took. One that goes silent is given up on sooner.
+const MIN_SUM_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_SUM_RATE: f64 = 50e6;
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The members of each node's partial sum. Together they partition the accepted set.
@@ -52,13 +54,16 @@ impl Leader {
                 _ = audit_failures.changed() => continue,
             };
             recount = if number == latest_round { recount } else { 0 } + usize::from(needs_recount);
-            let mut failed_nodes = BTreeSet::new();
+            let (mut failed_nodes, start) = (BTreeSet::new(), Instant::now());
             while coordinator
                 .applied
                 .inspect_round(number, |round| round.certificate.is_none())
                 == Some(true)
             {
-                match self.seal_round(number, recount, &mut failed_nodes).await {
+                match self
+                    .seal_round(number, recount, start.elapsed(), &mut failed_nodes)
+                    .await
+                {
                     Ok(()) => break,
                     Err(status) => tracing::warn!(
                         round = number,
@@ -77,6 +82,7 @@ impl Leader {
         &self,
         number: u64,
         recount: usize,
+        elapsed: Duration,
         failed_nodes: &mut BTreeSet<Principal>,
     ) -> Result<(), Status> {
         failpoint::wait_while_armed("seal").await;
@@ -94,6 +100,10 @@ impl Leader {
             .map(|(_, submissions)| submissions.len() as u32)
             .sum();
         let requests = assignment.into_values().map(async |(holder, submissions)| {
+            let byte_count = submissions.len() * parameters.masked_update_len();
+            let timeout = MIN_SUM_TIMEOUT
+                + Duration::from_secs_f64(byte_count as f64 / MIN_SUM_RATE)
+                + elapsed;
             let request = SumBodies {
                 round: number,
                 submissions,
@@ -105,7 +115,7 @@ impl Leader {
                     .map_err(|error: SumError| to_retry(error))
             };
             let partial_sum =
-                async { decode(self.fetch_partial_sum(&holder, request).await?).await };
+                async { decode(self.fetch_partial_sum(&holder, request, timeout).await?).await };
             partial_sum
                 .await
                 .map_err(|status| (holder.principal, status))
@@ -138,6 +148,7 @@ impl Leader {
         &self,
         holder: &Endpoint,
         request: SumBodies,
+        timeout: Duration,
     ) -> Result<Bytes, Status> {
         let goes_down = async {
             while self
@@ -149,7 +160,7 @@ impl Leader {
             }
         };
         tokio::select! {
-            response = self.coordinator.node.client.call(holder, request, SUM_TIMEOUT) => {
+            response = self.coordinator.node.client.call(holder, request, timeout) => {
                 response?.map_err(|missing| to_retry(format!("{holder} lacks {} bodies", missing.len())))
             }
             () = goes_down => Err(to_retry(format!("{holder} is down"))),

@@ -209,7 +209,9 @@ impl Cluster {
         };
         let index = wait_for("the leader's applied index", read_index).await;
         self.wait_for_status(coordinator, "a vote and the whole log", |status| {
-            status.is_ready && status.applied_index >= index
+            status.is_ready
+                && status.applied_index >= index
+                && status.voters.len() == self.list_coordinators().len()
         })
         .await;
     }

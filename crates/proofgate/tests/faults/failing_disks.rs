@@ -1,9 +1,9 @@
-//! Writes that fail with `ENOSPC`.
+//! Writes that fail with `ENOSPC`, and disks that hang.
 
 use proofgate_core::state::Phase;
-use tokio::time::{Duration, sleep};
+use tokio::time::{Duration, sleep, timeout};
 
-use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+use crate::support::{ANY_NODE, Cluster, Setup, wait_for, wait_until};
 
 /// It stops rather than acknowledge what it has not stored, and keeps its log for when there is space.
 #[tokio::test]
@@ -78,4 +78,55 @@ async fn body_window_waits_while_no_node_can_store_a_body() {
     tokio::join!(round.expect_receipts(&honest), free_space_late);
     round.finish().await;
     cluster.assert_no_exits();
+}
+
+/// The holder keeps sending heartbeats.
+#[tokio::test]
+async fn holder_that_never_returns_its_sum_is_bypassed() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    cluster.arm_failpoint("ingest-1", "sum_requested", "fail");
+    cluster
+        .run_rounds_until_fired("ingest-1", "sum_requested")
+        .await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn bank_that_abandons_uploads_to_a_slow_disk_occupies_one_slot() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let (proven, holder) = (round.prove_update(1, 0), cluster.list_coordinators()[0]);
+    let targets = [cluster.get_endpoint(holder)];
+    cluster.arm_failpoint(holder, "body_received", "fail");
+    let abandon_upload = async || {
+        _ = timeout(
+            Duration::from_millis(300),
+            round.upload_body(&proven, &targets),
+        )
+        .await
+    };
+    wait_until("a received body", async || {
+        abandon_upload().await;
+        cluster.has_fired(holder, "body_received")
+    })
+    .await;
+    for _ in 0..8 {
+        abandon_upload().await;
+    }
+    let upload_count = wait_for("the holder's load", async || {
+        let nodes = cluster.operator.get_status().await.unwrap().nodes;
+        Some(
+            nodes
+                .iter()
+                .find(|status| status.node == holder)?
+                .upload_count,
+        )
+        .filter(|&count| count > 0)
+    });
+    assert_eq!(upload_count.await, 1);
+    cluster.disarm_failpoint(holder, "body_received");
+    round
+        .expect_receipts(&[proven, round.prove_update(2, 0)])
+        .await;
+    round.finish().await;
 }
