@@ -8,6 +8,6 @@ source "$(dirname "$0")/environment.sh"
 
 wheel_directory="$(mktemp -d)"
 trap 'rm -rf "$wheel_directory"' EXIT
-maturin build --quiet --release --out "$wheel_directory"
+maturin build --quiet --strip --out "$wheel_directory"
 pip install --quiet --force-reinstall --no-deps "$wheel_directory"/*.whl
-pytest "$@"
+pytest --numprocesses auto --maxprocesses 6 "$@"

@@ -14,5 +14,7 @@ if [[ ! -x "$environment/bin/python" ]]; then
     fi
 fi
 export PATH="$environment/bin:$PATH"
+# The native module reuses the dependencies that the main workspace has compiled.
+export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
 export PIP_DISABLE_PIP_VERSION_CHECK=1 PIP_ROOT_USER_ACTION=ignore FLWR_TELEMETRY_ENABLED=0
 pip install --quiet --requirement python/requirements.txt

@@ -11,7 +11,6 @@ from flwr.app import (
     ArrayRecord,
     ConfigRecord,
     Context,
-    Message,
     MessageType,
     Metadata,
     RecordDict,

@@ -1,0 +1,39 @@
+from contextlib import ExitStack
+
+import proofgate
+import pytest
+from local_cluster import start_cluster
+
+# Long enough for a few small proofs on a loaded machine.
+ROUND_DURATION = "4s"
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """Return a function that starts a paused cluster with the given initial weights."""
+    with ExitStack() as stack:
+
+        def create(weights, bank_count=1, **settings):
+            model_path = tmp_path / "initial.safetensors"
+            proofgate.write_initial_model(model_path, weights)
+            settings = {"duration": ROUND_DURATION, "min_participants": 1, **settings}
+            training = {
+                f"training.{key}": value for key, value in settings.pop("training", {}).items()
+            }
+            return stack.enter_context(
+                start_cluster(tmp_path, model_path, bank_count, settings | training)
+            )
+
+        yield create
+
+
+@pytest.fixture
+def join_round():
+    """Return a function that opens one round and returns it, as `bank` sees it."""
+
+    def join(cluster, bank=None):
+        bank = bank or cluster.open_bank(1)
+        cluster.open_rounds(1)
+        return bank.await_next_round()
+
+    return join

@@ -1,0 +1,103 @@
+"""Rounds, receipts, exceptions, threads and signals."""
+
+import pickle
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import proofgate
+import pytest
+from local_cluster import BINARY
+
+WEIGHTS = {"weights": np.zeros(4, np.float32)}
+
+
+def test_a_receipt_survives_a_restart_and_passes_the_audit(create_cluster, join_round, tmp_path):
+    cluster = create_cluster(WEIGHTS, retain_proofs=True)
+    training_round = join_round(cluster)
+    training_round.model["weights"][:] += 0.25
+    receipt = training_round.submit(training_round.model)
+    assert training_round.submit(WEIGHTS) == receipt
+    assert receipt.clipping.original_l2_norm == 0.5
+    end = training_round.await_end()
+    assert (end.participant_count, end.abort_reason) == (1, None)
+    np.testing.assert_allclose(end.model["weights"], 0.25, atol=1e-4)
+
+    restarted_bank = cluster.open_bank(1)
+    assert restarted_bank.fetch_model() == end.model != restarted_bank.fetch_model(0)
+    assert join_round(cluster, restarted_bank).number == 2
+    audit = [BINARY, "audit", "fetch", "--round=1", "--proofs", "--output", tmp_path / "bundle"]
+    subprocess.run([*audit, "--config", cluster.get_bank_config(1)], check=True)
+    audit = [BINARY, "audit", "verify", tmp_path / "bundle", "--receipt", receipt.path]
+    subprocess.run(audit, cwd=cluster.directory, check=True)
+
+
+def test_an_abort_is_reported_and_a_late_bank_is_refused(create_cluster, caplog):
+    cluster = create_cluster(WEIGHTS, bank_count=2, min_participants=2)
+    bank, late_bank = cluster.open_bank(1), cluster.open_bank(2)
+    cluster.open_rounds(1)
+    late_round = late_bank.await_next_round()
+    for training_round in bank.iterate_rounds(1):
+        training_round.submit({"weights": np.ones(4)})
+    reason = "1 updates were accepted; min_participants is 2"
+    assert caplog.messages == [f"round 1 was aborted: {reason}"]
+    assert training_round.await_end() == proofgate.RoundEnd(training_round.model, 0, reason)
+
+    with pytest.raises(proofgate.LateError, match="round 1 had closed$") as failure:
+        late_round.submit(WEIGHTS)
+    assert pickle.loads(pickle.dumps(failure.value)).reason == "late"
+
+
+def test_a_revoked_bank_gets_the_reason(create_cluster, join_round):
+    cluster = create_cluster(WEIGHTS, bank_count=2, duration="1h")
+    training_round = join_round(cluster)
+    assert 3000 < training_round.remaining_seconds <= 3600
+    cluster.operate("revoke", "bank-1")
+    with pytest.raises(proofgate.RefusedError) as failure:
+        training_round.submit(WEIGHTS)
+    assert failure.value.reason == "revoked_bank"
+
+
+def test_configuration_errors_and_timeouts_name_their_cause(create_cluster, tmp_path):
+    with pytest.raises(proofgate.ConfigurationError, match="missing.toml: No such file"):
+        proofgate.Bank(tmp_path / "missing.toml")
+    config = create_cluster(WEIGHTS).get_bank_config(1)
+    config.write_text('consortium = "../../consortium.toml"\ntimeouts.round = "3s"')
+    with pytest.raises(proofgate.ServiceTimeoutError, match="round 1 has not opened"):
+        proofgate.Bank(config).await_next_round()
+
+
+def test_another_thread_runs_while_a_bank_waits(create_cluster):
+    cluster = create_cluster(WEIGHTS)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(cluster.open_bank(1).await_next_round)
+        with pytest.raises(TimeoutError):
+            waiting.result(timeout=0.5)
+        cluster.open_rounds(1)
+        assert waiting.result().number == 1
+
+
+def start_script(script, cluster):
+    prelude = "import os, signal, sys, proofgate\nbank = proofgate.Bank(sys.argv[1])\n"
+    command = [sys.executable, "-c", prelude + script, cluster.get_bank_config(1)]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def test_ctrl_c_interrupts_a_wait(create_cluster):
+    # A process that was started in the background inherits an ignored SIGINT.
+    script = "signal.signal(signal.SIGINT, signal.default_int_handler)\n"
+    script += "print(flush=True)\nbank.await_next_round()"
+    with start_script(script, create_cluster(WEIGHTS)) as process:
+        process.stdout.readline()
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(timeout=1)
+        process.send_signal(signal.SIGINT)
+        assert "KeyboardInterrupt" in process.communicate(timeout=60)[1]
+
+
+def test_a_forked_process_fails_instead_of_hanging(create_cluster):
+    script = "os.wait() if os.fork() else bank.await_next_round()"
+    with start_script(script, create_cluster(WEIGHTS)) as process:
+        assert 'start method "spawn"' in process.communicate(timeout=60)[1]

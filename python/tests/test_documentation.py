@@ -1,0 +1,68 @@
+"""The code of the bank guide and the example run as written."""
+
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import safetensors.torch
+import torch
+from credit_data import load_table
+from flwr.app import Message
+from flwr.clientapp import ClientApp
+
+ROOT = Path(__file__).parents[2]
+
+
+def read_guide_blocks(language):
+    guide = (ROOT / "docs" / "bank-guide.md").read_text()
+    return re.findall(rf"```{language}\n(.*?)```", guide, re.DOTALL)
+
+
+def test_the_bank_guide_leads_to_receipts(create_cluster, tmp_path, monkeypatch, capsys):
+    network = torch.nn.Linear(1, 1)
+    initial_bias = network.bias.item()
+    cluster = create_cluster(network.state_dict())
+    shutil.copy(cluster.directory / "consortium.toml", tmp_path)
+    shutil.copytree(cluster.get_bank_config(1).with_name("identity"), tmp_path / "identity")
+    (tmp_path / "bank.toml").write_text(read_guide_blocks("toml")[0])
+    app = ClientApp()
+    app.train()(lambda message, context: Message(message.content, reply_to=message))
+    training = SimpleNamespace(network=network, train=lambda network: network.bias.data.add_(0.1))
+    monkeypatch.setitem(sys.modules, "my_training", training)
+    monkeypatch.setitem(sys.modules, "my_flower_app", SimpleNamespace(app=app))
+    monkeypatch.chdir(tmp_path)
+
+    for block, round_count in zip(read_guide_blocks("python"), (3, 1), strict=True):
+        cluster.open_rounds(round_count)
+        exec(block, {})
+    assert len(list(tmp_path.glob("state/*/receipts/round-*.json"))) == 4
+    assert "round 1: receipt" in capsys.readouterr().out
+    bias = safetensors.torch.load_file("model.safetensors")["bias"].item()
+    assert abs(bias - initial_bias - 0.3) < 1e-3
+
+
+def test_the_example_matches_plain_fedavg_on_synthetic_rows(tmp_path):
+    command = [
+        sys.executable,
+        ROOT / "examples" / "federated_credit.py",
+        "--banks=10",
+        "--rounds=3",
+    ]
+    command += [f"--scenario={name}" for name in ("plain_equal", "default", "plain_sign_flip")]
+    command += ["--round-seconds=6", "--plot", tmp_path / "plot.png"]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    plain, private, _ = (line.split(" | ") for line in output.splitlines()[3:])
+    assert abs(float(plain[1]) - float(private[1])) < 0.001 and float(private[1]) > 0.55
+    assert private[-1] == "30 |"
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_a_csv_file_from_a_spreadsheet_loads(tmp_path):
+    (tmp_path / "rows.csv").write_bytes(b'\xef\xbb\xbfID,amount,label\r\n1,"2.5",0\r\n2,4,1\r\n')
+    table = load_table(tmp_path / "rows.csv")
+    np.testing.assert_array_equal(table.features, [[2.5], [4]])
+    np.testing.assert_array_equal(table.labels, [0, 1])

@@ -1,0 +1,85 @@
+"""Flower clients, written for Flower alone, run as banks."""
+
+import numpy as np
+import proofgate
+import pytest
+import torch
+from flwr.app import ArrayRecord, Message, MetricRecord, RecordDict
+from flwr.client import NumPyClient
+from flwr.clientapp import ClientApp
+from proofgate.flower import run_client
+
+
+class IndexClient(NumPyClient):
+    """Adds its index times `step` to each array, which shows the order of the arrays."""
+
+    def fit(self, parameters, config):
+        return [array + index * config["step"] for index, array in enumerate(parameters)], 10, {}
+
+
+def test_a_message_app_keeps_its_state_and_running_statistics(create_cluster):
+    network = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2))
+    initial_bias = network[0].bias.detach().clone()
+    app, calls = ClientApp(), []
+
+    @app.train()
+    def train(message, context):
+        network.load_state_dict(message.content["arrays"].to_torch_state_dict())
+        config = message.content["config"]
+        calls.append(
+            (config["server-round"], context.node_config["partition-id"], len(context.state))
+        )
+        context.state["metrics"] = MetricRecord({"num-examples": 8})
+        network(torch.randn(8, 2))
+        network[0].bias.data += config["lr"] * context.run_config["epochs"]
+        content = {"arrays": ArrayRecord(network.state_dict()), "metrics": context.state["metrics"]}
+        return Message(RecordDict(content), reply_to=message)
+
+    cluster = create_cluster(network.state_dict())
+    bank = cluster.open_bank(1)
+    cluster.open_rounds(2)
+    receipts = run_client(
+        bank,
+        app,
+        round_count=2,
+        train_config={"lr": 0.05},
+        node_config={"partition-id": 4},
+        run_config={"epochs": 2},
+    )
+    assert [receipt.round_number for receipt in receipts] == [1, 2]
+    assert calls == [(1, 4, 0), (2, 4, 1)]
+    assert network[1].num_batches_tracked == 2
+    np.testing.assert_allclose(bank.fetch_model()["0.bias"], initial_bias + 0.2, atol=1e-3)
+
+
+def test_a_numpy_client_gets_more_than_ten_arrays_in_order(create_cluster):
+    cluster = create_cluster([np.zeros(1)] * 12)
+    bank = cluster.open_bank(1)
+    cluster.open_rounds(1)
+    run_client(bank, IndexClient(), round_count=1, train_config={"step": 0.01})
+    model = bank.fetch_model()
+    np.testing.assert_allclose(
+        [model[str(index)][0] for index in range(12)], np.arange(12) / 100, atol=1e-3
+    )
+
+
+def test_a_list_of_named_tensors_needs_their_order(create_cluster):
+    cluster = create_cluster({"weight": np.zeros(1), "bias": np.zeros(1)}, bank_count=3)
+    app = ClientApp(client_fn=lambda context: IndexClient().to_client())
+    options = {"round_count": 1, "train_config": {"step": 0.5}}
+    cluster.open_rounds(1)
+    with pytest.raises(proofgate.InvalidTensorError, match="pass their order as tensor_names"):
+        run_client(cluster.open_bank(1), app, **options)
+    with pytest.raises(proofgate.InvalidTensorError, match="expected each of"):
+        run_client(cluster.open_bank(2), app, tensor_names=["weight", "weight"], **options)
+    bank = cluster.open_bank(3)
+    run_client(bank, app, tensor_names=["weight", "bias"], **options)
+    model = bank.fetch_model()
+    assert (model["weight"][0], model["bias"][0]) == pytest.approx((0, 0.5), abs=1e-3)
+
+
+def test_a_client_without_fit_is_an_error(create_cluster):
+    cluster = create_cluster([np.zeros(1)], duration="1h")
+    cluster.open_rounds(1)
+    with pytest.raises(proofgate.ProofgateError, match="does not implement `fit`"):
+        run_client(cluster.open_bank(1), NumPyClient(), round_count=1)
