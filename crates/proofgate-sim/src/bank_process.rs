@@ -40,6 +40,8 @@ impl BankProcess {
         log_path: PathBuf,
     ) -> anyhow::Result<Self> {
         command.env("RAYON_NUM_THREADS", thread_count.to_string());
+        // Huge pages triple the memory of a small process, and there are hundreds of these.
+        command.env("MIMALLOC_ALLOW_THP", "0");
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

@@ -103,8 +103,10 @@ pub async fn simulate(
         .err()
         .into_iter()
         .collect();
-    problems.extend(simulation.stop_banks(&mut banks).await.err());
-    drop(banks);
+    let recovery = simulation.wait_for_recovery().await;
+    let is_rechecked = matches!(recovery, Ok(true));
+    problems.extend(recovery.err());
+    problems.extend(stop_banks(banks, is_rechecked).await.err());
     cluster.kill_nodes();
     problems.extend(simulation.scan_remaining_files().await.err());
     recorder.record_event(EventKind::End);
@@ -124,6 +126,7 @@ pub async fn simulate(
         .iter()
         .map(|exit| format!("{}: {}", exit.node, exit.status))
         .collect();
+    report.is_rechecked = Some(is_rechecked);
     report.node_usage = simulation.usage.into_inner();
     Ok(report)
 }
@@ -147,11 +150,13 @@ struct Simulation<'a> {
 
 impl Simulation<'_> {
     fn get_phase_timeout(&self) -> Duration {
-        if self.injector.may_lack_majority() {
-            return OUTAGE_TIMEOUT;
-        }
         PHASE_TIMEOUT
             + TIMEOUT_PER_MILLION_COORDINATES.mul_f64(self.workload.round.dimension as f64 / 1e6)
+    }
+
+    /// Returns whether there is no leader, and the faults explain it.
+    async fn is_outage_expected(&self) -> bool {
+        self.injector.may_lack_majority() && self.cluster.find_leader().await.is_none()
     }
 
     async fn start_banks(
@@ -220,12 +225,12 @@ impl Simulation<'_> {
             };
             tokio::select! {
                 result = run => result.map(drop),
-                () = self.wait_for_stall() => {
+                is_expected = self.wait_for_stall() => {
                     let (opened_count, ended_count) = self.driver.get_follower().count_rounds();
                     if self.usage.lock().len() < opened_count as usize {
                         self.record_usage(opened_count);
                     }
-                    if !self.injector.may_lack_majority() {
+                    if !is_expected {
                         bail!("the run stalled with a majority up, after {opened_count} rounds had opened and {ended_count} had ended");
                     }
                     tracing::warn!(opened_count, ended_count, "the run has stalled without a majority of coordinators");
@@ -244,28 +249,30 @@ impl Simulation<'_> {
     }
 
     /// Returns once no round has opened or ended for too long, and no fault is still to be healed.
-    async fn wait_for_stall(&self) {
+    /// The result says whether the faults explain the stall.
+    async fn wait_for_stall(&self) -> bool {
         let follower = self.driver.get_follower();
-        let (mut counts, mut progress_time, mut quiet_time) =
-            (follower.count_rounds(), Instant::now(), Instant::now());
+        let duration = Duration::from_secs_f64(self.workload.round.duration_s);
+        let mut counts = follower.count_rounds();
+        let [mut progress_time, mut fault_time, mut leader_time] = [Instant::now(); 3];
         loop {
             sleep(POLL_INTERVAL).await;
+            let now = Instant::now();
             if std::mem::replace(&mut counts, follower.count_rounds()) != counts {
-                progress_time = Instant::now();
+                progress_time = now;
             }
             if self.injector.has_pending_faults() {
-                quiet_time = Instant::now();
+                fault_time = now;
             }
-            // Round time stands still in an outage, so a whole round may remain once it has healed.
-            let duration = Duration::from_secs_f64(self.workload.round.duration_s);
-            let expected_end = match self.injector.may_lack_majority()
-                && self.cluster.find_leader().await.is_none()
-            {
-                true => (progress_time + duration).max(quiet_time),
-                false => progress_time.max(quiet_time) + duration * 2,
-            };
-            if Instant::now() > expected_end + self.get_phase_timeout() {
-                return;
+            if !self.is_outage_expected().await {
+                leader_time = now;
+            }
+            if now > (progress_time + duration).max(fault_time).max(leader_time) + OUTAGE_TIMEOUT {
+                return true;
+            }
+            // Round time stands still in an outage, so a whole extended round may follow its end.
+            if now > progress_time.max(fault_time) + duration * 2 + self.get_phase_timeout() {
+                return false;
             }
         }
     }
@@ -362,56 +369,53 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Waits for the recovery of every healed coordinator, has the banks ask for their answers
-    /// again, and collects their histories.
-    async fn stop_banks(&self, banks: &mut [BankProcess]) -> anyhow::Result<()> {
-        let is_recovered = timeout(self.get_phase_timeout(), self.wait_for_recovery())
-            .await
-            .is_ok();
-        let mut result = Ok(());
-        banks.iter_mut().for_each(|bank| {
-            bank.write_line(if is_recovered {
-                bank_process::RECHECK
-            } else {
-                bank_process::STOP
-            })
-        });
-        for closing in futures::future::join_all(
-            banks
-                .iter_mut()
-                .map(|bank| bank.wait_for_line(bank_process::CLOSED)),
-        )
-        .await
-        {
-            result = result.and(closing);
-        }
-        if !is_recovered && !self.injector.may_lack_majority() {
-            bail!(
-                "a coordinator that no fault holds down was not ready within {:?} after the last round",
-                self.get_phase_timeout()
-            );
-        }
-        result
-    }
-
-    async fn wait_for_recovery(&self) {
-        loop {
+    /// Waits until every coordinator that no fault holds down is ready. Returns `false` if the
+    /// faults have left no majority.
+    async fn wait_for_recovery(&self) -> anyhow::Result<bool> {
+        let (start, mut leader_time) = (Instant::now(), Instant::now());
+        while start.elapsed() < self.get_phase_timeout() {
             let coordinators = self.injector.list_healthy_coordinators();
+            if coordinators.len() as u32 <= self.workload.cluster.coordinators / 2
+                || leader_time.elapsed() > OUTAGE_TIMEOUT
+            {
+                return Ok(false);
+            }
             let statuses = try_join_all(
                 coordinators
                     .iter()
                     .map(|&node| self.cluster.get_status(node)),
             )
             .await;
-            let has_majority = coordinators.len() as u32 > self.workload.cluster.coordinators / 2;
-            if has_majority
-                && statuses.is_ok_and(|statuses| statuses.iter().all(|status| status.is_ready))
-            {
-                return;
+            if statuses.is_ok_and(|statuses| statuses.iter().all(|status| status.is_ready)) {
+                return Ok(true);
+            }
+            if !self.is_outage_expected().await {
+                leader_time = Instant::now();
             }
             sleep(POLL_INTERVAL).await;
         }
+        bail!(
+            "a running coordinator was not ready {:?} after the last round",
+            self.get_phase_timeout()
+        )
     }
+}
+
+/// Has the banks write their histories, after asking for their outcomes again if `is_rechecked`.
+async fn stop_banks(mut banks: Vec<BankProcess>, is_rechecked: bool) -> anyhow::Result<()> {
+    let line = if is_rechecked {
+        bank_process::RECHECK
+    } else {
+        bank_process::STOP
+    };
+    banks.iter_mut().for_each(|bank| bank.write_line(line));
+    let closings = banks
+        .iter_mut()
+        .map(|bank| bank.wait_for_line(bank_process::CLOSED));
+    futures::future::join_all(closings)
+        .await
+        .into_iter()
+        .collect()
 }
 
 async fn wait_for_banks(banks: &mut [BankProcess], expected_line: &str) -> anyhow::Result<()> {

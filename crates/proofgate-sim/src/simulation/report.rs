@@ -15,6 +15,8 @@ pub struct SimulationReport {
     /// The verdict and the measurements of each round.
     #[serde(flatten)]
     pub checks: Report,
+    /// Whether the banks asked for their outcomes again at the end. Only a simulation knows it.
+    pub is_rechecked: Option<bool>,
     /// The fault, recovery and scan events of the history.
     pub events: Vec<Event>,
     /// The nodes that exited by themselves, each with its exit status.

@@ -1,0 +1,117 @@
+//! The schedules that follow from workloads.
+
+use std::path::Path;
+
+use proofgate_checker::Behavior;
+use proofgate_sim::workload::{BurstShape, Workload, schedule::Turn};
+
+fn load_standard_burst() -> Workload {
+    Workload::load(
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/standard_burst.toml"),
+    )
+    .unwrap()
+}
+
+fn list_turns(workload: &Workload, round_index: u32) -> Vec<Turn> {
+    workload
+        .schedule_round(&workload.assign_roles(), round_index)
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+#[test]
+fn behaviors_take_their_share_and_replay_sits_out_first() {
+    let workload = load_standard_burst();
+    let count_banks = |behavior| {
+        workload
+            .assign_roles()
+            .iter()
+            .filter(|role| role.behavior == behavior)
+            .count()
+    };
+    assert_eq!(
+        [Behavior::Honest, Behavior::OverNorm, Behavior::Replay].map(count_banks),
+        [2_940, 30, 15]
+    );
+    assert_eq!(
+        [1, 2].map(|round_index| list_turns(&workload, round_index).len()),
+        [2_985, 3_000]
+    );
+    assert_eq!(list_turns(&workload, 2), list_turns(&workload, 2));
+    assert_ne!(
+        list_turns(&workload, 2),
+        list_turns(
+            &Workload {
+                seed: 12,
+                ..workload
+            },
+            2
+        )
+    );
+}
+
+#[test]
+fn burst_has_its_share_and_its_shape() {
+    let mut workload = load_standard_burst();
+    for (shape, expected_mean_s) in [
+        (BurstShape::Uniform, 24.5),
+        (BurstShape::Ramp, 29.5),
+        (BurstShape::Spike, 36.5),
+    ] {
+        workload.arrival.shape = shape;
+        let turns = list_turns(&workload, 2);
+        assert!(
+            turns
+                .iter()
+                .all(|turn| turn.prove_s < turn.send_s && turn.send_s <= 39.5)
+        );
+        let burst: Vec<_> = turns
+            .iter()
+            .map(|turn| turn.send_s)
+            .filter(|&send_s| send_s >= 9.5)
+            .collect();
+        let mean_s = burst.iter().sum::<f64>() / burst.len() as f64;
+        assert!(
+            burst.len() == 2_400 && (mean_s - expected_mean_s).abs() < 0.6,
+            "{shape:?}: {} sends with mean {mean_s}",
+            burst.len()
+        );
+    }
+}
+
+#[test]
+fn few_banks_make_most_resends() {
+    let mut counts: Vec<_> = list_turns(&load_standard_burst(), 2)
+        .iter()
+        .map(|turn| turn.resend_count)
+        .collect();
+    counts.sort_by_key(|&count| std::cmp::Reverse(count));
+    assert_eq!(counts.iter().sum::<u32>(), 1_500);
+    assert!(
+        counts[..30].iter().sum::<u32>() > 750,
+        "{:?}",
+        &counts[..30]
+    );
+}
+
+#[test]
+fn random_workloads_are_valid_and_printable() {
+    for seed in 0..2_000 {
+        let workload = Workload::generate_random(seed);
+        workload
+            .validate()
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert!(
+            workload
+                .behaviors
+                .iter()
+                .all(|share| share.count_banks(workload.banks.count) > 0),
+            "seed {seed}"
+        );
+        assert_eq!(
+            toml::from_str::<Workload>(&toml::to_string(&workload).unwrap()).unwrap(),
+            workload
+        );
+    }
+}

@@ -1,0 +1,356 @@
+//! `proofgate simulate`, and the same load and checks against a cluster that is up.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output, Stdio},
+    sync::LazyLock,
+};
+
+use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Workload};
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_proofgate");
+
+/// Banks keep their schedule only if each cluster has about two cores.
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(
+        std::thread::available_parallelism()
+            .unwrap()
+            .get()
+            .div_ceil(2),
+    )
+});
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command
+        .current_dir(directory)
+        .args(arguments.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    command
+}
+
+fn describe_output(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+fn read_report(directory: &Path) -> Value {
+    serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap_or_default()
+}
+
+async fn run_simulation(workload: &str) -> (Output, Value) {
+    let (directory, _permit) = (
+        tempfile::tempdir().unwrap(),
+        CLUSTER_PERMITS.acquire().await,
+    );
+    fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let output = create_command(
+        directory.path(),
+        "simulate workload.toml --report report.json",
+    )
+    .output()
+    .unwrap();
+    (output, read_report(directory.path()))
+}
+
+/// Returns the rounds of a run that must succeed.
+async fn simulate_successfully(workload: &str) -> Vec<Value> {
+    let (output, report) = run_simulation(workload).await;
+    assert!(output.status.success(), "{}", describe_output(&output));
+    assert_eq!(
+        (&report["valid"], &report["violations"]),
+        (&json!(true), &json!([]))
+    );
+    assert_eq!(
+        report["node_exits"],
+        json!([]),
+        "{}",
+        describe_output(&output)
+    );
+    report["rounds"].as_array().unwrap().clone()
+}
+
+/// Two rounds of 24 banks, whose last send is a second before the deadline. Each behavior has one bank.
+fn format_workload(cluster: &str, behaviors: &str, faults: &[&str]) -> String {
+    let behaviors: String = behaviors
+        .split_whitespace()
+        .map(|kind| format!("{{ kind = '{kind}', fraction = 0.04 }},"))
+        .collect();
+    let faults: String = faults
+        .iter()
+        .map(|fault| format!("{{ {fault} }},"))
+        .collect();
+    format!(
+        "seed = 7
+        rounds = 2
+        cluster = {{ {cluster} }}
+        round = {{ duration_s = 6, min_participants = 3 }}
+        banks = {{ count = 24, processes = 3, update = 'mixed' }}
+        arrival = {{ burst_window_s = 1.5, shape = 'ramp', margin_s = 1 }}
+        retries = {{ extra_requests = 20 }}
+        behavior = [{behaviors}]
+        fault = [{faults}]"
+    )
+}
+
+/// Checks that both rounds publish every honest bank, with three cheaters among the banks.
+async fn assert_faults_tolerated(cluster: &str, faults: &[&str]) {
+    let rounds = simulate_successfully(&format_workload(
+        cluster,
+        "replay swapped_update stolen_proof",
+        faults,
+    ))
+    .await;
+    let results: Vec<_> = rounds
+        .iter()
+        .map(|round| (&round["outcome"], &round["honest_in_aggregate"]))
+        .collect();
+    assert_eq!(results, [(&json!("published"), &json!(21)); 2]);
+}
+
+#[tokio::test]
+async fn every_behavior_has_its_expected_outcome() {
+    let behaviors = "over_norm over_coordinate stale_model replay stolen_proof swapped_update equivocate late commit_only
+        slow_upload disconnect wrong_blinder wrong_mask flood";
+    let rounds = simulate_successfully(&format_workload("", behaviors, &[])).await;
+    for (round, invalid_proof_count) in rounds.iter().zip([4, 5]) {
+        let expected = json!({
+            "invalid_proof": invalid_proof_count,
+            "model_mismatch": 1,
+            "update_mismatch": 1,
+            "commitment_conflict": 1,
+            "late": 1,
+            "mask_mismatch": 1,
+        });
+        assert_eq!(round["refusals"], expected);
+        assert_eq!(
+            (
+                &round["honest_in_aggregate"],
+                &round["cheaters_in_aggregate"]
+            ),
+            (&json!(13), &json!(0))
+        );
+        assert!(
+            round["turnaround_s"].is_f64() && round["receipt_latency_s"]["max"].is_f64(),
+            "{round}"
+        );
+        assert!(round["service_cpu_s"].as_f64() > Some(0.0), "{round}");
+        assert!(
+            round["service_peak_rss_bytes"].as_u64() > Some(0),
+            "{round}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn leader_and_verifiers_are_killed_in_the_burst() {
+    let faults = [
+        "round = 1, at_s = -1.2, action = 'kill', target = 'leader', duration_s = 2",
+        "round = 2, at_s = -1.5, action = 'kill', target = 'all_verifiers'",
+    ];
+    assert_faults_tolerated("verifiers = 3", &faults).await;
+}
+
+#[tokio::test]
+async fn leader_is_paused_and_partitioned_across_the_deadline() {
+    let faults = [
+        "round = 1, at_s = -1.2, action = 'pause', target = 'leader', duration_s = 4",
+        "round = 2, at_s = -1.2, action = 'partition', target = 'leader', duration_s = 4",
+    ];
+    assert_faults_tolerated("verifiers = 0", &faults).await;
+}
+
+#[tokio::test]
+async fn five_coordinators_survive_a_lost_and_an_old_disk() {
+    let faults = [
+        "round = 1, at_s = -1.2, action = 'wipe', target = 'leader', duration_s = 0.5",
+        "round = 2, at_s = -0.5, action = 'rollback', target = 'follower', duration_s = 0.5",
+    ];
+    assert_faults_tolerated("coordinators = 5, verifiers = 3", &faults).await;
+}
+
+#[tokio::test]
+async fn ingest_nodes_lose_their_bodies() {
+    let faults = [
+        "round = 1, at_s = -1.2, action = 'wipe', target = 'ingest', duration_s = 1",
+        "round = 2, at_s = -1.2, action = 'kill', target = 'ingest'",
+    ];
+    assert_faults_tolerated("verifiers = 3, ingest_nodes = 4", &faults).await;
+}
+
+#[tokio::test]
+async fn receipts_survive_a_crash_of_all_seven_coordinators() {
+    let fault =
+        "round = 1, at_s = -0.1, action = 'kill', target = 'all_coordinators', duration_s = 1";
+    assert_faults_tolerated("coordinators = 7, verifiers = 3", &[fault]).await;
+}
+
+#[tokio::test]
+async fn run_ends_with_a_stalled_round_when_a_majority_is_wiped() {
+    let fault = "round = 2, at_s = -2, action = 'wipe', target = 'majority', duration_s = 0.5";
+    let rounds = simulate_successfully(&format_workload("verifiers = 3", "", &[fault])).await;
+    assert_eq!(
+        (&rounds[0]["outcome"], &rounds[1]["outcome"]),
+        (&json!("published"), &json!("stalled"))
+    );
+    assert!(rounds[1]["unanswered"].as_u64() > Some(0), "{}", rounds[1]);
+    assert!(rounds[1]["turnaround_s"].is_null(), "{}", rounds[1]);
+}
+
+#[tokio::test]
+async fn smallest_rounds_abort_without_enough_participants() {
+    let workload = "seed = 3
+        rounds = 4
+        round = { dimension = 1, coordinate_bound = 1, l2_bound = 1, duration_s = 3, min_participants = 3 }
+        banks = { count = 6, participation = 0.5 }
+        arrival = { margin_s = 1 }";
+    let rounds = simulate_successfully(workload).await;
+    let is_published: Vec<_> = rounds
+        .iter()
+        .map(|round| round["outcome"] == "published")
+        .collect();
+    let has_enough_banks: Vec<_> = rounds
+        .iter()
+        .map(|round| round["honest_on_time"].as_u64() >= Some(3))
+        .collect();
+    assert_eq!(is_published, has_enough_banks);
+    assert!(
+        is_published.contains(&true) && is_published.contains(&false),
+        "{is_published:?}"
+    );
+}
+
+#[tokio::test]
+async fn run_is_invalid_if_a_behavior_does_not_happen() {
+    let workload = "seed = 1
+        round = { duration_s = 3, min_participants = 1 }
+        banks = { count = 2 }
+        behavior = [{ kind = 'replay', fraction = 0.5 }]";
+    let (output, report) = run_simulation(workload).await;
+    assert!(!output.status.success());
+    assert_eq!(report["valid"], false);
+    assert!(
+        report["invalid_reasons"]
+            .to_string()
+            .contains("Replay did not happen"),
+        "{report}"
+    );
+}
+
+#[test]
+fn bad_workloads_get_an_error_that_names_the_cause() {
+    for (line, expected) in [
+        ("round = { duration = 5 }", "unknown field `duration`"),
+        (
+            "cluster = { coordinators = 4 }",
+            "coordinators is 4; expected 3, 5 or 7",
+        ),
+        (
+            "round = { dimension = 4194305 }",
+            "round.dimension is 4194305",
+        ),
+        ("round = { duration_s = nan }", "round.duration_s is NaN"),
+        ("arrival = { margin_s = 40 }", "arrival.margin_s is 40"),
+        (
+            "behavior = [{ kind = 'late', fraction = 0.6 }, { kind = 'replay', fraction = 0.6 }]",
+            "take 12 banks",
+        ),
+        (
+            "round = { dimension = 1 }\nbehavior = [{ kind = 'over_norm', fraction = 0.1 }]",
+            "over_norm is impossible",
+        ),
+        (
+            "fault = [{ round = 2, action = 'kill', target = 'leader' }]",
+            "fault 1: round is 2",
+        ),
+        (
+            "fault = [{ action = 'kill', target = 'verifier', count = 5 }]",
+            "the cluster has 4 verifiers",
+        ),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let workload = format!("seed = 1\nbanks = {{ count = 10 }}\n{line}");
+        fs::write(directory.path().join("workload.toml"), workload).unwrap();
+        let output = create_command(directory.path(), "simulate workload.toml")
+            .output()
+            .unwrap();
+        let text = describe_output(&output);
+        assert!(
+            output.status.code() == Some(1) && text.contains(expected),
+            "{line}: {text}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn separate_commands_load_and_check_a_cluster_from_any_round() {
+    let (directory, _permit) = (
+        tempfile::tempdir().unwrap(),
+        CLUSTER_PERMITS.acquire().await,
+    );
+    let path = directory.path();
+    let workload = "seed = 5
+        round = { dimension = 40000, duration_s = 6, min_participants = 3 }
+        banks = { count = 8 }
+        arrival = { margin_s = 1 }
+        behavior = [{ kind = 'corrupt_proof', fraction = 0.125 }]";
+    fs::write(path.join("workload.toml"), workload).unwrap();
+    let workload = Workload::load(&path.join("workload.toml")).unwrap();
+    let run_commands = |commands: &[&str]| {
+        let children: Vec<_> = commands
+            .iter()
+            .map(|arguments| create_command(path, arguments).spawn().unwrap())
+            .collect();
+        let outputs: Vec<_> = children
+            .into_iter()
+            .map(|child| child.wait_with_output().unwrap())
+            .collect();
+        outputs
+            .iter()
+            .for_each(|output| assert!(output.status.success(), "{}", describe_output(output)));
+    };
+    let specification = ClusterSpecification::from_workload(&workload).unwrap();
+    let cluster = LocalCluster::create(BINARY, &path.join("cluster"), &specification).unwrap();
+    cluster.start().await.unwrap();
+    let check = "check 0.jsonl 1.jsonl operator.jsonl scan.jsonl --report report.json";
+    for round in 1..=2 {
+        run_commands(&[
+            "load workload.toml --directory cluster --shard 0/2 --history 0.jsonl --recheck-delay 0s",
+            "load workload.toml --directory cluster --shard 1/2 --history 1.jsonl --recheck-delay 0s --download-model",
+            "run-rounds workload.toml --directory cluster --history operator.jsonl --start-delay 2s",
+        ]);
+        run_commands(&[&format!(
+            "scan workload.toml cluster/nodes --first-round {round} --history scan.jsonl"
+        )]);
+        run_commands(&[check]);
+        let result = &read_report(path)["rounds"][0];
+        assert_eq!(
+            (&result["round"], &result["honest_in_aggregate"]),
+            (&json!(round), &json!(7))
+        );
+    }
+
+    let output = create_command(path, "check 0.jsonl operator.jsonl scan.jsonl")
+        .output()
+        .unwrap();
+    assert!(
+        !output.status.success(),
+        "a missing shard went unnoticed: {}",
+        describe_output(&output)
+    );
+
+    let update = workload
+        .describe_update(workload.assign_roles()[0], 1, 0)
+        .generate()
+        .unwrap();
+    fs::write(path.join("cluster/nodes/leak.log"), format!("{update:?}")).unwrap();
+    run_commands(&["scan workload.toml cluster/nodes --first-round 2 --history scan.jsonl"]);
+    create_command(path, check).output().unwrap();
+    assert_eq!(
+        read_report(path)["violations"][0]["check"],
+        "no_plain_update_stored"
+    );
+}
