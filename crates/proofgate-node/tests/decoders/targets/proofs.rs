@@ -10,6 +10,9 @@ use super::{
     support::{cluster::Cluster, proofs::*},
 };
 
+/// Decodes a value, and returns its encoding and the result of its check.
+type Inspect<'a> = dyn Fn(&[u8]) -> Option<(Vec<u8>, bool)> + 'a;
+
 static PROOF: LazyLock<&Proof> =
     LazyLock::new(|| Cluster::start().prepare(0, ProofKind::Valid(0)).0);
 
@@ -72,8 +75,7 @@ pub fn check_proof_value(input: &[u8]) -> bool {
     let passes_audit = |aggregate: Result<Aggregate, SumError>| {
         aggregate.is_ok_and(|aggregate| audit(parameters, &commitments, &aggregate).is_ok())
     };
-    // `inspect` returns the encoding of the decoded value, and the result of its check.
-    let check_edited = |original: Vec<u8>, inspect: &dyn Fn(&[u8]) -> Option<(Vec<u8>, bool)>| {
+    let check_edited = |original: Vec<u8>, inspect: &Inspect| {
         let bytes = apply_edits(&original, edits);
         let inspected = inspect(&bytes);
         assert!(inspected.is_some() || bytes != original);
