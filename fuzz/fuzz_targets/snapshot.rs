@@ -1,3 +1,5 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = proofgate_fuzz::check_snapshot(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    proofgate_fuzz::check_snapshot(input);
+});
