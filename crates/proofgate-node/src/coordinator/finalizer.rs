@@ -231,6 +231,7 @@ impl Coordinator {
             try_join_all(releases),
             own_sums
         )?;
+        tracing::debug!(round = number, "unmasking");
         let unmask_and_audit = move || {
             let mut releases = releases
                 .iter()
@@ -246,6 +247,7 @@ impl Coordinator {
             )?;
             failpoint::trigger("unmasked");
             audit(&parameters, &own_sums.commitments, &aggregate)?;
+            tracing::debug!(round = number, "the audit passed");
             Ok(Arc::new(aggregate))
         };
         run_blocking(unmask_and_audit).await.map_err(Failure::Audit)

@@ -12,7 +12,7 @@ use proofgate_core::{
     BankSigned, Commitment,
     state::{ClusterState, Phase},
 };
-use proofgate_proof::{CommitmentSum, MaskSum, SumError};
+use proofgate_proof::{CommitmentSum, MaskSum, SumError, prepare_verifier};
 use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, watch},
@@ -133,6 +133,9 @@ impl Coordinator {
     async fn sum_round(&self, number: u64) -> anyhow::Result<SealedSums> {
         let keys = self.get_round_keys(number)?;
         let parameters = &keys.context.parameters;
+        // The audit needs the generators, which take 0.3 s to derive at 2,000,000 coordinates.
+        let audited = *parameters;
+        run_blocking(move || prepare_verifier(&audited)).await;
         let masks = keys
             .keys
             .iter()

@@ -119,10 +119,21 @@ impl AppliedState {
                 state.round.as_ref().map(|round| round.clock.clone()),
             )
         };
+        let get_phase = |state: &ClusterState| {
+            state
+                .round
+                .as_ref()
+                .map(|round| (round.get_number(), round.phase))
+        };
         let mut changes = Changes::default();
         let mut state = self.state.write();
         let clock_before = get_clock(&state);
+        let phase_before = get_phase(&state);
         change(&mut state, &mut changes);
+        if let Some((round, phase)) = get_phase(&state).filter(|&phase| Some(phase) != phase_before)
+        {
+            tracing::info!(round, ?phase, "the round has a new phase");
+        }
         if get_clock(&state) != clock_before {
             *self.clock_changed_at.lock() = Instant::now();
         }

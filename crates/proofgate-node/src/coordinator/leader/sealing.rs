@@ -8,12 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Principal, SubmissionId,
     state::{ClusterState, Phase, Round, RoundCommand},
 };
-use proofgate_proof::{MaskedSum, SumError};
+use proofgate_proof::MaskedSum;
 use proofgate_transport::{Endpoint, Status};
 use tokio::time::{Instant, sleep};
 
@@ -109,28 +109,25 @@ impl Leader {
                 submissions,
                 is_recount: recount > 0,
             };
-            let decode = async |bytes: Bytes| {
-                run_blocking(move || MaskedSum::decode(&parameters, &bytes))
-                    .await
-                    .map_err(|error: SumError| to_retry(error))
+            (
+                holder.principal,
+                self.fetch_partial_sum(&holder, request, timeout).await,
+            )
+        });
+        tracing::debug!(round = number, "collecting the partial sums");
+        let mut responses: FuturesUnordered<_> = requests.collect();
+        let mut total = MaskedSum::new(&parameters);
+        while let Some((node, response)) = responses.next().await {
+            let add_response = move || {
+                total.merge(&MaskedSum::decode(&parameters, &response?).map_err(to_retry)?);
+                Ok::<_, Status>(total)
             };
-            let partial_sum =
-                async { decode(self.fetch_partial_sum(&holder, request, timeout).await?).await };
-            partial_sum
+            total = run_blocking(add_response)
                 .await
-                .map_err(|status| (holder.principal, status))
-        });
-        let partial_sums = try_join_all(requests).await.map_err(|(node, status)| {
-            failed_nodes.insert(node);
-            status
-        })?;
-        let total = run_blocking(move || {
-            let mut total = MaskedSum::new(&parameters);
-            partial_sums
-                .iter()
-                .for_each(|partial_sum| total.merge(partial_sum));
-            total.encode()
-        });
+                .inspect_err(|_| _ = failed_nodes.insert(node))?;
+        }
+        tracing::debug!(round = number, "replicating the sum");
+        let total = run_blocking(move || total.encode());
         let masked_sum = coordinator.replicate_blob(total.await.into()).await?;
         failpoint::trigger("sum_replicated");
         self.commit_persistently(
