@@ -314,13 +314,16 @@ async fn separate_commands_load_and_check_a_cluster_from_any_round() {
     };
     let specification = ClusterSpecification::from_workload(&workload).unwrap();
     let cluster = LocalCluster::create(BINARY, &path.join("cluster"), &specification).unwrap();
-    cluster.start().await.unwrap();
+    // Unlike `start`, this leaves the enrollment to `run-rounds`.
+    for node in cluster.get_directory().list_nodes().unwrap() {
+        cluster.start_node(node.node).unwrap();
+    }
     let check = "check 0.jsonl 1.jsonl operator.jsonl scan.jsonl --report report.json";
     for round in 1..=2 {
         run_commands(&[
             "load workload.toml --directory cluster --shard 0/2 --history 0.jsonl --recheck-delay 0s",
             "load workload.toml --directory cluster --shard 1/2 --history 1.jsonl --recheck-delay 0s --download-model",
-            "run-rounds workload.toml --directory cluster --history operator.jsonl --start-delay 2s",
+            "run-rounds workload.toml --directory cluster --history operator.jsonl --start-delay 3s",
         ]);
         run_commands(&[&format!(
             "scan workload.toml cluster/nodes --first-round {round} --history scan.jsonl"
@@ -336,10 +339,10 @@ async fn separate_commands_load_and_check_a_cluster_from_any_round() {
     let output = create_command(path, "check 0.jsonl operator.jsonl scan.jsonl")
         .output()
         .unwrap();
+    let text = describe_output(&output);
     assert!(
-        !output.status.success(),
-        "a missing shard went unnoticed: {}",
-        describe_output(&output)
+        !output.status.success() && text.contains("4 of 8 banks"),
+        "{text}"
     );
 
     let update = workload

@@ -6,12 +6,15 @@ use std::{
 };
 
 use proofgate_checker::{self as history, Bounds, EventKind, ServerStep};
-use proofgate_client::{Answer, CertifiedRound, Observation, Session};
+use proofgate_client::{Answer, CertifiedRound, Error, Observation, Session};
 use proofgate_core::{Announcement, Digest, Endorsed};
 use proofgate_model::Optimizer;
+use proofgate_transport::Code;
 use tokio::sync::watch;
 
 use super::recorder::{Recorder, list_signers};
+
+const ENROLLMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A round of the workload that has opened.
 #[derive(Debug)]
@@ -66,7 +69,21 @@ impl RoundFollower {
         round_count: u32,
     ) -> anyhow::Result<Self> {
         record_round_reads(&session, &recorder);
-        session.get_round().await?;
+        // The operator of a new cluster may not have enrolled the banks yet.
+        while let Err(error) = session.get_round().await {
+            anyhow::ensure!(
+                matches!(
+                    error,
+                    Error::Rejected {
+                        code: Code::PermissionDenied,
+                        ..
+                    }
+                ),
+                error
+            );
+            tracing::info!(%error, "waiting for enrollment");
+            tokio::time::sleep(ENROLLMENT_POLL_INTERVAL).await;
+        }
         let first_round = session.get_ended_round() + 1;
         Ok(Self {
             session,

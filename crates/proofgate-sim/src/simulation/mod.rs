@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofgate_checker::{EventKind, FaultAction, Resources};
 use proofgate_core::Principal;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::faults::FaultInjector;
 pub use self::{disk_scan::build_scanner, report::SimulationReport};
@@ -36,7 +36,6 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The time that banks get for every million coordinates, in addition to [`PHASE_TIMEOUT`].
 const TIMEOUT_PER_MILLION_COORDINATES: Duration = Duration::from_secs(150);
-const LINKS_PER_ROUND: u32 = 16;
 
 /// How to run a simulation.
 #[derive(Clone, Debug, Default)]
@@ -115,9 +114,10 @@ pub async fn simulate(
         concatenate_files(&history_paths, path)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let mut report =
-        tokio::task::spawn_blocking(move || SimulationReport::check_histories(&history_paths))
-            .await??;
+    let mut report = tokio::task::spawn_blocking(move || {
+        report::read_histories(&history_paths).map(|events| SimulationReport::check_events(&events))
+    })
+    .await??;
     problems
         .iter()
         .for_each(|problem| report.checks.invalidate(format!("{problem:#}")));
@@ -299,74 +299,6 @@ impl Simulation<'_> {
             service_peak_rss_bytes,
         }));
         self.usage.lock().insert(round, usage);
-    }
-
-    fn get_link_directory(&self, round_index: u32) -> PathBuf {
-        self.run_directory
-            .join(format!("links/round-{round_index}"))
-    }
-
-    /// Links the nodes' files at intervals, the last time between the last send and the deadline.
-    async fn link_files(&self) -> anyhow::Result<()> {
-        let nodes = self.cluster.get_directory().list_nodes()?;
-        let last_time_s = self.workload.round.duration_s - self.workload.arrival.margin_s / 2.0;
-        for index in 1..=self.workload.rounds {
-            let opened = self.driver.get_follower().wait_for_opening(index).await;
-            let link_count = LINKS_PER_ROUND.min(last_time_s.ceil() as u32);
-            for step in 1..=link_count {
-                sleep_until(
-                    opened
-                        .to_instant(last_time_s * f64::from(step) / f64::from(link_count))
-                        .into(),
-                )
-                .await;
-                let (nodes, destination) = (nodes.clone(), self.get_link_directory(index));
-                let link = move || {
-                    nodes.iter().try_for_each(|node| {
-                        disk_scan::link_files(
-                            &node.get_data_path(),
-                            &destination.join(node.node.to_string()),
-                        )
-                    })
-                };
-                tokio::task::spawn_blocking(link).await??;
-            }
-        }
-        Ok(())
-    }
-
-    /// Scans and deletes the links of each round but the last, early in the next round.
-    async fn scan_linked_files(&self) -> anyhow::Result<()> {
-        for index in 1..self.workload.rounds {
-            self.driver.wait_until_settled(index).await;
-            let directory = self.get_link_directory(index);
-            let scan = disk_scan::scan_in_background(
-                self.workload,
-                index..=index,
-                vec![directory.clone()],
-            )
-            .await?;
-            self.recorder.record_event(EventKind::Scan(scan));
-            // Links that remain are scanned again at the end.
-            _ = tokio::fs::remove_dir_all(directory).await;
-        }
-        Ok(())
-    }
-
-    /// Scans the links that remain, and every node's directory with its log.
-    async fn scan_remaining_files(&self) -> anyhow::Result<()> {
-        let (workload, links) = (self.workload.clone(), self.run_directory.join("links"));
-        let paths = [
-            links.clone(),
-            self.cluster.get_directory().get_path().join("nodes"),
-        ];
-        let scan = move || {
-            anyhow::Ok(build_scanner(&workload, 1, 1..=workload.rounds)?.scan_paths(&paths)?)
-        };
-        self.recorder
-            .record_event(EventKind::Scan(tokio::task::spawn_blocking(scan).await??));
-        _ = fs::remove_dir_all(links);
-        Ok(())
     }
 
     /// Waits until every coordinator that no fault holds down is ready. Returns `false` if the

@@ -1,9 +1,15 @@
 //! The report of a simulation: the checker's, and what only the simulator knows.
 
-use std::{collections::BTreeMap, fmt, fs::File, io::BufReader, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    fs::File,
+    io::BufReader,
+    path::PathBuf,
+};
 
 use anyhow::Context;
-use proofgate_checker::{Event, EventKind, Report, read_history};
+use proofgate_checker::{Event, EventKind, Report, RoundOutcome, read_history};
 use proofgate_core::Principal;
 use serde::Serialize;
 
@@ -26,29 +32,64 @@ pub struct SimulationReport {
 }
 
 impl SimulationReport {
-    /// Checks the history that consists of the files at `paths`.
+    /// Checks the history that consists of the files at `paths`. It is invalid if it lacks some of the banks.
     pub fn check_histories(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let mut events = Vec::new();
-        for path in paths {
-            let file =
-                File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-            events.extend(
-                read_history(BufReader::new(file)).with_context(|| path.display().to_string())?,
-            );
+        let events = read_histories(paths)?;
+        let mut report = Self::check_events(&events);
+        let last_round = report
+            .checks
+            .rounds
+            .last()
+            .filter(|round| round.outcome != RoundOutcome::Stalled)
+            .map(|round| round.round);
+        let (mut bank_count, mut banks) = (0, BTreeSet::new());
+        for event in &events {
+            match &event.kind {
+                EventKind::Run(run) => bank_count = run.bank_count as usize,
+                EventKind::ModelRead(read)
+                    if last_round.is_none_or(|round| round == read.round) =>
+                {
+                    banks.extend([read.bank])
+                }
+                EventKind::Submission(submission) if last_round.is_none() => {
+                    banks.extend([submission.bank])
+                }
+                _ => {}
+            }
         }
-        let checks = proofgate_checker::check(&events);
-        events.retain(|event| {
+        if banks.len() < bank_count {
+            report.checks.invalidate(format!(
+                "the histories follow {} of {bank_count} banks to the end of the run",
+                banks.len()
+            ));
+        }
+        Ok(report)
+    }
+
+    pub(super) fn check_events(events: &[Event]) -> Self {
+        let is_listed = |event: &&Event| {
             matches!(
                 event.kind,
                 EventKind::Fault(_) | EventKind::Recovery(_) | EventKind::Scan(_)
             )
-        });
-        Ok(Self {
-            checks,
-            events,
+        };
+        Self {
+            checks: proofgate_checker::check(events),
+            events: events.iter().filter(is_listed).cloned().collect(),
             ..Self::default()
-        })
+        }
     }
+}
+
+pub(super) fn read_histories(paths: &[PathBuf]) -> anyhow::Result<Vec<Event>> {
+    let mut events = Vec::new();
+    for path in paths {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        events.extend(
+            read_history(BufReader::new(file)).with_context(|| path.display().to_string())?,
+        );
+    }
+    Ok(events)
 }
 
 /// A summary, with one line per round and per problem.

@@ -130,7 +130,11 @@ impl LoadOptions {
                 false => run_interruptibly(self.run_alone(&workload, &shard)).await,
             };
             shard.close_history().and(result)?;
-            print_line(bank_process::CLOSED)
+            print_line(if self.supervised {
+                bank_process::CLOSED
+            } else {
+                "the history is complete"
+            })
         })
     }
 

@@ -1,0 +1,92 @@
+//! Starts, stops and disturbs single nodes.
+
+use parking_lot::{MappedMutexGuard, MutexGuard};
+use proofgate_core::Principal;
+use rustix::process::Signal;
+
+use super::{LocalCluster, network::Network, node::NodeProcess};
+
+impl LocalCluster {
+    fn lock_node(&self, node: Principal) -> MappedMutexGuard<'_, NodeProcess> {
+        MutexGuard::map(self.processes.lock(), |processes| {
+            processes
+                .nodes
+                .get_mut(&node)
+                .unwrap_or_else(|| panic!("the cluster has no {node}"))
+        })
+    }
+
+    /// Sets or removes an environment variable of `node`, from its next start on.
+    pub fn set_environment(&self, node: Principal, name: &str, value: Option<&str>) {
+        let environment = &mut self.lock_node(node).environment;
+        match value {
+            Some(value) => environment.insert(name.to_owned(), value.to_owned()),
+            None => environment.remove(name),
+        };
+    }
+
+    /// Starts `node`, unless it runs.
+    pub fn start_node(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).start_process()
+    }
+
+    /// Kills `node` with SIGKILL. It stays down until [`Self::start_node`].
+    pub fn kill_node(&self, node: Principal) {
+        self.lock_node(node).kill_process();
+    }
+
+    /// Sends SIGTERM to `node`. Its exit is recorded, and it is restarted.
+    pub fn terminate_node(&self, node: Principal) {
+        self.lock_node(node).send_signal(Signal::TERM);
+    }
+
+    /// Kills `node` and starts it again.
+    pub fn restart_node(&self, node: Principal) -> anyhow::Result<()> {
+        self.kill_node(node);
+        self.start_node(node)
+    }
+
+    /// Stops `node` with SIGSTOP.
+    pub fn pause_node(&self, node: Principal) {
+        self.lock_node(node).set_paused(true);
+    }
+
+    /// Continues `node` with SIGCONT.
+    pub fn resume_node(&self, node: Principal) {
+        self.lock_node(node).set_paused(false);
+    }
+
+    /// Cuts `node` off from every other node. Banks and operators still reach it.
+    pub fn partition_node(&self, node: Principal) {
+        self.get_network().set_isolated(node, true);
+    }
+
+    /// Ends the partition of `node`.
+    pub fn heal_node(&self, node: Principal) {
+        self.get_network().set_isolated(node, false);
+    }
+
+    fn get_network(&self) -> &Network {
+        self.network.get().expect("enable_partitions was called")
+    }
+
+    /// Kills `node` and empties its data directory.
+    pub fn wipe_node(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).wipe_data()
+    }
+
+    /// Takes a consistent copy of the data directory of `node`, for [`Self::roll_back_node`].
+    pub fn save_node_data(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).save_data()
+    }
+
+    /// Kills `node` and replaces its data directory with the saved copy.
+    pub fn roll_back_node(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).restore_data()
+    }
+
+    /// Returns the process id of `node`, if it runs.
+    pub fn get_pid(&self, node: Principal) -> Option<u32> {
+        self.lock_node(node).get_pid()
+    }
+}
