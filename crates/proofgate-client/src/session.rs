@@ -68,7 +68,11 @@ impl Session {
             .state_directory
             .join(format!("{principal}-{:.16}", consortium.cluster_id));
         let mut chain = Chain {
-            committees: Arc::new(CommitteeChain::new(consortium)),
+            committees: Arc::new(
+                consortium
+                    .to_chain()
+                    .map_err(|error| FileError::new(&config.consortium, error))?,
+            ),
             head: None,
         };
         let chain_file = directory.join(CHAIN_FILE);

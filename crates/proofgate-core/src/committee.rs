@@ -29,6 +29,10 @@ pub struct Consortium {
     pub cluster_id: Digest,
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
+    /// Signed changes of the committee, oldest first. With them, a process finds the cluster when
+    /// no founding coordinator is left.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub committee_changes: Vec<Endorsed<Committee>>,
 }
 
 /// A consortium or committee that cannot run.
@@ -43,18 +47,33 @@ pub enum ConsortiumError {
     /// Two coordinators share a value that must be unique.
     #[error("two coordinators have the same {0}")]
     Duplicate(&'static str),
+    /// A committee change is not signed by the committee before it.
+    #[error("invalid committee_changes: {0}")]
+    InvalidChange(SignatureError),
 }
 
 impl Consortium {
     /// The current value of `format_version`.
     pub const FORMAT_VERSION: u32 = 1;
 
-    /// Checks the format version and the coordinators.
+    /// Checks the format version, the coordinators and the committee changes.
     pub fn validate(&self) -> Result<(), ConsortiumError> {
         if self.format_version != Self::FORMAT_VERSION {
             return Err(ConsortiumError::UnsupportedVersion(self.format_version));
         }
-        self.to_committee().validate()
+        self.to_committee().validate()?;
+        self.to_chain().map(drop)
+    }
+
+    /// Returns the founding committee and its verified `committee_changes`.
+    pub fn to_chain(&self) -> Result<CommitteeChain, ConsortiumError> {
+        let mut chain = CommitteeChain::new(self);
+        for change in &self.committee_changes {
+            chain
+                .extend(change.clone())
+                .map_err(ConsortiumError::InvalidChange)?;
+        }
+        Ok(chain)
     }
 
     /// Returns the founding committee.

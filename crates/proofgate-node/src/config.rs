@@ -86,6 +86,19 @@ impl NodeConfig {
                 ),
             ));
         }
+        let limits = &config.bank_limits;
+        for (name, limit) in [
+            ("max_connections", limits.max_connections),
+            ("max_concurrent_requests", limits.max_concurrent_requests),
+            ("requests_per_second", limits.requests_per_second),
+        ] {
+            if limit == 0 {
+                return Err(FileError::new(
+                    path,
+                    format!("bank_limits.{name} is 0, which locks out every bank"),
+                ));
+            }
+        }
         let base_directory = path.parent().unwrap_or(Path::new(""));
         for relative in [
             &mut config.consortium,

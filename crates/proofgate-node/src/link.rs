@@ -2,8 +2,9 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
-use proofgate_core::state::Exclusions;
+use proofgate_core::{CommitteeChain, state::Exclusions};
 use proofgate_proof::RoundContext;
 use proofgate_proto::{call_hedged, get_endpoint};
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
@@ -14,7 +15,7 @@ use tokio::{
 
 use crate::{
     node::{Node, check_not_revoked},
-    rpc::{Heartbeat, IngestLoad},
+    rpc::{GetCommitteeChanges, Heartbeat, IngestLoad},
     view::View,
 };
 
@@ -50,16 +51,22 @@ pub(crate) struct Link {
     leader: watch::Sender<Option<Endpoint>>,
     /// The exclusions and their version; `None` until the first heartbeat succeeds.
     exclusions: RwLock<Option<(u64, Exclusions)>>,
+    /// The committees that this node has verified. They can be older or newer than the view.
+    committees: RwLock<CommitteeChain>,
     refresh: Notify,
 }
 
 impl Link {
-    /// Creates a link that looks for the leader among the founding coordinators.
+    /// Creates a link that looks for the leader among the coordinators in `consortium.toml`.
     pub fn new(node: Arc<Node>) -> Arc<Self> {
+        let committees = node
+            .consortium
+            .to_chain()
+            .expect("load_consortium has validated the chain");
         let view = View {
-            coordinators: node
-                .consortium
-                .coordinators
+            coordinators: committees
+                .get_latest()
+                .members
                 .iter()
                 .map(get_endpoint)
                 .collect(),
@@ -70,6 +77,7 @@ impl Link {
             ..LinkState::default()
         }));
         Arc::new(Self {
+            committees: RwLock::new(committees),
             node,
             state,
             leader: watch::Sender::new(None),
@@ -172,8 +180,11 @@ impl Link {
                     .as_ref()
                     .map_or(0, |(version, _)| *version),
             };
-            if let Err(status) = self.send_heartbeat(heartbeat).await {
-                tracing::warn!(cause = status.message(), "no leader answered the heartbeat");
+            tokio::select! {
+                result = self.send_heartbeat(heartbeat) => if let Err(status) = result {
+                    tracing::warn!(cause = status.message(), "no leader answered the heartbeat");
+                },
+                () = self.wait_for_committee_change() => continue,
             }
             sleep(MIN_HEARTBEAT_INTERVAL).await;
             _ = timeout(
@@ -184,9 +195,49 @@ impl Link {
         }
     }
 
+    /// Lists the coordinators of the latest verified committee, then any others of the view.
+    fn list_coordinators(&self) -> Vec<Endpoint> {
+        let committees = self.committees.read();
+        let mut coordinators: Vec<_> = committees
+            .get_latest()
+            .members
+            .iter()
+            .map(get_endpoint)
+            .collect();
+        for endpoint in &self.get_state().view.coordinators {
+            if !coordinators.contains(endpoint) {
+                coordinators.push(endpoint.clone());
+            }
+        }
+        coordinators
+    }
+
+    /// Returns once a known coordinator has shown a newer committee, which may hold the leader.
+    async fn wait_for_committee_change(&self) {
+        sleep(LEADER_SEARCH_DELAY).await;
+        let get_version = || self.committees.read().get_latest().version;
+        let (version, coordinators) = (get_version(), self.list_coordinators());
+        let call = |endpoint| {
+            self.node
+                .client
+                .call(endpoint, GetCommitteeChanges(version), HEARTBEAT_TIMEOUT)
+        };
+        let mut responses: FuturesUnordered<_> = coordinators.iter().map(call).collect();
+        while get_version() == version {
+            let Some(response) = responses.next().await else {
+                return std::future::pending().await;
+            };
+            for change in response.unwrap_or_default() {
+                if let Err(error) = self.committees.write().extend(change) {
+                    tracing::warn!(%error, "a coordinator sent an invalid committee change");
+                }
+            }
+        }
+    }
+
     async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
         let leader = self.leader.borrow().clone();
-        let coordinators = self.get_state().view.coordinators.clone();
+        let coordinators = self.list_coordinators();
         let candidates: Vec<_> = leader
             .into_iter()
             .chain(coordinators.into_iter().cycle())

@@ -8,7 +8,7 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use proofgate_core::{
-    BankSigned, BlobRef, Header, Principal, Refusal, SubmissionId,
+    BankSigned, BlobRef, Committee, Endorsed, Header, Principal, Refusal, SubmissionId,
     decision::Verdict,
     state::{BodyReport, Command, Exclusions, Holder},
 };
@@ -24,6 +24,7 @@ const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
 
 define_rpcs! { "Node":
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
+    GetCommitteeChanges -> Vec<Endorsed<Committee>>, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
     ListAccepted -> (u32, Vec<SubmissionId>), [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
@@ -63,6 +64,10 @@ pub struct Heartbeat {
     /// The version of the exclusions that the sender holds.
     pub exclusions_version: u64,
 }
+
+/// Asks any coordinator for the committee changes after this version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCommitteeChanges(pub u32);
 
 /// The load of an ingest role.
 #[derive(Clone, Debug, Serialize, Deserialize)]

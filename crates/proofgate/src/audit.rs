@@ -55,6 +55,9 @@ pub enum ReceiptCommand {
     Verify {
         /// A receipt file
         receipt: PathBuf,
+        /// Verify against this consortium.toml alone, which needs no identity
+        #[arg(long, value_name = "FILE")]
+        consortium: Option<PathBuf>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -149,11 +152,16 @@ impl ReceiptCommand {
     pub fn run(self) -> anyhow::Result<()> {
         let Self::Verify {
             receipt: path,
+            consortium,
             client,
         } = self;
         let receipt = read_receipt(&path)?.receipt;
+        let committees = match consortium {
+            Some(consortium) => load_consortium(&consortium)?.to_chain()?.into(),
+            None => client.open_session()?.get_committees(),
+        };
         receipt
-            .verify(&client.open_session()?.get_committees())
+            .verify(&committees)
             .with_context(|| format!("{} is not a valid receipt", path.display()))?;
         let (round, acceptance) = (receipt.get_round(), receipt.acceptance);
         print_line(format_args!(

@@ -148,6 +148,13 @@ fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()>
         principal.role == Role::Coordinator,
         "expected the identity of a coordinator, found {principal}"
     );
+    let port = address
+        .rsplit_once(':')
+        .and_then(|(_, port)| port.parse::<u16>().ok());
+    ensure!(
+        port.is_some() && !address.contains('/'),
+        "--address is {address:?}; expected host:port"
+    );
     let wrapping_key = proofgate_node::create_wrapping_key(directory)?;
     let member = Member {
         id: CoordinatorId(principal.id),

@@ -63,7 +63,7 @@ enum Command {
     Ca(authority::AuthorityCommand),
     /// Manage this machine's key and certificate
     Identity(identity::IdentityOptions),
-    /// Assemble a new cluster's root of trust
+    /// Assemble or update a cluster's root of trust
     #[command(subcommand)]
     Consortium(consortium::ConsortiumCommand),
     #[command(flatten)]
@@ -82,7 +82,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Operator(options) => run_single_threaded(options.run()),
         Command::Ca(command) => command.run(),
         Command::Identity(options) => options.run(),
-        Command::Consortium(command) => command.run(),
+        Command::Consortium(command) => run_single_threaded(command.run()),
         Command::Node(command) => command.run(),
         Command::Local(command) => command.run(),
     }

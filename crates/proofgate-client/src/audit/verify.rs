@@ -40,7 +40,11 @@ pub fn verify(
     receipt: Option<&Receipt>,
 ) -> Result<AuditReport, AuditError> {
     let mut committees = CommitteeChain::new(consortium);
-    for change in &bundle.committee_changes {
+    for change in consortium
+        .committee_changes
+        .iter()
+        .chain(&bundle.committee_changes)
+    {
         let version = change.statement.version;
         committees
             .extend(change.clone())

@@ -83,6 +83,7 @@ impl Cluster {
             format_version: 1,
             cluster_id: Digest(rand::random()),
             coordinators: members[..3].to_vec(),
+            committee_changes: Vec::new(),
         };
         std::fs::write(
             directory.path().join("consortium.toml"),

@@ -54,6 +54,7 @@ pub fn create_consortium(coordinator_count: u32) -> Consortium {
         format_version: 1,
         cluster_id: Digest([7; 32]),
         coordinators: (1..=coordinator_count).map(create_member).collect(),
+        committee_changes: Vec::new(),
     }
 }
 

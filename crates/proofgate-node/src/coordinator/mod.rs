@@ -97,11 +97,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().endorse_statements());
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().watch_scheduling_delay());
-    tasks.spawn(
-        coordinator
-            .clone()
-            .supervise_stand_in(config_path.to_owned()),
-    );
+    tasks.spawn(coordinator.clone().supervise_stand_in());
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(Router::new())));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {
@@ -152,6 +148,7 @@ struct Coordinator {
 impl Coordinator {
     fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         let router = router
+            .route(self, rejoin::handle_committee_changes)
             .route(self, intake::handle_commit)
             .route(self, intake::handle_submit)
             .route(self, intake::handle_flush)

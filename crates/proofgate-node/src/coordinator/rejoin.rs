@@ -3,13 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
+use proofgate_core::{Committee, Endorsed};
+use proofgate_transport::{Peer, Status};
 use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, check_member};
-use crate::rpc::Join;
+use crate::rpc::{GetCommitteeChanges, Join};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) async fn handle_committee_changes(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    GetCommitteeChanges(version): GetCommitteeChanges,
+) -> Result<Vec<Endorsed<Committee>>, Status> {
+    let state = coordinator.applied.read();
+    Ok(state.committees.get_changes_after(version).to_vec())
+}
 
 impl Coordinator {
     /// Joins whenever the leader does not count this disk as a voter. Returns once the coordinator must stop.

@@ -21,6 +21,7 @@ impl StoreBuilder<RaftTypes, LogStore, StateMachine, TempDir> for TemporaryStore
             format_version: 1,
             cluster_id: Digest::default(),
             coordinators: Vec::new(),
+            committee_changes: Vec::new(),
         };
         LogStore::create(directory.path(), consortium.cluster_id, 1).unwrap();
         WriteCounter::create(directory.path(), 1).unwrap();

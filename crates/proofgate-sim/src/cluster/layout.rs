@@ -135,6 +135,7 @@ impl ClusterDirectory {
             format_version: Consortium::FORMAT_VERSION,
             cluster_id: Digest(rand::random()),
             coordinators: members,
+            committee_changes: Vec::new(),
         };
         consortium.validate()?;
         write_toml(&directory.get_consortium_path(), &consortium)?;
