@@ -1,0 +1,263 @@
+//! Runs the operator guide's own commands with the samples in `deploy/`, one directory per machine.
+
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path};
+
+use proofgate_core::{Principal, Role, RoundSettings};
+use proofgate_node::NodeConfig;
+use proofgate_sim::cluster::PortReservation;
+use tokio::process::Child;
+
+use crate::support::{
+    DIMENSION, STEP, assert_contains,
+    cluster::create_settings,
+    command::{BINARY, Shell},
+    parse_principal, read_model, train_model, wait_until, wait_until_ready, write_model,
+};
+
+const GUIDE: &str = include_str!("../../../../docs/operator-guide.md");
+const NODES: [&str; 5] = [
+    "coordinator-1",
+    "coordinator-2",
+    "coordinator-3",
+    "ingest-1",
+    "verifier-1",
+];
+const BANKS: [&str; 2] = ["bank-1", "bank-2"];
+
+fn read_sample(name: &str) -> String {
+    fs::read_to_string(
+        Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../../deploy")
+            .join(name),
+    )
+    .unwrap()
+}
+
+/// Runs the guide's code block whose info string is `sh NAME`.
+#[track_caller]
+fn run_guide_block(shell: &Shell, name: &str) -> String {
+    let (_, rest) = GUIDE.split_once(&format!("```sh {name}\n")).expect(name);
+    shell.run_script(rest.split_once("```").unwrap().0)
+}
+
+struct Deployment {
+    processes: BTreeMap<Principal, Child>,
+    reservations: Vec<PortReservation>,
+    root: tempfile::TempDir,
+}
+
+impl Deployment {
+    fn get_machine(&self, name: &str) -> Shell {
+        Shell::new(self.root.path().join(name)).with_variable("PRINCIPAL", name)
+    }
+
+    fn reserve_address(&mut self) -> SocketAddr {
+        self.reservations
+            .push(PortReservation::reserve_any().unwrap());
+        ([127, 0, 0, 1], self.reservations.last().unwrap().get_port()).into()
+    }
+
+    /// Steps 1 and 2. Only requests and certificates pass between the machines.
+    fn issue_certificates(&self) {
+        let authority = self.get_machine("authority");
+        run_guide_block(&authority, "create-authority");
+        let names = || NODES.into_iter().chain(BANKS).chain(["operator-1"]);
+        for name in names() {
+            let role = parse_principal(name).role.as_str();
+            run_guide_block(&self.get_machine(name), "request-certificate");
+            authority.run_script(&format!(
+                "mkdir -p requests/{role}; cp ../{name}/{name}.csr requests/{role}"
+            ));
+        }
+        for role in Role::ALL {
+            run_guide_block(
+                &authority.with_variable("ROLE", role.as_str()),
+                "sign-requests",
+            );
+        }
+        for machine in names().map(|name| self.get_machine(name)) {
+            machine.run_script(
+                "cp ../authority/certificates/*/$PRINCIPAL.crt ../authority/authority/ca.crt .",
+            );
+            run_guide_block(&machine, "install-certificate");
+        }
+        authority.run_script("cp -r certificates ../operator-1");
+    }
+
+    /// Steps 3 and 4, with the command of the systemd unit.
+    async fn start_nodes(&mut self) {
+        let mut monitor_addresses = Vec::new();
+        for name in NODES {
+            let (machine, role) = (self.get_machine(name), parse_principal(name).role.as_str());
+            let (address, monitor_address) =
+                (self.reserve_address().to_string(), self.reserve_address());
+            let config = read_sample(&format!("{role}.toml"))
+                .replace("/var/lib/proofgate", "data")
+                .replace("0.0.0.0:7400", &address)
+                .replace("ingest-1.example.org:7400", &address)
+                .replace("127.0.0.1:7480", &monitor_address.to_string());
+            machine.write_file(&format!("{role}.toml"), config);
+            monitor_addresses.push(monitor_address);
+            if role == "coordinator" {
+                run_guide_block(
+                    &machine.with_variable("ADDRESS", address),
+                    "describe-coordinator",
+                );
+                machine.run_script("cp $PRINCIPAL.toml ../operator-1");
+            }
+        }
+        run_guide_block(&self.get_machine("operator-1"), "create-consortium");
+        for name in NODES.into_iter().chain(BANKS) {
+            self.get_machine(name)
+                .run_script("cp ../operator-1/consortium.toml .");
+        }
+        let unit = read_sample("proofgate@.service");
+        let start_command = unit
+            .lines()
+            .find_map(|line| line.strip_prefix("ExecStart="))
+            .unwrap();
+        for (name, node) in NODES.map(|name| (name, parse_principal(name))) {
+            let machine = self.get_machine(name);
+            if node.role == Role::Coordinator {
+                run_guide_block(&machine, "format-coordinator");
+            }
+            let command = start_command
+                .replace("/usr/local/bin/proofgate", BINARY)
+                .replace("/etc/proofgate/", "");
+            let command = machine.build_command(&format!(
+                "exec {} 2> node.log",
+                command.replace("%i", node.role.as_str())
+            ));
+            self.processes.insert(
+                node,
+                tokio::process::Command::from(command)
+                    .kill_on_drop(true)
+                    .spawn()
+                    .unwrap(),
+            );
+        }
+        for address in monitor_addresses {
+            wait_until_ready(address).await;
+        }
+    }
+
+    async fn wait_for_round(&self, is_ended: bool) {
+        let (bank, field) = (
+            self.get_machine("bank-1"),
+            if is_ended {
+                "latest_certificate"
+            } else {
+                "current"
+            },
+        );
+        wait_until(&format!("round 1 is the {field}"), async || {
+            !bank.read_json("proofgate status --json")[field].is_null()
+        })
+        .await;
+    }
+
+    /// Runs round 1, whose mean update is 4 steps, and returns the weights after it.
+    async fn run_first_round(&self) -> Vec<f32> {
+        self.wait_for_round(false).await;
+        self.get_machine("operator-1")
+            .run_script("proofgate operator pause");
+        for (name, step_count) in BANKS.into_iter().zip([2.0, 6.0]) {
+            let bank = self.get_machine(name);
+            run_guide_block(&bank, "get-model");
+            train_model(&bank.directory, step_count);
+            assert_contains(
+                &run_guide_block(&bank, "submit-update"),
+                "accepted in round 1",
+            );
+        }
+        self.wait_for_round(true).await;
+        let bank = self.get_machine("bank-2").with_variable("ROUND", 1);
+        assert_contains(
+            &run_guide_block(&bank, "audit-round"),
+            "bank 2 is included exactly once",
+        );
+        run_guide_block(&bank, "get-model");
+        read_model(&bank.directory.join("model.safetensors")).to_flat()
+    }
+}
+
+#[tokio::test]
+async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks() {
+    let mut deployment = Deployment {
+        processes: BTreeMap::new(),
+        reservations: Vec::new(),
+        root: tempfile::tempdir().unwrap(),
+    };
+    let operator = deployment
+        .get_machine("operator-1")
+        .with_variable("ROUND", 1);
+    let mut settings = create_settings();
+    settings.duration *= 2;
+    settings.training.optimizer = proofgate_model::OptimizerKind::FedAvgM;
+    settings.training.momentum = Some(0.5);
+    operator.write_file("settings.toml", toml::to_string(&settings).unwrap());
+    write_model(
+        &operator.directory.join("initial.safetensors"),
+        &[0.0; DIMENSION],
+    );
+    deployment.issue_certificates();
+    deployment.start_nodes().await;
+    run_guide_block(&operator, "start-training");
+    assert_eq!(deployment.run_first_round().await, [4.0 * STEP; DIMENSION]);
+    run_guide_block(&operator, "export");
+    for line in deployment
+        .get_machine("coordinator-1")
+        .read_text("node.log")
+        .lines()
+    {
+        assert!(
+            serde_json::from_str::<serde_json::Value>(line).is_ok(),
+            "{line}"
+        );
+    }
+
+    for process in deployment.processes.values_mut() {
+        process.kill().await.unwrap();
+    }
+    for name in NODES.into_iter().chain(["authority"]) {
+        fs::rename(
+            deployment.get_machine(name).directory,
+            deployment.root.path().join(format!("lost-{name}")),
+        )
+        .unwrap();
+    }
+    deployment.issue_certificates();
+    deployment.start_nodes().await;
+    let certificate =
+        operator.read_json("cat export/certificates.json")["certificates"][0]["statement"].take();
+    assert_contains(
+        &run_guide_block(&operator, "restore"),
+        certificate["state"]["model"]["hash"].as_str().unwrap(),
+    );
+    // The velocity is 0.5 * 4 + 4 steps only if the optimizer state was restored.
+    assert_eq!(deployment.run_first_round().await, [10.0 * STEP; DIMENSION]);
+    operator.expect_error(
+        "proofgate operator export --output export",
+        "to another directory",
+    );
+}
+
+#[test]
+fn the_samples_state_the_defaults_and_monitor_on_loopback() {
+    assert_eq!(
+        toml::from_str::<RoundSettings>(&read_sample("settings.toml")).unwrap(),
+        RoundSettings::default()
+    );
+    for role in ["coordinator", "ingest", "verifier"] {
+        let sample = read_sample(&format!("{role}.toml"));
+        let config: NodeConfig = toml::from_str(&sample).unwrap();
+        assert!(config.monitor_address.unwrap().ip().is_loopback());
+        let enabled_lines = sample.lines().map(|line| match line.strip_prefix("# ") {
+            Some(setting) if setting.contains(" = ") || setting.starts_with('[') => setting,
+            _ => line,
+        });
+        let enabled: NodeConfig =
+            toml::from_str(&enabled_lines.collect::<Vec<_>>().join("\n")).unwrap();
+        assert_eq!(format!("{enabled:?}"), format!("{config:?}"));
+    }
+}

@@ -1,0 +1,10 @@
+//! Operates clusters of real processes through the command line, as the operator guide describes.
+
+mod access;
+mod audit;
+mod bad_input;
+mod deployment;
+mod membership;
+mod monitoring;
+mod rounds;
+mod support;

@@ -1,0 +1,184 @@
+//! A local cluster with small rounds.
+
+use std::{net::SocketAddr, ops::Deref, time::Duration};
+
+use futures::future::join_all;
+use proofgate_client::{Bank, EndedRound, Operator};
+use proofgate_core::{BankId, Principal, RoundSettings};
+use proofgate_model::TrainingSettings;
+use proofgate_proto::status::ClusterStatus;
+use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
+
+use super::{
+    DIMENSION, TIMEOUT,
+    command::{BINARY, Shell},
+    wait_until, wait_until_ready,
+};
+
+pub const BANK_COUNT: u32 = 5;
+
+/// Returns settings under which a round ends after a few seconds.
+pub fn create_settings() -> RoundSettings {
+    RoundSettings {
+        duration: Duration::from_secs(5),
+        min_participants: 1,
+        training: TrainingSettings::from_integer_bounds(100, 1_000),
+        ..RoundSettings::default()
+    }
+}
+
+/// Returns settings under which a round stays open until the test aborts it.
+pub fn create_long_settings() -> RoundSettings {
+    RoundSettings {
+        duration: Duration::from_secs(3_600),
+        ..create_settings()
+    }
+}
+
+pub struct TestCluster {
+    cluster: LocalCluster,
+    pub operator: Operator,
+    pub operator_shell: Shell,
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl TestCluster {
+    /// Lays out three coordinators and the given dedicated nodes. No process runs yet.
+    pub fn create(verifiers: u32, ingest_nodes: u32, settings: RoundSettings) -> Self {
+        let topology = Topology {
+            verifiers,
+            ingest_nodes,
+            ..Topology::default()
+        };
+        let specification =
+            ClusterSpecification::new(topology, BANK_COUNT, DIMENSION, settings).unwrap();
+        let cluster = LocalCluster::create_temporary(BINARY, &specification).unwrap();
+        let operator_shell =
+            Shell::from_config(&cluster.get_directory().get_operator_config_path());
+        Self {
+            operator: cluster.open_operator().unwrap(),
+            operator_shell,
+            cluster,
+        }
+    }
+
+    /// Starts every node and waits until all are ready. Rounds are paused.
+    pub async fn start_nodes(self) -> Self {
+        self.cluster.start().await.unwrap();
+        for directory in self.get_directory().list_nodes().unwrap() {
+            wait_until_ready(self.get_monitor_address(directory.node)).await;
+        }
+        self
+    }
+
+    /// Starts three coordinators without dedicated nodes.
+    pub async fn start_minimal(settings: RoundSettings) -> Self {
+        Self::create(0, 0, settings).start_nodes().await
+    }
+
+    /// Runs `proofgate operator ARGUMENTS`, which must succeed.
+    #[track_caller]
+    pub fn run_operator(&self, arguments: &str) -> String {
+        self.operator_shell
+            .run_script(&format!("proofgate operator {arguments}"))
+    }
+
+    pub fn configure_rounds(&self, settings: &RoundSettings) {
+        self.operator_shell
+            .write_file("settings.toml", toml::to_string(settings).unwrap());
+        self.run_operator("configure settings.toml");
+    }
+
+    pub fn get_bank_shell(&self, id: u32) -> Shell {
+        Shell::from_config(&self.get_directory().get_bank_config_path(BankId(id)))
+    }
+
+    pub fn get_node_shell(&self, node: Principal) -> Shell {
+        Shell::new(self.get_directory().get_node(node).path)
+    }
+
+    pub fn open_banks(&self) -> Vec<Bank> {
+        (1..=BANK_COUNT)
+            .map(|id| self.open_bank(BankId(id)).unwrap())
+            .collect()
+    }
+
+    pub fn get_monitor_address(&self, node: Principal) -> SocketAddr {
+        self.get_directory()
+            .get_node(node)
+            .load_config()
+            .unwrap()
+            .monitor_address
+            .unwrap()
+    }
+
+    pub fn get_listen_address(&self, node: Principal) -> SocketAddr {
+        self.get_directory()
+            .get_node(node)
+            .load_config()
+            .unwrap()
+            .listen_address
+            .unwrap()
+    }
+
+    /// Requests, signs and installs a certificate for the identity in the directory of `shell`.
+    pub fn issue_certificate(&self, shell: &Shell, principal: Principal, validity: &str) {
+        let authority = self.get_directory().get_authority_path();
+        let (role, authority) = (principal.role.as_str(), authority.display());
+        shell.run_script(&format!(
+            "proofgate identity request {principal} > {principal}.csr
+            proofgate ca sign --authority '{authority}' --role {role} --validity {validity} --output . {principal}.csr
+            proofgate identity install {principal}.crt --ca-certificate '{authority}/ca.crt'"
+        ));
+    }
+
+    pub async fn wait_for_status(
+        &self,
+        description: &str,
+        is_satisfied: impl Fn(&ClusterStatus) -> bool,
+    ) {
+        wait_until(description, async || {
+            is_satisfied(&self.operator.get_status().await.unwrap())
+        })
+        .await;
+    }
+
+    /// Opens one more round, waits for its announcement, and returns its number.
+    pub async fn open_round(&self) -> u64 {
+        self.run_operator("resume --rounds 1");
+        let session = self.operator.get_session();
+        let info = tokio::time::timeout(TIMEOUT, session.await_round(0))
+            .await
+            .unwrap()
+            .unwrap();
+        info.current.unwrap().announcement.statement.round
+    }
+
+    /// Runs one round to its end, with an update of every bank in `banks`.
+    pub async fn run_round(&self, banks: &[Bank]) -> EndedRound {
+        self.open_round().await;
+        let rounds = tokio::time::timeout(TIMEOUT, join_all(banks.iter().map(take_part)));
+        rounds
+            .await
+            .unwrap()
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()
+            .unwrap()
+            .remove(0)
+    }
+}
+
+/// Submits the bank's id, in steps, as every coordinate of the next round, and waits for its end.
+pub async fn take_part(bank: &Bank) -> Result<EndedRound, proofgate_client::Error> {
+    let round = bank.await_next_round().await?;
+    bank.submit(&round, vec![bank.get_id().0 as i16; DIMENSION])
+        .await?;
+    bank.await_round_end(&round).await
+}

@@ -1,0 +1,64 @@
+//! Banks that take part in every round while a test changes the cluster.
+
+use tokio::{sync::watch, task::JoinSet, time::timeout};
+
+use super::{
+    DIMENSION, STEP, TIMEOUT,
+    cluster::{BANK_COUNT, TestCluster, take_part},
+};
+
+pub struct Load {
+    banks: JoinSet<()>,
+    /// The latest round that a bank has checked.
+    ended_round: watch::Receiver<u64>,
+}
+
+impl Load {
+    /// Starts rounds without limit. The load fails unless each holds the update of every bank, once.
+    pub async fn start(cluster: &TestCluster) -> Self {
+        let (mut banks, (sender, ended_round)) = (JoinSet::new(), watch::channel(0));
+        for bank in cluster.open_banks() {
+            let sender = sender.clone();
+            banks.spawn(async move {
+                for round in 1u64.. {
+                    let ended = take_part(&bank).await.unwrap();
+                    let mean = (BANK_COUNT + 1) as f32 / 2.0 * STEP;
+                    assert_eq!(
+                        (ended.certificate.statement.round, ended.get_abort_reason()),
+                        (round, None)
+                    );
+                    assert_eq!(
+                        ended.model.to_flat(),
+                        [round as f32 * mean; DIMENSION],
+                        "round {round}"
+                    );
+                    sender.send_modify(|latest| *latest = round.max(*latest));
+                }
+            });
+        }
+        cluster.run_operator("resume");
+        cluster.operator.get_session().await_round(1).await.unwrap();
+        Self { banks, ended_round }
+    }
+
+    pub fn get_ended_round(&self) -> u64 {
+        *self.ended_round.borrow()
+    }
+
+    pub fn check_banks(&mut self) {
+        let failure = self.banks.try_join_next();
+        assert!(failure.is_none(), "a bank lost its round: {failure:?}");
+    }
+
+    /// Waits until `round_count` more rounds have ended.
+    pub async fn wait_for_rounds(&mut self, round_count: u64) {
+        let last_round = self.get_ended_round() + round_count;
+        tokio::select! {
+            biased;
+            failure = self.banks.join_next() => panic!("a bank lost its round: {failure:?}"),
+            result = timeout(TIMEOUT, self.ended_round.wait_for(|&round| round >= last_round)) => {
+                assert!(matches!(result, Ok(Ok(_))), "round {last_round} did not end");
+            }
+        }
+    }
+}
