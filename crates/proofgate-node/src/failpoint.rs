@@ -21,7 +21,10 @@ pub(crate) fn trigger(_name: impl std::fmt::Display) -> bool {
 pub(crate) fn trigger(name: impl std::fmt::Display) -> bool {
     use std::fs;
 
-    use rustix::process::{Signal, getpid, kill_process};
+    use signal_hook::{
+        consts::{SIGKILL, SIGSTOP},
+        low_level::raise,
+    };
 
     let Some(directories) = std::env::var_os("PROOFGATE_FAILPOINTS") else {
         return false;
@@ -36,8 +39,9 @@ pub(crate) fn trigger(name: impl std::fmt::Display) -> bool {
     }
     _ = fs::write(path.with_extension("fired"), std::process::id().to_string());
     match action.trim_end_matches(" once") {
-        "crash" => _ = kill_process(getpid(), Signal::KILL),
-        "pause" => _ = kill_process(getpid(), Signal::STOP),
+        "crash" => _ = raise(SIGKILL),
+        // A signal to the process, rather than to this thread, could let the step go on for a while.
+        "pause" => _ = raise(SIGSTOP),
         "fail" => return true,
         action => panic!("failpoint {name} has the action {action:?}"),
     }
@@ -50,6 +54,14 @@ pub(crate) fn check_disk_space(name: &str) -> io::Result<()> {
         return Err(rustix::io::Errno::NOSPC.into());
     }
     Ok(())
+}
+
+/// Flips the lowest bit after the version byte of `encoded` while failpoint `name` is armed with `fail`.
+pub(crate) fn flip_bit(name: &str, mut encoded: Vec<u8>) -> Vec<u8> {
+    if trigger(name) {
+        encoded[1] ^= 1;
+    }
+    encoded
 }
 
 /// Waits while failpoint `name` is armed with `fail`.

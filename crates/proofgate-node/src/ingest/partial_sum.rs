@@ -140,11 +140,9 @@ pub(super) async fn handle_sum(
         }
         sum.retain_members(bodies, &request.submissions);
         let missing = sum.add_members(bodies, &request.submissions);
-        if failpoint::trigger("wrong_sum") {
-            *sum = PartialSum::new(bodies);
-        }
+
         if missing.is_empty() {
-            Ok(sum.sum.encode().into())
+            Ok(failpoint::flip_bit("wrong_sum", sum.sum.encode()).into())
         } else {
             Err(missing)
         }

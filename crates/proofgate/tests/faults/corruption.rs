@@ -231,6 +231,7 @@ define_tests! {
     ingest_node_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::new(3, 3), "ingest-2", "fail");
 }
 
+/// One coordinate is off by one, which only the audit against the commitments can notice.
 async fn return_wrong_sums(setup: Setup, scope: &str, action: &str) {
     let cluster = Cluster::start(setup).await;
     cluster.arm_failpoint(scope, "wrong_sum", action);

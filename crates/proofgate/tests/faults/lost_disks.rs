@@ -1,13 +1,14 @@
 //! Coordinators that return with an empty or an old disk.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use proofgate_core::Principal;
+use proofgate_proto::bank::GetOutcomes;
 
 use self::Damage::{RollBack, RollBackWithIdentity, Wipe};
 use crate::{
     corruption::{get_snapshot_path, run_round_with_compaction},
-    support::{Cluster, Setup, assert_stalls},
+    support::{Cluster, Setup, assert_stalls, wait_for},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -163,4 +164,41 @@ async fn rejoin_through_snapshot(coordinator_count: u32) {
         .await;
     round.finish().await;
     cluster.assert_no_exits();
+}
+
+/// The restored leader reaches no peer at start-up, so only their later messages can expose it.
+#[tokio::test]
+async fn restored_leader_is_exposed_by_peers_that_answer_late() {
+    let cluster = Cluster::start_with(Setup::default(), |cluster| {
+        cluster.nodes.enable_partitions().unwrap();
+    })
+    .await;
+    let round = cluster.open_round().await;
+    let leader = cluster.wait_for_leader().await;
+    let apply_damage = prepare_damage(&cluster, leader, RollBackWithIdentity);
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    cluster.nodes.partition_node(leader);
+    apply_damage();
+    cluster.start_nodes(&[leader]);
+    cluster.wait_for_status(leader, "an answer", |_| true).await;
+    cluster.nodes.heal_node(leader);
+    let (client, endpoint) = (
+        cluster.get_session(1).get_client(),
+        cluster.get_endpoint(leader),
+    );
+    let read_outcomes = async || {
+        client
+            .call(&endpoint, GetOutcomes { round: 1 }, Duration::from_secs(5))
+            .await
+            .ok()
+    };
+    let outcomes = wait_for("a read from the restored leader", read_outcomes)
+        .await
+        .unwrap();
+    assert_eq!(outcomes.len(), 1, "the receipt of bank 1 is lost");
+    cluster.wait_for_alarm("disk_replaced", Some(leader)).await;
+    assert_eq!(cluster.nodes.list_exits().len(), 1);
+    round.expect_receipts(&honest).await;
+    round.finish().await;
 }
