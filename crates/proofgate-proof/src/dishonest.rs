@@ -4,7 +4,7 @@
 
 use crate::field::Scalar;
 use crate::generators::{Generators, decompress_point};
-use crate::messages::PointBytes;
+
 use crate::parameters::RoundContext;
 use crate::prover::ProvenUpdate;
 use crate::prover::stages::{Prover, STAGES, Stage};
@@ -37,7 +37,7 @@ pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> Pro
 pub fn prove_with_wrong_blinder(context: &RoundContext, bank: u32, update: &[i16]) -> ProvenUpdate {
     prove_packed(context, bank, update, |stage, prover| {
         if stage == Stage::CommitRows {
-            add_blinding_generator(&mut prover.commitment.rows[0]);
+            increment_row_blinder(prover);
         }
     })
 }
@@ -90,11 +90,12 @@ pub(crate) fn prove_altered(
     prover.finish()
 }
 
-pub(crate) fn add_blinding_generator(point: &mut PointBytes) {
-    *point = (decompress_point(point).expect("the prover made the point")
-        + Generators::derive_blinding())
-    .compress()
-    .0;
+/// Adds 1 to the blinder of the first row commitment.
+pub(crate) fn increment_row_blinder(prover: &mut Prover) {
+    let row = decompress_point(&prover.commitment.rows[0]).expect("the prover made the point");
+    prover.commitment.rows[0] = (row + Generators::get(&prover.context.parameters).blinding)
+        .compress()
+        .0;
 }
 
 /// Adds each `(index, error)` to the masked update.

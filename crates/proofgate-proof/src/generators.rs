@@ -15,7 +15,11 @@ use crate::parameters::Parameters;
 /// An upper bound on the length of the auxiliary vector over all valid parameters.
 pub const AUXILIARY_GENERATOR_COUNT: usize = 192;
 
-/// Independent hash-to-group outputs, so that no discrete logarithm between them is known.
+pub const COLUMN_LABEL: &str = "column";
+pub const BLINDING_LABEL: &str = "blinding";
+
+/// Independent hash-to-group outputs, so that no discrete logarithm between them is known. Each is
+/// doubled, which gives the prover its half without a division.
 pub struct Generators {
     /// `G`, one per column.
     pub columns: Vec<RistrettoPoint>,
@@ -31,18 +35,14 @@ impl Generators {
     pub fn get(parameters: &Parameters) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
         CACHE.get_or_build(parameters.column_count, || {
-            let columns = derive_points("column", parameters.column_count);
+            let columns = derive_points(COLUMN_LABEL, parameters.column_count);
             Self {
                 column_sum: columns.iter().sum(),
                 columns,
                 auxiliary: derive_points("auxiliary", AUXILIARY_GENERATOR_COUNT),
-                blinding: Self::derive_blinding(),
+                blinding: derive_points(BLINDING_LABEL, 1)[0],
             }
         })
-    }
-
-    pub fn derive_blinding() -> RistrettoPoint {
-        derive_points("blinding", 1)[0]
     }
 }
 
@@ -50,11 +50,12 @@ fn derive_points(label: &str, count: usize) -> Vec<RistrettoPoint> {
     derive_generator_bytes(label)
         .take(count)
         .map(|bytes| RistrettoPoint::from_uniform_bytes(&bytes))
+        .map(|half| half + half)
         .collect()
 }
 
 /// The inputs to the ristretto255 one-way map for the generators named `label`.
-fn derive_generator_bytes(label: &str) -> impl Iterator<Item = [u8; 64]> + use<> {
+pub fn derive_generator_bytes(label: &str) -> impl Iterator<Item = [u8; 64]> + use<> {
     let mut reader = blake3::Hasher::new_derive_key("proofgate v1 generators")
         .update(label.as_bytes())
         .finalize_xof();

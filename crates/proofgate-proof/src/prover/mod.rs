@@ -7,6 +7,7 @@ pub mod sumcheck;
 pub mod witness;
 
 use crate::error::ProveError;
+use crate::generators::Generators;
 use crate::parameters::{Parameters, RoundContext};
 use crate::stream::StreamKey;
 use stages::{Prover, STAGES};
@@ -25,6 +26,7 @@ pub struct ProvenUpdate {
 
 /// Builds the generators and tables now, so that the first proof does not.
 pub fn prepare_prover(parameters: &Parameters) {
+    Generators::get(parameters);
     planes::prepare_tables(parameters);
 }
 

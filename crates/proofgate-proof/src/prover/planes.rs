@@ -1,158 +1,192 @@
-//! Commitments to the bit planes, from tables of subset sums of the generators.
+//! Commitments to the bit planes, which take most of the prover's time.
+//!
+//! They consist of point additions only. This module alone uses `crrl`, whose ristretto255
+//! addition is 1.7 times as fast as the one that `curve25519-dalek` exposes.
 
+use std::iter::successors;
+use std::ops::Range;
 use std::sync::LazyLock;
 
-use curve25519_dalek::RistrettoPoint;
+use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
 use super::witness::PackedWitness;
 use crate::field::{Scalar, encode_scalar};
-use crate::generators::{Cache, Generators};
+use crate::generators::{BLINDING_LABEL, COLUMN_LABEL, Cache, derive_generator_bytes};
 use crate::messages::PointBytes;
 use crate::parameters::Parameters;
-use crate::sums::add_elements;
-
-/// The number of columns that share one table.
-const TABLE_WIDTH: usize = 8;
-
-/// Up to this width the tables are cached. Wider layouts use each table often enough to rebuild it.
-const MAX_CACHED_COLUMN_COUNT: usize = 2048;
 
 /// Entry `value` of table `index` is `value * 256^index * H`.
-static BLINDING_TABLES: LazyLock<Vec<Vec<RistrettoPoint>>> = LazyLock::new(|| {
-    let doublings = std::iter::successors(Some(Generators::derive_blinding()), |point| {
-        Some(point + point)
-    });
-    doublings
-        .take(256)
-        .collect::<Vec<_>>()
-        .chunks(8)
-        .map(build_subset_sums)
+static BLINDING_TABLES: LazyLock<Vec<Vec<Point>>> = LazyLock::new(|| {
+    let blinding = derive_half_generators(BLINDING_LABEL, 1)[0].double();
+    let list_multiples = |base: Point| {
+        successors(Some(Point::NEUTRAL), |multiple| Some(multiple + base))
+            .take(256)
+            .collect()
+    };
+    (0..32)
+        .map(|index| list_multiples(blinding.xdouble(8 * index)))
         .collect()
 });
 
+/// A sum of generators that depends on the update. Erased on drop in a `Zeroizing`.
+#[derive(Clone, Copy)]
+struct SecretPoint(Point);
+
+impl Default for SecretPoint {
+    fn default() -> Self {
+        Self(Point::NEUTRAL)
+    }
+}
+
+impl zeroize::DefaultIsZeroes for SecretPoint {}
+
+/// The column generators divided by two, and their sum.
+struct HalfGenerators {
+    columns: Vec<Point>,
+    sum: Point,
+}
+
+impl HalfGenerators {
+    fn get(parameters: &Parameters) -> &'static Self {
+        static CACHE: Cache<usize, HalfGenerators> = Cache::new();
+        CACHE.get_or_build(parameters.column_count, || {
+            let columns = derive_half_generators(COLUMN_LABEL, parameters.column_count);
+            Self {
+                sum: columns
+                    .iter()
+                    .fold(Point::NEUTRAL, |sum, point| sum + point),
+                columns,
+            }
+        })
+    }
+}
+
+fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
+    derive_generator_bytes(label)
+        .take(count)
+        .map(|bytes| Point::one_way_map(&bytes))
+        .collect()
+}
+
 pub fn prepare_tables(parameters: &Parameters) {
-    get_cached_tables(parameters);
+    HalfGenerators::get(parameters);
     LazyLock::force(&BLINDING_TABLES);
 }
 
-/// Returns `point + blinder * H`, compressed.
-pub fn blind_point(point: &RistrettoPoint, blinder: &Scalar) -> PointBytes {
-    let digits = Zeroizing::new(encode_scalar(blinder));
-    let terms = BLINDING_TABLES
-        .iter()
-        .zip(digits.iter())
-        .map(|(table, &digit)| &table[usize::from(digit)]);
-    terms.fold(*point, |sum, term| sum + term).compress().0
-}
-
-/// Returns the row commitments and the commitments to the planes from 1 on, without blinders.
-pub fn commit(witness: &PackedWitness) -> [Zeroizing<Vec<RistrettoPoint>>; 2] {
-    let parameters = witness.parameters;
+/// Returns the row commitments and the commitments to the planes from 1 on.
+pub fn commit(
+    witness: &PackedWitness,
+    [row_blinders, plane_blinders]: [&[Scalar]; 2],
+) -> [Vec<PointBytes>; 2] {
+    let PackedWitness {
+        parameters,
+        executor,
+        ..
+    } = *witness;
+    let generators = HalfGenerators::get(parameters);
     let plane_count = parameters.plane_count();
-    let sums = sum_planes(witness);
-    let offset = sum_small_multiples(&[(
-        parameters.coordinate_bound(),
-        &Generators::get(parameters).column_sum,
-    )]);
-    let rows = witness.executor.map(sums.chunks(plane_count), |planes| {
-        let terms: Vec<_> = (0..plane_count)
-            .map(|plane| parameters.plane_weight(plane))
-            .zip(planes)
-            .collect();
-        sum_small_multiples(&terms) - offset
-    });
-    let mut planes = Vec::with_capacity(parameters.plane_commitment_count());
-    planes.extend(sums.chunks(plane_count).flat_map(|planes| &planes[1..]));
-    [rows.into(), planes.into()]
-}
-
-/// Returns `<b[k]_r, G>` for every row and plane. Each table serves all rows while it is cached.
-fn sum_planes(witness: &PackedWitness) -> Zeroizing<Vec<RistrettoPoint>> {
-    let parameters = witness.parameters;
-    let generators = &Generators::get(parameters).columns;
-    let cached_tables = get_cached_tables(parameters);
-    let partial_sums =
-        witness
-            .executor
-            .map_ranges(parameters.column_count / TABLE_WIDTH, |groups| {
-                let mut sums = Zeroizing::new(vec![
-                    RistrettoPoint::default();
-                    parameters.row_count()
-                        * parameters.plane_count()
-                ]);
-                for group in groups {
-                    let columns = group * TABLE_WIDTH..(group + 1) * TABLE_WIDTH;
-                    let table = match cached_tables.get(group) {
-                        Some(table) => table,
-                        None => &build_subset_sums(&generators[columns.clone()]),
-                    };
-                    for (row, sums) in sums.chunks_mut(parameters.plane_count()).enumerate() {
-                        for (sum, index) in sums
-                            .iter_mut()
-                            .zip(transpose_bits(&witness.get_word_row(row)[columns.clone()]))
-                        {
-                            *sum += &table[usize::from(index)];
-                        }
-                    }
-                }
-                sums
-            });
-    let merge_sums = |mut sums: Zeroizing<Vec<_>>, terms: Zeroizing<Vec<_>>| {
-        add_elements(&mut sums, &terms);
-        sums
+    // Bit vector `row * plane_count + plane` is one plane of one row.
+    let vector_count = parameters.row_count() * plane_count;
+    let count_additions = |group_len: &usize| {
+        vector_count.div_ceil(*group_len) * (parameters.column_count + (1 << group_len))
     };
-    partial_sums
-        .into_iter()
-        .reduce(merge_sums)
-        .expect("a layout has at least one column group")
-}
+    let group_len = (1..16)
+        .min_by_key(count_additions)
+        .expect("the range is not empty");
+    let groups = executor.map((0..vector_count).step_by(group_len), |start| {
+        sum_bit_vectors(
+            witness,
+            generators,
+            start..vector_count.min(start + group_len),
+        )
+    });
+    let sums: Vec<_> = groups
+        .iter()
+        .flat_map(|group| group.iter().map(|sum| &sum.0))
+        .collect();
 
-fn get_cached_tables(parameters: &Parameters) -> &'static [Vec<RistrettoPoint>] {
-    static CACHE: Cache<usize, Vec<Vec<RistrettoPoint>>> = Cache::new();
-    let generators = &Generators::get(parameters).columns;
-    if generators.len() > MAX_CACHED_COLUMN_COUNT {
-        return &[];
-    }
-    CACHE.get_or_build(generators.len(), || {
-        generators
-            .chunks(TABLE_WIDTH)
-            .map(build_subset_sums)
-            .collect()
-    })
-}
-
-/// Entry `index` of the result is the sum of the `terms` whose bit is set in `index`.
-pub fn build_subset_sums<T: Copy + Default + std::ops::Add<Output = T>>(terms: &[T]) -> Vec<T> {
-    let mut table = Vec::with_capacity(1 << terms.len());
-    table.push(T::default());
-    for &term in terms {
-        for index in 0..table.len() {
-            table.push(table[index] + term);
-        }
-    }
-    table
-}
-
-/// Bit `column` of entry `plane` of the result is bit `plane` of `words[column]`.
-fn transpose_bits(words: &[u16]) -> [u16; 16] {
-    let mut indices = [0; 16];
-    for word in words.iter().rev() {
-        for (plane, index) in indices.iter_mut().enumerate() {
-            *index = *index << 1 | u16::from(word & (1 << plane) != 0);
-        }
-    }
-    indices
-}
-
-/// Double-and-add over 16-bit factors.
-fn sum_small_multiples(terms: &[(u16, &RistrettoPoint)]) -> RistrettoPoint {
-    (0..u16::BITS)
-        .rev()
-        .fold(RistrettoPoint::default(), |sum, bit| {
-            terms
+    let offset = generators.sum * (2 * u64::from(parameters.coordinate_bound()));
+    let rows = executor.map(
+        sums.chunks(plane_count).zip(row_blinders),
+        |(planes, blinder)| {
+            let (&top, lower) = planes.split_last().expect("there are at least two planes");
+            let lower_sum = lower
                 .iter()
-                .filter(|(factor, _)| factor >> bit & 1 == 1)
-                .fold(sum + sum, |sum, (_, point)| sum + *point)
-        })
+                .rfold(Point::NEUTRAL, |sum, &plane| sum.double() + plane);
+            blind_point(
+                lower_sum + top * u64::from(parameters.plane_weight(lower.len())) - offset,
+                blinder,
+            )
+        },
+    );
+    let planes = sums.chunks(plane_count).flat_map(|planes| &planes[1..]);
+    [
+        rows,
+        executor.map(planes.zip(plane_blinders), |(&&sum, blinder)| {
+            blind_point(sum, blinder)
+        }),
+    ]
+}
+
+/// Returns `<b, G>` for a group of bit vectors `b`, with one addition per column.
+///
+/// Each generator goes into the bucket that the group's bits in its column select. If the last of
+/// those bits is set, the generator is negated and the bits are complemented, which halves the
+/// number of buckets. The number of additions does not depend on the update.
+fn sum_bit_vectors(
+    witness: &PackedWitness,
+    generators: &HalfGenerators,
+    vectors: Range<usize>,
+) -> Zeroizing<Vec<SecretPoint>> {
+    let last_bit = vectors.len() - 1;
+    let mut buckets = Zeroizing::new(vec![SecretPoint::default(); 1 << last_bit]);
+    for (&bits, &generator) in gather_bits(witness, vectors)
+        .iter()
+        .zip(&generators.columns)
+    {
+        let negation_mask = u32::from(bits >> last_bit).wrapping_neg();
+        let mut term = generator;
+        term.set_condneg(negation_mask);
+        buckets[(u32::from(bits) ^ negation_mask) as usize & ((1 << last_bit) - 1)].0 += &term;
+    }
+    let mut sums = Zeroizing::new(vec![SecretPoint::default(); last_bit + 1]);
+    for bit in (0..last_bit).rev() {
+        let (without_bit, with_bit) = buckets[..2 << bit].split_at_mut(1 << bit);
+        for (merged, bucket) in without_bit.iter_mut().zip(with_bit) {
+            merged.0 += &bucket.0;
+            sums[bit].0 += &bucket.0;
+        }
+    }
+    // The buckets total `generators.sum` minus twice the negated half generators.
+    let last_sum = generators.sum - buckets[0].0;
+    for sum in sums.iter_mut() {
+        sum.0 = sum.0.double() + last_sum;
+    }
+    sums
+}
+
+/// Returns, per column, the bits of at most 15 bit vectors.
+fn gather_bits(witness: &PackedWitness, vectors: Range<usize>) -> Zeroizing<Vec<u16>> {
+    let plane_count = witness.parameters.plane_count();
+    let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count]);
+    let mut start = vectors.start;
+    while start < vectors.end {
+        let (row, plane) = (start / plane_count, start % plane_count);
+        let bit_count = (plane_count - plane).min(vectors.end - start);
+        for (bits, word) in columns.iter_mut().zip(witness.get_word_row(row)) {
+            *bits |= (word >> plane & ((1 << bit_count) - 1)) << (start - vectors.start);
+        }
+        start += bit_count;
+    }
+    columns
+}
+
+/// Returns `point + blinder * H`, compressed.
+fn blind_point(mut point: Point, blinder: &Scalar) -> PointBytes {
+    let digits = Zeroizing::new(encode_scalar(blinder));
+    for (table, &digit) in BLINDING_TABLES.iter().zip(digits.iter()) {
+        point += &table[usize::from(digit)];
+    }
+    point.encode()
 }

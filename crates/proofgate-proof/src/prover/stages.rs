@@ -4,7 +4,7 @@ use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use zeroize::Zeroizing;
 
 use super::ProvenUpdate;
-use super::planes::blind_point;
+
 use super::sumcheck::{Rounds, prove_columns};
 use super::witness::Witness;
 use crate::claim::MaskClaim;
@@ -175,14 +175,8 @@ impl<'a> Prover<'a> {
             );
         }
         *self.opening_mask_blinder = proof_blinders[parameters.plane_commitment_count()];
-        let [rows, planes] = self.witness.commit();
-        let blind = |(point, blinder)| blind_point(point, blinder);
-        self.commitment.rows = self
-            .executor
-            .map(rows.iter().zip(row_blinders.iter()), blind);
-        self.proof.header.planes = self
-            .executor
-            .map(planes.iter().zip(proof_blinders.iter()), blind);
+        [self.commitment.rows, self.proof.header.planes] =
+            self.witness.commit([&row_blinders, &proof_blinders]);
         self.commitment.masked_update_digest = blake3::hash(&self.masked_update).into();
     }
 
@@ -223,10 +217,14 @@ impl<'a> Prover<'a> {
         let (blinder, values) = vector
             .split_last()
             .expect("the vector ends with its blinder");
-        blind_point(
-            &sum_multiples(values.iter().zip(&generators.auxiliary)),
-            blinder,
+        sum_multiples(
+            values
+                .iter()
+                .zip(&generators.auxiliary)
+                .chain([(blinder, &generators.blinding)]),
         )
+        .compress()
+        .0
     }
 
     fn prove_link(&mut self) {
@@ -297,17 +295,25 @@ impl<'a> Prover<'a> {
             - relation.evaluate(&self.auxiliary, Scalar::ONE)
             - constant_term;
 
-        let generators = &Generators::get(parameters).columns;
+        let generators = Generators::get(parameters);
         let partial_sums = self.executor.map_ranges(parameters.column_count, |range| {
             sum_multiples(
                 self.opening_mask[range.clone()]
                     .iter()
-                    .zip(&generators[range]),
+                    .zip(&generators.columns[range]),
             )
         });
+        let blinding_term = sum_multiples(std::iter::once((
+            &*self.opening_mask_blinder,
+            &generators.blinding,
+        )));
         self.proof.announcement = Announcement {
             auxiliary_mask: self.commit_auxiliary(&self.auxiliary_mask),
-            opening_mask: blind_point(&partial_sums.iter().sum(), &self.opening_mask_blinder),
+            opening_mask: partial_sums
+                .iter()
+                .fold(blinding_term, |sum, term| sum + term)
+                .compress()
+                .0,
             linear_term: linear_term + self.auxiliary[layout.relation_pad],
             constant_term: constant_term + self.auxiliary_mask[layout.relation_pad],
             evaluation_mask: compute_inner_product(

@@ -7,7 +7,7 @@ use ark_ff::{AdditiveGroup, Field};
 use zeroize::Zeroizing;
 
 use super::gram::{Gram, LazySum, Quadratic, interpolate_rows};
-use super::planes::build_subset_sums;
+
 use super::witness::PackedWitness;
 use crate::field::{Scalar, SecretScalars, WideSum, combine_rows, compute_weighted_sum};
 use crate::link::LinkTests;
@@ -280,4 +280,14 @@ pub fn prove_columns(
         }
     }
     [bits[0], update[0]]
+}
+
+fn build_subset_sums(terms: &[Scalar]) -> Vec<Scalar> {
+    let mut table = vec![Scalar::ZERO];
+    for &term in terms {
+        for index in 0..table.len() {
+            table.push(table[index] + term);
+        }
+    }
+    table
 }

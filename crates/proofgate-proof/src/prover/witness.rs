@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use curve25519_dalek::RistrettoPoint;
 use multiversion::multiversion;
 use zeroize::Zeroizing;
 
@@ -10,6 +9,7 @@ use super::sumcheck::Rounds;
 use super::{gram, planes, sumcheck};
 use crate::field::{Scalar, SecretScalars};
 use crate::link::LinkTests;
+use crate::messages::PointBytes;
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
 
@@ -20,8 +20,8 @@ pub trait Witness: Sync {
 
     fn compute_squared_norm(&self) -> u64;
 
-    /// Returns the row commitments and the plane commitments, without blinders.
-    fn commit(&self) -> [Zeroizing<Vec<RistrettoPoint>>; 2];
+    /// Returns the row commitments and the plane commitments, given the blinders of each.
+    fn commit(&self, blinders: [&[Scalar]; 2]) -> [Vec<PointBytes>; 2];
 
     /// Returns the inner product of each row with `factors`.
     fn multiply_rows(&self, factors: &[u32]) -> SecretScalars;
@@ -87,8 +87,8 @@ impl Witness for PackedWitness<'_> {
         gram::multiply_coordinates(self.update, self.update).cast_unsigned()
     }
 
-    fn commit(&self) -> [Zeroizing<Vec<RistrettoPoint>>; 2] {
-        planes::commit(self)
+    fn commit(&self, blinders: [&[Scalar]; 2]) -> [Vec<PointBytes>; 2] {
+        planes::commit(self, blinders)
     }
 
     fn multiply_rows(&self, factors: &[u32]) -> SecretScalars {

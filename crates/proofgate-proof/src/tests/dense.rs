@@ -13,6 +13,7 @@ use crate::dishonest::prove_altered;
 use crate::field::{Scalar, SecretScalars};
 use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
+use crate::messages::PointBytes;
 use crate::multilinear::{bind_variable, build_equality_table};
 use crate::parameters::Parameters;
 use crate::prover::sumcheck::Rounds;
@@ -100,19 +101,25 @@ impl Witness for DenseWitness {
             .sum()
     }
 
-    fn commit(&self) -> [Zeroizing<Vec<curve25519_dalek::RistrettoPoint>>; 2] {
-        let generators = &Generators::get(&self.parameters).columns;
-        let commit_row = |row: Vec<Scalar>| sum_multiples(row.iter().zip(generators));
+    fn commit(&self, blinders: [&[Scalar]; 2]) -> [Vec<PointBytes>; 2] {
+        let Generators {
+            columns, blinding, ..
+        } = Generators::get(&self.parameters);
+        let commit_row = |(row, blinder): (Vec<Scalar>, &Scalar)| {
+            sum_multiples(row.iter().zip(columns).chain([(blinder, blinding)]))
+                .compress()
+                .0
+        };
         let rows = self
             .update
-            .chunks(generators.len())
+            .chunks(columns.len())
             .map(|row| row.iter().copied().map(Scalar::from).collect());
-        let planes = (self.digits.chunks(generators.len())).flat_map(|row| {
+        let planes = (self.digits.chunks(columns.len())).flat_map(|row| {
             (1..row[0].len()).map(|plane| row.iter().map(|digits| digits[plane]).collect())
         });
         [
-            Zeroizing::new(rows.map(commit_row).collect()),
-            Zeroizing::new(planes.map(commit_row).collect()),
+            rows.zip(blinders[0]).map(commit_row).collect(),
+            planes.zip(blinders[1]).map(commit_row).collect(),
         ]
     }
 

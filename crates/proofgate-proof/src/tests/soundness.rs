@@ -223,9 +223,7 @@ fn commitment_to_another_update_is_rejected() {
         check_altered(&[(0, 0), (1, 0)], alter),
         Outcome::Rejected(GroupEquation)
     );
-    let alter = run_after(Stage::CommitRows, |prover| {
-        add_blinding_generator(&mut prover.commitment.rows[0])
-    });
+    let alter = run_after(Stage::CommitRows, increment_row_blinder);
     let (context, update) = (create_round().context, prove_dense(BANK, 0, &[], alter));
     assert_eq!(
         create_round().check(BANK, &update),
@@ -241,7 +239,7 @@ fn commitment_to_another_update_is_rejected() {
 fn private_row_blinder_fails_the_mask_claim() {
     for subset in 0..3 {
         let outcome = check_altered(&[], |stage, prover| match stage {
-            Stage::CommitRows => add_blinding_generator(&mut prover.commitment.rows[0]),
+            Stage::CommitRows => increment_row_blinder(prover),
             Stage::Respond => {
                 let challenges = &prover.transcript.challenges;
                 let weights = OpeningWeights::new(
