@@ -11,6 +11,12 @@ pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
 /// The link tests accept a wrong masked update with probability at most 2^-149.
 const LINK_SOUNDNESS_BITS: u32 = 149;
 
+/// A smaller modulus would save few bytes and need many more link tests.
+const MIN_BIT_LEN: u32 = 16;
+
+/// The distance from `2^16`, ..., `2^31` down to the nearest prime.
+const PRIME_OFFSETS: [u32; 16] = [15, 1, 5, 1, 3, 9, 3, 15, 3, 39, 5, 39, 57, 3, 35, 1];
+
 /// A prime just below a power of two, at most `2^31 - 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Modulus {
@@ -18,17 +24,19 @@ pub struct Modulus {
 }
 
 impl Modulus {
-    /// Selects a modulus in which every sum of absolute value up to `largest_sum` is unique.
+    /// Selects the smallest modulus in which every sum up to `largest_sum` in absolute value is unique.
     pub fn select(largest_sum: u64) -> Result<Self, ParameterError> {
-        let value = (1 << 31) - 1;
-        let maximum = u64::from(value / 2);
-        if largest_sum > maximum {
-            return Err(ParameterError::Headroom {
-                product: largest_sum,
-                maximum,
-            });
-        }
-        Ok(Self { value })
+        let mut primes = (MIN_BIT_LEN..)
+            .zip(PRIME_OFFSETS)
+            .map(|(bit_len, offset)| (1 << bit_len) - offset);
+        let value = primes.find(|prime: &u32| u64::from(prime / 2) >= largest_sum);
+        let error = ParameterError::Headroom {
+            product: largest_sum,
+            maximum: (1 << 30) - 1,
+        };
+        Ok(Self {
+            value: value.ok_or(error)?,
+        })
     }
 
     pub fn bit_len(self) -> u32 {

@@ -21,7 +21,8 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    /// Checks every limit, including that `max_participants` updates sum without overflow.
+    /// Checks every limit, and selects the smallest masking modulus in which `max_participants`
+    /// updates sum without overflow. A sum of more updates can overflow, and then fails the audit.
     pub fn new(
         dimension: usize,
         coordinate_bound: u16,

@@ -5,6 +5,7 @@ use ark_ff::{Field, PrimeField};
 use super::support::create_stream_key;
 use crate::Parameters;
 use crate::field::*;
+use crate::modulus::Modulus;
 use crate::prover::witness::PackedWitness;
 
 #[test]
@@ -70,4 +71,18 @@ fn bit_planes_represent_exactly_the_coordinate_range() {
             assert_eq!(recompose(word), value.into());
         }
     }
+}
+
+#[test]
+fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
+    let mut largest_sum = 1;
+    for bit_len in 16..=31 {
+        let modulus = Modulus::select(largest_sum).unwrap();
+        assert_eq!(modulus.bit_len(), bit_len);
+        assert!((2..=modulus.value.isqrt()).all(|divisor| !modulus.value.is_multiple_of(divisor)));
+        assert!((f64::from(modulus.value) / 2.0).log2() * modulus.link_test_count() as f64 > 149.0);
+        assert_eq!(Modulus::select((modulus.value / 2).into()), Ok(modulus));
+        largest_sum = u64::from(modulus.value / 2 + 1);
+    }
+    assert!(Modulus::select(largest_sum).is_err());
 }
