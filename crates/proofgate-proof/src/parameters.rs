@@ -65,11 +65,10 @@ impl Parameters {
             modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
         };
         // Wider rows mean fewer points to verify and a longer opening to prove and send.
-        while parameters.column_count < dimension
-            && parameters.column_count.pow(2) < 4 * parameters.plane_count() * dimension
-        {
-            parameters.column_count *= 2;
-        }
+        let width = (12 * parameters.plane_count() * dimension)
+            .isqrt()
+            .min(dimension);
+        parameters.column_count = width.next_multiple_of(BLOCK_LEN);
         Ok(parameters)
     }
 
