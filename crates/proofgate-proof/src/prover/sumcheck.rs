@@ -168,7 +168,8 @@ pub fn prove_rows(
             .executor
             .map(bit_rows.chunks(2).enumerate(), |(pair, rows)| {
                 let mut leading = WideSum::default();
-                for (column, weight) in column_weights.iter().enumerate() {
+                for (column, weight) in column_weights[..parameters.column_count].iter().enumerate()
+                {
                     let difference = rows
                         .get(1)
                         .map_or(rows[0][column], |upper| upper[column] - rows[0][column]);
@@ -263,6 +264,7 @@ pub fn prove_columns(
             .build_pair_weights(parameters.column_rounds().end)
             .into_iter()
             .enumerate()
+            .take(bits.len().div_ceil(2))
         {
             let line = get_pair(&bits, pair);
             bit_term.add_scaled(
