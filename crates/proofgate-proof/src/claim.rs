@@ -54,7 +54,7 @@ impl MaskClaim {
             challenges: encoded.clone(),
             mask_projections: proof.link.mask_projections[subset].clone(),
             opening_blinder: encode_scalar(&proof.response.opening_blinders[subset]),
-            tag: proof.response.tags[subset],
+            tag: proof.tags[subset],
         };
         (0..context.parameters.subset_count())
             .map(extract_claim)

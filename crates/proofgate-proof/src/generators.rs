@@ -1,12 +1,12 @@
 //! The Pedersen generators, and multiscalar multiplication.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
-use zeroize::Zeroizing;
 
 use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
@@ -92,12 +92,14 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 
 /// Returns the sum of `scalar * point` over `terms`, in variable time.
 pub fn sum_multiples<'a>(
-    terms: impl Iterator<Item = (&'a Scalar, &'a RistrettoPoint)>,
+    terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
-    let convert_scalar =
-        |scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar));
-    let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
-        .map(|(scalar, point)| (convert_scalar(scalar), point))
-        .unzip();
-    RistrettoPoint::vartime_multiscalar_mul(Zeroizing::new(scalars).iter(), points)
+    let terms = Vec::from_iter(terms);
+    let scalars = terms
+        .iter()
+        .map(|(scalar, _)| encode_scalar(scalar.borrow()));
+    RistrettoPoint::vartime_multiscalar_mul(
+        scalars.map(curve25519_dalek::Scalar::from_bytes_mod_order),
+        terms.iter().map(|(_, point)| *point),
+    )
 }

@@ -102,9 +102,10 @@ impl LinkTests {
         residues
     }
 
-    /// Returns `sum_m betas[m] * r_m(point)`, where `columns` evaluates at the column part of `point`.
-    pub fn evaluate(&self, betas: &[Scalar], point: &[Scalar], columns: &Evaluator) -> Scalar {
+    /// Returns `sum_m betas[m] * r_m(point)`.
+    pub fn evaluate(&self, betas: &[Scalar], point: &[Scalar]) -> Scalar {
         let rows = Evaluator::new(&point[self.parameters.row_rounds()]);
+        let columns = Evaluator::new(&point[self.parameters.column_rounds()]);
         let get_limbs = |&residue: &u32| [residue.into()];
         let evaluate_test = |test: &LinkTest| {
             rows.evaluate(&test.rows, get_limbs) * columns.evaluate(&test.columns, get_limbs)

@@ -65,6 +65,11 @@ pub struct Proof {
     pub evaluations: [Scalar; 2],
     pub announcement: Announcement,
     pub response: Response,
+    pub folds: Vec<Fold>,
+    /// `z` after all folds. It is most of the proof, so it is never converted to Montgomery form.
+    pub opening: Vec<Integer>,
+    /// `tag_j`.
+    pub tags: Vec<[u8; 32]>,
 }
 
 /// Everything that precedes the link challenge.
@@ -100,17 +105,23 @@ pub struct Announcement {
     pub evaluation_mask: Scalar,
 }
 
+/// The response of the sigma protocol, apart from the opening.
 #[derive(Clone, Default)]
 pub struct Response {
     /// `z_a`.
     pub auxiliary: Vec<Scalar>,
     pub auxiliary_blinder: Scalar,
-    /// `z`. It is most of the proof, so it is never converted to Montgomery form.
-    pub opening: Vec<Integer>,
     /// `nu_j`.
     pub opening_blinders: Vec<Scalar>,
-    /// `tag_j`.
-    pub tags: Vec<[u8; 32]>,
+}
+
+/// One halving of the opening `z`, whose entries at even and odd indices are `z_0` and `z_1`.
+#[derive(Clone, Default)]
+pub struct Fold {
+    /// `L_0 = <z_0, G_1>` and `L_1 = <z_1, G_0>`.
+    pub cross_terms: [PointBytes; 2],
+    /// `t_0` and `t_1`: `z_0` and `z_1` evaluated at the remaining column challenges.
+    pub evaluations: [Scalar; 2],
 }
 
 impl Header {
@@ -189,6 +200,32 @@ impl Announcement {
     }
 }
 
+impl Response {
+    pub fn write(&self, output: &mut Vec<u8>) {
+        write_scalars(
+            output,
+            self.auxiliary
+                .iter()
+                .chain([&self.auxiliary_blinder])
+                .chain(&self.opening_blinders),
+        );
+    }
+}
+
+impl Fold {
+    pub fn write(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(self.cross_terms.as_flattened());
+        write_scalars(output, &self.evaluations);
+    }
+
+    fn read(reader: &mut Reader) -> Result<Self, VerifyError> {
+        Ok(Self {
+            cross_terms: [reader.read_array(), reader.read_array()],
+            evaluations: [reader.read_scalar()?, reader.read_scalar()?],
+        })
+    }
+}
+
 impl Proof {
     pub fn encoded_len(parameters: &Parameters) -> usize {
         let test_count = parameters.modulus.link_test_count();
@@ -197,9 +234,16 @@ impl Proof {
         let sumcheck_len = 32 * (3 * parameters.sumcheck_round_count() + 2);
         let announcement_len = 32 * 5;
         let auxiliary_len = AuxiliaryLayout::new(parameters).len;
-        let response_len =
-            32 * (auxiliary_len + 1 + parameters.column_count + 2 * parameters.subset_count());
-        1 + header_len + link_len + sumcheck_len + announcement_len + response_len
+        let response_len = 32 * (auxiliary_len + 1 + parameters.subset_count());
+        let opening_len = 32 * (4 * parameters.fold_count + parameters.opening_len());
+        let tags_len = 32 * parameters.subset_count();
+        1 + header_len
+            + link_len
+            + sumcheck_len
+            + announcement_len
+            + response_len
+            + opening_len
+            + tags_len
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -211,17 +255,10 @@ impl Proof {
             self.rounds.iter().flatten().chain(&self.evaluations),
         );
         self.announcement.write(&mut output);
-        let response = &self.response;
-        write_scalars(
-            &mut output,
-            response
-                .auxiliary
-                .iter()
-                .chain([&response.auxiliary_blinder]),
-        );
-        output.extend(response.opening.iter().flat_map(encode_integer));
-        write_scalars(&mut output, &response.opening_blinders);
-        output.extend_from_slice(response.tags.as_flattened());
+        self.response.write(&mut output);
+        self.folds.iter().for_each(|fold| fold.write(&mut output));
+        output.extend(self.opening.iter().flat_map(encode_integer));
+        output.extend_from_slice(self.tags.as_flattened());
         output
     }
 
@@ -246,10 +283,13 @@ impl Proof {
             response: Response {
                 auxiliary: reader.read_scalars(AuxiliaryLayout::new(parameters).len)?,
                 auxiliary_blinder: reader.read_scalar()?,
-                opening: reader.read_integers(parameters.column_count)?,
                 opening_blinders: reader.read_scalars(parameters.subset_count())?,
-                tags: reader.read_arrays(parameters.subset_count()).to_vec(),
             },
+            folds: (0..parameters.fold_count)
+                .map(|_| Fold::read(&mut reader))
+                .collect::<Result<_, _>>()?,
+            opening: reader.read_integers(parameters.opening_len())?,
+            tags: reader.read_arrays(parameters.subset_count()).to_vec(),
         })
     }
 }

@@ -9,6 +9,11 @@ use crate::modulus::{BLOCK_LEN, Modulus};
 const MAX_DIMENSION: u64 = 1 << 23;
 const MAX_SUBSET_COUNT: u64 = 128;
 
+/// From this size of the bit planes on, rows are twice as wide and the opening is folded once. That
+/// halves the points per proof. At smaller sizes it would slow the prover by more than a third; see
+/// `journal/proof-speed.md`.
+const MIN_FOLDED_BIT_COUNT: usize = 1 << 23;
+
 /// The sizes and bounds of a round. Every byte length follows from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parameters {
@@ -17,6 +22,8 @@ pub struct Parameters {
     squared_norm_bound: u64,
     subset_count: usize,
     pub(crate) column_count: usize,
+    /// How often the opening is halved before it is sent.
+    pub(crate) fold_count: usize,
     pub(crate) modulus: Modulus,
 }
 
@@ -61,14 +68,18 @@ impl Parameters {
             coordinate_bound,
             squared_norm_bound,
             subset_count,
-            column_count: BLOCK_LEN,
+            column_count: 0,
+            fold_count: 0,
             modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
         };
         // Wider rows mean fewer points to verify and a longer opening to prove and send.
-        let width = (12 * parameters.plane_count() * dimension)
+        let bit_count = parameters.plane_count() * dimension;
+        let opening_len = (12 * bit_count)
             .isqrt()
-            .min(dimension);
-        parameters.column_count = width.next_multiple_of(BLOCK_LEN);
+            .min(dimension)
+            .next_multiple_of(BLOCK_LEN);
+        parameters.fold_count = usize::from(bit_count >= MIN_FOLDED_BIT_COUNT);
+        parameters.column_count = opening_len << parameters.fold_count;
         Ok(parameters)
     }
 
@@ -114,6 +125,11 @@ impl Parameters {
     /// The coordinate indices of `row`. Only the last row can be shorter than `column_count`.
     pub(crate) fn row_range(&self, row: usize) -> Range<usize> {
         row * self.column_count..self.dimension.min((row + 1) * self.column_count)
+    }
+
+    /// The number of scalars of the opening in a proof.
+    pub(crate) fn opening_len(&self) -> usize {
+        self.column_count >> self.fold_count
     }
 
     /// The bit length of `2 * coordinate_bound`.
@@ -188,6 +204,7 @@ impl RoundContext {
             parameters.coordinate_bound.into(),
             parameters.squared_norm_bound,
             parameters.column_count as u64,
+            parameters.fold_count as u64,
             parameters.modulus.value.into(),
             parameters.subset_count as u64,
         ] {

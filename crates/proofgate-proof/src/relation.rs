@@ -7,7 +7,7 @@ use ark_ff::{AdditiveGroup, Field, MontFp};
 use crate::field::{Scalar, compute_inner_product};
 use crate::link::LinkTests;
 use crate::messages::Proof;
-use crate::multilinear::{Evaluator, build_equality_table, evaluate_equality};
+use crate::multilinear::{build_equality_table, evaluate_equality};
 use crate::parameters::Parameters;
 use crate::seed::MaskSeed;
 use crate::transcript::Challenges;
@@ -64,19 +64,17 @@ pub struct Relation<'a> {
 }
 
 impl<'a> Relation<'a> {
-    /// `columns` evaluates at the column part of `challenges.point`.
     pub fn new(
         parameters: &'a Parameters,
         proof: &'a Proof,
         challenges: &'a Challenges,
         link_tests: &LinkTests,
-        columns: &Evaluator,
     ) -> Self {
         let coordinates = challenges.tau.iter().zip(&challenges.point);
         let equality = coordinates
             .map(|(&tau, &challenge)| evaluate_equality(tau, challenge))
             .product();
-        let link = link_tests.evaluate(&challenges.betas, &challenges.point, columns);
+        let link = link_tests.evaluate(&challenges.betas, &challenges.point);
         Self {
             parameters,
             proof,
@@ -147,7 +145,18 @@ fn interpolate_cubic(values: [Scalar; 4], point: Scalar) -> Scalar {
     values[0] + point * (first + shifted * higher_terms * ONE_SIXTH)
 }
 
-/// The weights that fold all commitments into `C*`, with plane 0 eliminated.
+/// Returns the weights with which the folds combine each run of `2^folds.len()` column generators.
+pub fn build_generator_weights(folds: &[Scalar]) -> Vec<Scalar> {
+    folds.iter().fold(vec![Scalar::ONE], |weights, challenge| {
+        [
+            weights.iter().map(|weight| challenge * weight).collect(),
+            weights,
+        ]
+        .concat()
+    })
+}
+
+/// The weights that combine all commitments into `C*`, with plane 0 eliminated.
 pub struct OpeningWeights {
     /// The weights of `C_r`.
     pub rows: Vec<Scalar>,

@@ -2,7 +2,7 @@
 
 use crate::encoding::write_scalars;
 use crate::field::{Scalar, reduce_bytes};
-use crate::messages::{Announcement, Commitment, Header, LinkMessage, Proof};
+use crate::messages::{Announcement, Commitment, Fold, Header, LinkMessage, Proof, Response};
 use crate::parameters::{Parameters, RoundContext};
 
 /// The challenges derived so far.
@@ -23,6 +23,8 @@ pub struct Challenges {
     pub delta: Scalar,
     /// `c`, the challenge of the sigma protocol.
     pub sigma: Scalar,
+    /// `e`: one challenge per fold of the opening.
+    pub folds: Vec<Scalar>,
 }
 
 pub struct Transcript {
@@ -59,6 +61,9 @@ impl Transcript {
         }
         transcript.absorb_evaluations(&proof.evaluations);
         transcript.absorb_announcement(&proof.announcement);
+        for fold in &proof.folds {
+            transcript.absorb_fold(&proof.response, fold);
+        }
         transcript.challenges
     }
 
@@ -103,6 +108,17 @@ impl Transcript {
         self.challenges.sigma = self
             .absorb(|message| announcement.write(message))
             .read_scalar();
+    }
+
+    /// Derives and returns the fold's challenge. The response fixes the statement that is folded.
+    pub fn absorb_fold(&mut self, response: &Response, fold: &Fold) -> Scalar {
+        let mut output = self.absorb(|message| {
+            response.write(message);
+            fold.write(message);
+        });
+        let challenge = output.read_scalar();
+        self.challenges.folds.push(challenge);
+        challenge
     }
 
     /// Appends a length-prefixed message, and returns the hash of the whole transcript.

@@ -1,6 +1,7 @@
 //! The prover: masking, commitment and proof.
 
 mod gram;
+mod opening;
 mod planes;
 pub mod stages;
 pub mod sumcheck;

@@ -1,9 +1,10 @@
 //! The protocol steps of the prover, independent of how the witness is represented.
 
-use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use ark_ff::{AdditiveGroup, BigInt, Field};
 use zeroize::Zeroizing;
 
 use super::ProvenUpdate;
+use super::opening::{commit_columns, fold_opening};
 
 use super::sumcheck::{Rounds, prove_columns};
 use super::witness::Witness;
@@ -13,7 +14,7 @@ use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_weighte
 use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
 use crate::messages::{Announcement, Commitment, PointBytes, Proof};
-use crate::multilinear::{Evaluator, build_equality_table};
+use crate::multilinear::build_equality_table;
 use crate::parallel::Executor;
 use crate::parameters::RoundContext;
 use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
@@ -34,10 +35,11 @@ pub enum Stage {
     RunSumcheck,
     Announce,
     Respond,
+    FoldOpening,
     TagClaims,
 }
 
-pub const STAGES: [Stage; 9] = [
+pub const STAGES: [Stage; 10] = [
     Stage::MaskUpdate,
     Stage::CommitRows,
     Stage::SampleAuxiliary,
@@ -46,6 +48,7 @@ pub const STAGES: [Stage; 9] = [
     Stage::RunSumcheck,
     Stage::Announce,
     Stage::Respond,
+    Stage::FoldOpening,
     Stage::TagClaims,
 ];
 
@@ -70,6 +73,8 @@ pub struct Prover<'a> {
     opening_mask: SecretScalars,
     /// The blinder of `S`.
     opening_mask_blinder: Zeroizing<Scalar>,
+    /// `z`.
+    pub opening: Vec<Scalar>,
     randomness: Stream,
     executor: Executor,
 }
@@ -116,6 +121,7 @@ impl<'a> Prover<'a> {
             folded_rows: Default::default(),
             opening_mask: Default::default(),
             opening_mask_blinder: Default::default(),
+            opening: Vec::new(),
             randomness,
             executor: Executor::new(&context.parameters),
         })
@@ -133,6 +139,12 @@ impl<'a> Prover<'a> {
             Stage::RunSumcheck => self.run_sumcheck(),
             Stage::Announce => self.announce(),
             Stage::Respond => self.respond(),
+            Stage::FoldOpening => fold_opening(
+                &self.context.parameters,
+                &mut self.transcript,
+                &mut self.proof,
+                &self.opening,
+            ),
             Stage::TagClaims => self.tag_claims(),
         }
     }
@@ -284,7 +296,6 @@ impl<'a> Prover<'a> {
             &self.proof,
             challenges,
             &self.expand_link_tests(),
-            &Evaluator::new(column_point),
         );
 
         // F(c a + m; c) = c^2 F(a; 1) + c * linear_term + constant_term.
@@ -295,25 +306,16 @@ impl<'a> Prover<'a> {
             - relation.evaluate(&self.auxiliary, Scalar::ONE)
             - constant_term;
 
-        let generators = Generators::get(parameters);
-        let partial_sums = self.executor.map_ranges(parameters.column_count, |range| {
-            sum_multiples(
-                self.opening_mask[range.clone()]
-                    .iter()
-                    .zip(&generators.columns[range]),
-            )
-        });
         let blinding_term = sum_multiples(std::iter::once((
             &*self.opening_mask_blinder,
-            &generators.blinding,
+            &Generators::get(parameters).blinding,
         )));
+        let opening_mask = commit_columns(parameters, parameters.column_count, |column| {
+            (self.opening_mask[column], column)
+        });
         self.proof.announcement = Announcement {
             auxiliary_mask: self.commit_auxiliary(&self.auxiliary_mask),
-            opening_mask: partial_sums
-                .iter()
-                .fold(blinding_term, |sum, term| sum + term)
-                .compress()
-                .0,
+            opening_mask: (opening_mask + blinding_term).compress().0,
             linear_term: linear_term + self.auxiliary[layout.relation_pad],
             constant_term: constant_term + self.auxiliary_mask[layout.relation_pad],
             evaluation_mask: compute_inner_product(
@@ -342,10 +344,9 @@ impl<'a> Prover<'a> {
             .pop()
             .expect("the vector ends with its blinder");
         let [bits, update] = &self.folded_rows;
-        response.opening = (0..parameters.column_count)
+        self.opening = (0..parameters.column_count)
             .map(|column| {
-                (sigma * (bits[column] + delta * update[column]) + self.opening_mask[column])
-                    .into_bigint()
+                sigma * (bits[column] + delta * update[column]) + self.opening_mask[column]
             })
             .collect();
         let weights = OpeningWeights::new(parameters, &challenges.point, delta, sigma);
@@ -356,7 +357,7 @@ impl<'a> Prover<'a> {
     }
 
     fn tag_claims(&mut self) {
-        self.proof.response.tags = vec![[0; 32]; self.seeds.len()];
+        self.proof.tags = vec![[0; 32]; self.seeds.len()];
         let claims = MaskClaim::extract_all(
             self.context,
             self.bank,
@@ -364,7 +365,7 @@ impl<'a> Prover<'a> {
             &self.proof,
             &self.transcript.challenges,
         );
-        self.proof.response.tags = claims
+        self.proof.tags = claims
             .iter()
             .zip(&self.seeds)
             .map(|(claim, seed)| claim.compute_tag(self.context, seed))

@@ -1,6 +1,6 @@
 //! The group equations of many proofs, checked as one multiscalar multiplication.
 
-use ark_ff::{AdditiveGroup, PrimeField};
+use ark_ff::{AdditiveGroup, Field};
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::IsIdentity;
 
@@ -9,7 +9,7 @@ use crate::field::{Integer, Scalar, WideSum};
 use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::messages::{Commitment, Proof};
 use crate::parameters::Parameters;
-use crate::relation::{AuxiliaryLayout, OpeningWeights};
+use crate::relation::{AuxiliaryLayout, OpeningWeights, build_generator_weights};
 use crate::stream::Stream;
 use crate::transcript::Challenges;
 
@@ -18,9 +18,9 @@ pub struct GroupEquation {
     /// The points of this proof, and their coefficients.
     points: Vec<RistrettoPoint>,
     point_coefficients: Vec<Scalar>,
-    /// The column generators have the coefficients `opening_weight * opening`.
+    /// The coefficients of the column generators are the outer product of these two vectors.
     opening: Vec<Integer>,
-    opening_weight: [u64; 2],
+    generator_weights: Vec<Scalar>,
     /// The coefficients of the blinding generator, the column sum and the auxiliary generators.
     generator_coefficients: Vec<Scalar>,
 }
@@ -38,10 +38,23 @@ impl GroupEquation {
             header,
             announcement,
             response,
+            folds,
+            opening,
             ..
         } = proof;
         let auxiliary_weight = randomness.read_weight();
-        let opening_weight = randomness.read_weight();
+        let folded_weight = randomness.read_weight();
+        // A fold with challenge `e` turns the commitment `Z` to the opening into `e Z + L_0 + e^2 L_1`.
+        let mut opening_weight = folded_weight;
+        let mut fold_terms = Vec::new();
+        for (fold, challenge) in folds.iter().zip(&challenges.folds).rev() {
+            fold_terms.extend(
+                fold.cross_terms
+                    .iter()
+                    .zip([-opening_weight, -opening_weight * challenge.square()]),
+            );
+            opening_weight *= challenge;
+        }
         let scale = -opening_weight * challenges.sigma;
         let weights = OpeningWeights::new(parameters, &challenges.point, challenges.delta, scale);
         let single_terms = [
@@ -54,22 +67,26 @@ impl GroupEquation {
             .iter()
             .zip(weights.rows)
             .chain(header.planes.iter().zip(weights.planes));
-        let (encodings, point_coefficients): (Vec<_>, _) = terms.chain(single_terms).unzip();
+        let (encodings, point_coefficients): (Vec<_>, _) =
+            terms.chain(single_terms).chain(fold_terms).unzip();
         let blinder = auxiliary_weight * response.auxiliary_blinder
             + opening_weight * response.opening_blinders.iter().sum::<Scalar>();
         let auxiliary = response
             .auxiliary
             .iter()
             .map(|value| auxiliary_weight * value);
-        let [low, high, ..] = opening_weight.into_bigint().0;
+
         Ok(Self {
             points: encodings
                 .into_iter()
                 .map(decompress_point)
                 .collect::<Result<_, _>>()?,
             point_coefficients,
-            opening: response.opening,
-            opening_weight: [low, high],
+            opening,
+            generator_weights: build_generator_weights(&challenges.folds)
+                .iter()
+                .map(|weight| folded_weight * weight)
+                .collect(),
             generator_coefficients: [blinder, weights.column_sum]
                 .into_iter()
                 .chain(auxiliary)
@@ -108,8 +125,13 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
     let mut column_sums = vec![WideSum::default(); parameters.column_count];
     let mut coefficients = vec![Scalar::ZERO; 2 + AuxiliaryLayout::new(parameters).len];
     for equation in equations {
-        for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {
-            sum.add_limb_product(&value.0, &equation.opening_weight);
+        for (sums, value) in column_sums
+            .chunks_mut(equation.generator_weights.len())
+            .zip(&equation.opening)
+        {
+            for (sum, weight) in sums.iter_mut().zip(&equation.generator_weights) {
+                sum.add_multiple(weight, &value.0);
+            }
         }
         for (sum, value) in coefficients
             .iter_mut()
@@ -118,7 +140,7 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
             *sum += value;
         }
     }
-    let column_coefficients: Vec<_> = column_sums.iter().map(WideSum::reduce_integer).collect();
+    let column_coefficients: Vec<_> = column_sums.iter().map(WideSum::reduce).collect();
     let other_generators = [&generators.blinding, &generators.column_sum]
         .into_iter()
         .chain(&generators.auxiliary);

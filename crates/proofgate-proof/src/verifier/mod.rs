@@ -163,17 +163,27 @@ fn check_relation(
     let Challenges { delta, sigma, .. } = *challenges;
     let layout = AuxiliaryLayout::new(parameters);
     let link_tests = LinkTests::new(parameters, &challenges.link_seed);
-    let columns = Evaluator::new(&challenges.point[parameters.column_rounds()]);
-    let relation = Relation::new(parameters, proof, challenges, &link_tests, &columns);
+    let column_point = &challenges.point[parameters.column_rounds()];
+    let relation = Relation::new(parameters, proof, challenges, &link_tests);
     if relation.evaluate(&response.auxiliary, sigma) + response.auxiliary[layout.relation_pad]
         != sigma * announcement.linear_term + announcement.constant_term
     {
         return Err(VerifyError::BoundsEquation);
     }
-    if columns.evaluate(&response.opening, |integer| integer.0)
-        + layout.combine_evaluation_pads(&response.auxiliary, delta)
-        != sigma * (evaluations[0] + delta * evaluations[1]) + announcement.evaluation_mask
+    let mut claim = sigma * (evaluations[0] + delta * evaluations[1])
+        + announcement.evaluation_mask
+        - layout.combine_evaluation_pads(&response.auxiliary, delta);
+    let (folded_point, remaining_point) = column_point.split_at(parameters.fold_count);
+    for ((fold, coordinate), challenge) in
+        proof.folds.iter().zip(folded_point).zip(&challenges.folds)
     {
+        let [even, odd] = fold.evaluations;
+        if even + (odd - even) * coordinate != claim {
+            return Err(VerifyError::EvaluationEquation);
+        }
+        claim = even + odd * challenge;
+    }
+    if Evaluator::new(remaining_point).evaluate(&proof.opening, |integer| integer.0) != claim {
         return Err(VerifyError::EvaluationEquation);
     }
     Ok(())
