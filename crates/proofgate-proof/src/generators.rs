@@ -8,6 +8,8 @@ use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 
+use zeroize::Zeroizing;
+
 use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
 use crate::parameters::Parameters;
@@ -94,12 +96,11 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 pub fn sum_multiples<'a>(
     terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
-    let terms = Vec::from_iter(terms);
-    let scalars = terms
-        .iter()
-        .map(|(scalar, _)| encode_scalar(scalar.borrow()));
-    RistrettoPoint::vartime_multiscalar_mul(
-        scalars.map(curve25519_dalek::Scalar::from_bytes_mod_order),
-        terms.iter().map(|(_, point)| *point),
-    )
+    // The encoding is reduced, which is all that `from_bits` requires.
+    let convert_scalar =
+        |scalar: &Scalar| curve25519_dalek::Scalar::from_bits(encode_scalar(scalar));
+    let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
+        .map(|(scalar, point)| (convert_scalar(scalar.borrow()), point))
+        .unzip();
+    RistrettoPoint::vartime_multiscalar_mul(Zeroizing::new(scalars).iter(), points)
 }
