@@ -96,9 +96,8 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 pub fn sum_multiples<'a>(
     terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
-    // The encoding is reduced, which is all that `from_bits` requires.
     let convert_scalar =
-        |scalar: &Scalar| curve25519_dalek::Scalar::from_bits(encode_scalar(scalar));
+        |scalar: &Scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar));
     let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
         .map(|(scalar, point)| (convert_scalar(scalar.borrow()), point))
         .unzip();

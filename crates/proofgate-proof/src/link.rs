@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 
-use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -10,6 +9,7 @@ use crate::encoding::check_length;
 use crate::error::VerifyError;
 use crate::field::Scalar;
 use crate::messages::{Commitment, Header};
+use crate::modulus::CHUNK_LEN;
 use crate::multilinear::Evaluator;
 use crate::parameters::{Parameters, RoundContext};
 use crate::seed::MaskSeed;
@@ -47,7 +47,7 @@ pub fn project(
     }
     let link_seed = Transcript::new(context, bank).absorb_header(&commitment, &header);
     let residues = LinkTests::new(parameters, &link_seed)
-        .project_vector(|start, row| parameters.modulus.unpack(masked_update, start, row))?;
+        .project_vector(|start, chunk| parameters.modulus.unpack(masked_update, start, chunk))?;
     Ok(Projection {
         link_seed,
         residues,
@@ -90,9 +90,9 @@ impl LinkTests {
     /// Returns `v_{j,m} = <r_m, mask_j> + kappa_j[m]` for every test.
     pub fn project_mask(&self, seed: &MaskSeed, nonce: &[u8; 32]) -> Vec<u32> {
         let modulus = self.parameters.modulus;
-        let mask_key = seed.derive_mask_key();
-        let Ok(mut residues) = self.project_vector::<Infallible>(|start, row| {
-            mask_key.fill_residues(modulus, start, row);
+        let mut mask = seed.open_mask_stream(modulus);
+        let Ok(mut residues) = self.project_vector::<Infallible>(|start, chunk| {
+            mask.fill(start, chunk);
             Ok(())
         });
         modulus.add_vector(
@@ -117,34 +117,29 @@ impl LinkTests {
             .sum()
     }
 
-    /// Returns `<r_m, vector> mod q` for every test. `fill_row` writes the vector from an index on.
+    /// Returns `<r_m, vector> mod q` for every test. `fill_chunk` writes the vector from an index on.
     fn project_vector<E>(
         &self,
-        fill_row: impl Fn(usize, &mut [u32]) -> Result<(), E>,
+        mut fill_chunk: impl FnMut(usize, &mut [u32]) -> Result<(), E>,
     ) -> Result<Vec<u32>, E> {
         let modulus = self.parameters.modulus;
-        let mut buffer = Zeroizing::new(vec![0; self.parameters.column_count]);
+        let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
         let mut sums = vec![0; self.tests.len()];
-        for row in 0..self.parameters.row_count() {
-            let range = self.parameters.row_range(row);
-            let values = &mut buffer[..range.len()];
-            fill_row(range.start, values)?;
-            for (sum, test) in sums.iter_mut().zip(&self.tests) {
-                *sum += multiply_residues(values, &test.columns) * u128::from(test.rows[row]);
+        // Columns are the outer loop, so that their factors stay in the cache for all rows.
+        for column in (0..self.parameters.column_count).step_by(CHUNK_LEN) {
+            for row in 0..self.parameters.row_count() {
+                let range = self.parameters.row_range(row);
+                let Some(remaining) = range.len().checked_sub(column) else {
+                    break;
+                };
+                let chunk = &mut buffer[..remaining.min(CHUNK_LEN)];
+                fill_chunk(range.start + column, chunk)?;
+                for (sum, test) in sums.iter_mut().zip(&self.tests) {
+                    *sum += modulus.multiply_vectors(chunk, &test.columns[column..])
+                        * u128::from(test.rows[row]);
+                }
             }
         }
         Ok(sums.into_iter().map(|sum| modulus.reduce(sum)).collect())
     }
-}
-
-/// Returns the exact inner product of two vectors of fewer than 2^32 values.
-#[multiversion(targets = "simd")]
-fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
-    let (mut wrapped, mut high) = (0u64, 0u64);
-    for (&left, &right) in left.iter().zip(right) {
-        let product = u64::from(left).wrapping_mul(u64::from(right));
-        wrapped = wrapped.wrapping_add(product);
-        high = high.wrapping_add(product >> 32);
-    }
-    (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32))
 }

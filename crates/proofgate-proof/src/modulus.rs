@@ -8,6 +8,9 @@ use crate::error::{ParameterError, VerifyError};
 /// The number of values that are bit-packed together.
 pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
 
+/// The number of residues that a pass handles at once, so that they stay in the first-level cache.
+pub const CHUNK_LEN: usize = 1024;
+
 /// The link tests accept a wrong masked update with probability at most 2^-149.
 const LINK_SOUNDNESS_BITS: u32 = 149;
 
@@ -83,6 +86,11 @@ impl Modulus {
 
     pub fn subtract_vector(self, sums: &mut [u32], terms: &[u32]) {
         subtract_residues(sums, terms, self.value);
+    }
+
+    /// Returns the inner product of at most `CHUNK_LEN` residues, without reduction.
+    pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
+        multiply_residues(left, right)
     }
 
     /// The byte length of `value_count` residues, zero-padded to whole blocks.
@@ -164,4 +172,22 @@ fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
         let unreduced = sum.wrapping_sub(term);
         *sum = unreduced.min(unreduced.wrapping_add(modulus));
     }
+}
+
+/// Multiplies two residues per 64-bit lane. The sum of their high halves recovers the overflow.
+#[multiversion(targets = "simd")]
+fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
+    let ((left_pairs, last), right_pairs) = (left.as_chunks::<2>(), right.as_chunks::<2>().0);
+    let mut wrapped = last.first().map_or(0, |&last| {
+        u64::from(last) * u64::from(right[left.len() - 1])
+    });
+    let mut high = wrapped >> 32;
+    for (&left, &right) in left_pairs.iter().zip(right_pairs) {
+        let [left, right]: [u64; 2] = [bytemuck::cast(left), bytemuck::cast(right)];
+        let low_product = (left & 0xffff_ffff).wrapping_mul(right & 0xffff_ffff);
+        let products = low_product.wrapping_add((left >> 32).wrapping_mul(right >> 32));
+        wrapped = wrapped.wrapping_add(products);
+        high = high.wrapping_add(products >> 32);
+    }
+    (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32))
 }

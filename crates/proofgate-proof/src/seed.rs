@@ -4,8 +4,9 @@ use zeroize::Zeroizing;
 
 use crate::field::SecretScalars;
 use crate::keys::{SecretKey, encapsulate_secret};
+use crate::modulus::Modulus;
 use crate::parameters::{Parameters, RoundContext};
-use crate::stream::{Stream, StreamKey};
+use crate::stream::{ResidueStream, Stream, StreamKey};
 
 pub struct MaskSeed(Zeroizing<[u8; 32]>);
 
@@ -34,9 +35,9 @@ impl MaskSeed {
             .map(Self)
     }
 
-    /// The key of the residues `mask_j`.
-    pub fn derive_mask_key(&self) -> StreamKey {
-        StreamKey::derive(&self.0, "mask", &[])
+    /// The residues `mask_j`.
+    pub fn open_mask_stream(&self, modulus: Modulus) -> ResidueStream {
+        StreamKey::derive(&self.0, "mask", &[]).open_residue_stream(modulus)
     }
 
     /// The blinder shares `mu_j[C_r]`.

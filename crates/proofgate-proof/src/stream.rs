@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 
 use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use multiversion::multiversion;
 use rand::rngs::SysRng;
 use rand::{TryCryptoRng, TryRng};
 use zeroize::Zeroizing;
 
 use crate::field::{Scalar, SecretScalars, reduce_bytes};
-use crate::modulus::{Modulus, find_maximum};
+use crate::modulus::Modulus;
 
 type Cipher = ctr::Ctr64LE<aes::Aes256>;
 
@@ -39,34 +40,60 @@ impl StreamKey {
         Stream(Cipher::new((&*self.0).into(), &Default::default()))
     }
 
-    /// Writes the exactly uniform residues from index `start` on.
-    ///
-    /// Residue `i` is the low bits of word `i` of the stream. A word that is not below the modulus
-    /// is replaced from a stream of its own, so any range can be generated independently.
-    pub fn fill_residues(&self, modulus: Modulus, start: usize, residues: &mut [u32]) {
-        let bit_mask = (1 << modulus.bit_len()) - 1;
-        let mut stream = self.open_stream();
-        stream.0.seek(4 * start as u64);
-        stream.0.write_keystream(bytemuck::cast_slice_mut(residues));
-        for residue in residues.iter_mut() {
-            *residue = u32::from_le(*residue) & bit_mask;
-        }
-        if find_maximum(residues) < modulus.value {
-            return;
-        }
-        for (index, residue) in (start as u64..).zip(residues) {
-            if *residue >= modulus.value {
-                let key = Self::derive(&self.0, "replacement", &index.to_le_bytes());
-                key.fill_residues(modulus, 0, std::slice::from_mut(residue));
-            }
+    pub fn open_residue_stream(self, modulus: Modulus) -> ResidueStream {
+        ResidueStream {
+            stream: self.open_stream(),
+            key: self,
+            modulus,
         }
     }
 
-    pub fn generate_residues(&self, modulus: Modulus, count: usize) -> Vec<u32> {
+    pub fn generate_residues(self, modulus: Modulus, count: usize) -> Vec<u32> {
         let mut residues = vec![0; count];
-        self.fill_residues(modulus, 0, &mut residues);
+        self.open_residue_stream(modulus).fill(0, &mut residues);
         residues
     }
+}
+
+/// A seekable stream of exactly uniform residues.
+pub struct ResidueStream {
+    key: StreamKey,
+    stream: Stream,
+    modulus: Modulus,
+}
+
+impl ResidueStream {
+    /// Writes the residues from index `start` on.
+    ///
+    /// Residue `i` is the low bits of word `i` of the key stream. A word that is not below the
+    /// modulus is replaced from a stream of its own, so it does not shift the later residues.
+    pub fn fill(&mut self, start: usize, residues: &mut [u32]) {
+        self.stream.0.seek(4 * start as u64);
+        self.stream
+            .0
+            .write_keystream(bytemuck::cast_slice_mut(residues));
+        if truncate_words(residues, (1 << self.modulus.bit_len()) - 1) < self.modulus.value {
+            return;
+        }
+        for (index, residue) in (start as u64..).zip(residues) {
+            if *residue >= self.modulus.value {
+                let key = StreamKey::derive(&self.key.0, "replacement", &index.to_le_bytes());
+                key.open_residue_stream(self.modulus)
+                    .fill(0, std::slice::from_mut(residue));
+            }
+        }
+    }
+}
+
+/// Applies `bit_mask` to little-endian words, and returns the largest result.
+#[multiversion(targets = "simd")]
+fn truncate_words(words: &mut [u32], bit_mask: u32) -> u32 {
+    let mut maximum = 0;
+    for word in words {
+        *word = u32::from_le(*word) & bit_mask;
+        maximum = maximum.max(*word);
+    }
+    maximum
 }
 
 /// A cryptographic random generator.

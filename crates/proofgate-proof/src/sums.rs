@@ -9,12 +9,9 @@ use crate::field::{Scalar, SecretScalars};
 use crate::generators::decompress_point;
 use crate::keys::SecretKey;
 use crate::messages::Commitment;
-use crate::modulus::Modulus;
+use crate::modulus::{CHUNK_LEN, Modulus};
 use crate::parameters::{Parameters, RoundContext};
 use crate::seed::MaskSeed;
-
-/// The number of residues processed at once, which stay in the first-level cache.
-const CHUNK_LEN: usize = 4096;
 
 /// `Modulus::add_vector` or `Modulus::subtract_vector`.
 type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
@@ -134,14 +131,10 @@ impl MaskSum {
         let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
         let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key)
             .ok_or(SumError::Decapsulation { subset })?;
-        let mask_key = seed.derive_mask_key();
+        let mut mask = seed.open_mask_stream(parameters.modulus);
         let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
         for (index, sums) in self.residues.chunks_mut(CHUNK_LEN).enumerate() {
-            mask_key.fill_residues(
-                parameters.modulus,
-                index * CHUNK_LEN,
-                &mut buffer[..sums.len()],
-            );
+            mask.fill(index * CHUNK_LEN, &mut buffer[..sums.len()]);
             parameters.modulus.add_vector(sums, &*buffer);
         }
         add_elements(

@@ -160,13 +160,12 @@ impl<'a> Prover<'a> {
     fn mask_update(&mut self) {
         let parameters = &self.context.parameters;
         let modulus = parameters.modulus;
-        let mask_keys: Vec<_> = self.seeds.iter().map(MaskSeed::derive_mask_key).collect();
         let packed_rows = self.executor.map(0..parameters.row_count(), |row| {
             let range = parameters.row_range(row);
             let mut residues = self.witness.reduce_coordinates(range.clone());
             let mut mask = Zeroizing::new(vec![0; range.len()]);
-            for key in &mask_keys {
-                key.fill_residues(modulus, range.start, &mut mask);
+            for seed in &self.seeds {
+                seed.open_mask_stream(modulus).fill(range.start, &mut mask);
                 modulus.add_vector(&mut residues, &mask);
             }
             modulus.pack(&residues)
