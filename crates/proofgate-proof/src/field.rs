@@ -89,55 +89,74 @@ pub fn reduce_bytes(bytes: &[u8; 64]) -> Scalar {
     let (words, _) = bytes.as_chunks();
     let limbs =
         array::from_fn(|index| words.get(index).map_or(0, |word| u64::from_le_bytes(*word)));
-    WideSum(limbs).reduce_integer()
+    Scalar::new(WideSum(limbs).reduce().0)
 }
 
 pub fn compute_inner_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
     let mut sum = WideSum::default();
     for (left, right) in left.iter().zip(right) {
-        sum.add_limb_product(&left.0.0, &right.0.0);
+        sum.add_product(&left.0, &right.0);
     }
     sum.reduce_montgomery_product()
 }
 
-/// The inner product of scalars with integers of `N` limbs.
-pub fn compute_weighted_sum<const N: usize>(
-    weights: &[Scalar],
-    integers: impl IntoIterator<Item = [u64; N]>,
-) -> Scalar {
+/// The inner product of scalars with integers below the field order.
+pub fn compute_integer_product(scalars: &[Scalar], integers: &[Integer]) -> Scalar {
     let mut sum = WideSum::default();
-    for (weight, integer) in weights.iter().zip(integers) {
-        sum.add_multiple(weight, &integer);
+    for (scalar, integer) in scalars.iter().zip(integers) {
+        sum.add_product(&scalar.0, integer);
     }
     sum.reduce()
 }
 
-/// An unreduced sum of up to 2^64 products.
+/// The inner product of scalars with 32-bit integers.
+pub fn compute_word_product(scalars: &[Scalar], words: &[u32]) -> Scalar {
+    let mut sum = NarrowSum::default();
+    for (scalar, &word) in scalars.iter().zip(words) {
+        sum.add_multiple(scalar, word);
+    }
+    sum.reduce()
+}
+
+/// An unreduced sum of up to 2^31 products of a scalar and a word, with one accumulator per limb.
 #[derive(Clone, Copy, Default)]
-pub struct WideSum(pub [u64; 9]);
+pub struct NarrowSum(pub [u128; 4]);
 
-impl zeroize::DefaultIsZeroes for WideSum {}
-
-impl WideSum {
-    /// Adds `scalar * integer`. [`Self::reduce`] returns the sum.
+impl NarrowSum {
     #[inline(always)]
-    pub fn add_multiple<const N: usize>(&mut self, scalar: &Scalar, integer: &[u64; N]) {
-        self.add_limb_product(&scalar.0.0, integer);
+    fn add_multiple(&mut self, scalar: &Scalar, word: u32) {
+        for (sum, limb) in self.0.iter_mut().zip(scalar.0.0) {
+            *sum += u128::from(limb) * u128::from(word);
+        }
     }
 
-    /// Adds `left * right`. `N` is at most 4.
+    pub fn reduce(&self) -> Scalar {
+        let mut carry = 0;
+        let limbs = array::from_fn(|index| {
+            carry = (carry >> 64) + self.0.get(index).unwrap_or(&0);
+            carry as u64
+        });
+        WideSum(limbs).reduce()
+    }
+}
+
+/// An unreduced sum of up to 2^64 products.
+#[derive(Clone, Copy, Default)]
+pub struct WideSum([u64; 9]);
+
+impl WideSum {
     #[inline(always)]
-    pub fn add_limb_product<const N: usize>(&mut self, left: &[u64; 4], right: &[u64; N]) {
+    pub fn add_product(&mut self, left: &Integer, right: &Integer) {
         let mut product = [0; 9];
-        for (offset, &factor) in right.iter().enumerate() {
+        for (offset, factor) in right.0.into_iter().enumerate() {
             let mut carry = 0;
-            for (limb, &value) in product[offset..].iter_mut().zip(left) {
+            for (limb, value) in product[offset..].iter_mut().zip(left.0) {
                 (*limb, carry) = value.carrying_mul_add(factor, *limb, carry);
             }
             product[offset + 4] = carry;
         }
         let mut carry = false;
-        for (limb, term) in self.0.iter_mut().zip(product).take(N + 5) {
+        for (limb, term) in self.0.iter_mut().zip(product) {
             (*limb, carry) = limb.carrying_add(term, carry);
         }
     }
@@ -160,29 +179,29 @@ impl WideSum {
     pub fn reduce_montgomery_product(&self) -> Scalar {
         Scalar::new_unchecked(self.reduce().into_bigint())
     }
-
-    /// Reduces a sum that is not in Montgomery form.
-    pub fn reduce_integer(&self) -> Scalar {
-        Scalar::new(self.reduce().0)
-    }
 }
 
-/// Returns `sum_r weights[r] * rows[r]` for `width` columns. Short rows are zero-padded.
+/// Returns `sum_r weights[r] * rows[r]` for `width` columns. Short rows are zero-padded, and every
+/// value is below 2^32 in absolute value.
 pub fn combine_rows<'a, T: Copy + Into<i64> + 'a>(
     weights: &[Scalar],
     rows: impl Iterator<Item = &'a [T]>,
     width: usize,
 ) -> SecretScalars {
-    let mut sums = Zeroizing::new(vec![WideSum::default(); width]);
-    for (&weight, row) in weights.iter().zip(rows) {
-        let signed_weights = [weight, -weight];
-        for (sum, &value) in sums.iter_mut().zip(row) {
-            let value: i64 = value.into();
+    let rows: Vec<_> = rows
+        .zip(weights)
+        .map(|(row, &weight)| (row, [weight, -weight]))
+        .collect();
+    let combine_column = |column: usize| {
+        let mut sum = NarrowSum::default();
+        for (row, signed_weights) in &rows {
+            let value: i64 = row.get(column).map_or(0, |&value| value.into());
             sum.add_multiple(
                 &signed_weights[usize::from(value < 0)],
-                &[value.unsigned_abs()],
+                value.unsigned_abs() as u32,
             );
         }
-    }
-    Zeroizing::new(sums.iter().map(WideSum::reduce).collect())
+        sum.reduce()
+    };
+    Zeroizing::new((0..width).map(combine_column).collect())
 }

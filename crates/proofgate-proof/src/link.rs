@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 
 use crate::encoding::check_length;
 use crate::error::VerifyError;
-use crate::field::Scalar;
+use crate::field::{Scalar, compute_word_product};
 use crate::messages::{Commitment, Header};
 use crate::modulus::CHUNK_LEN;
 use crate::multilinear::Evaluator;
@@ -106,9 +106,10 @@ impl LinkTests {
     pub fn evaluate(&self, betas: &[Scalar], point: &[Scalar]) -> Scalar {
         let rows = Evaluator::new(&point[self.parameters.row_rounds()]);
         let columns = Evaluator::new(&point[self.parameters.column_rounds()]);
-        let get_limbs = |&residue: &u32| [residue.into()];
+
         let evaluate_test = |test: &LinkTest| {
-            rows.evaluate(&test.rows, get_limbs) * columns.evaluate(&test.columns, get_limbs)
+            rows.evaluate(&test.rows, compute_word_product)
+                * columns.evaluate(&test.columns, compute_word_product)
         };
         self.tests
             .iter()

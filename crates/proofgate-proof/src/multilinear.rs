@@ -4,7 +4,7 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, compute_inner_product, compute_weighted_sum};
+use crate::field::{Scalar, compute_inner_product};
 
 /// Returns `eq(left, right)` for one variable.
 pub fn evaluate_equality(left: Scalar, right: Scalar) -> Scalar {
@@ -55,15 +55,11 @@ impl Evaluator {
         }
     }
 
-    /// Evaluates the polynomial whose values are the integers `get_limbs(value)`.
-    pub fn evaluate<T, const N: usize>(
-        &self,
-        values: &[T],
-        get_limbs: impl Fn(&T) -> [u64; N],
-    ) -> Scalar {
+    /// Evaluates the polynomial with `values`. `multiply` is the inner product for their type.
+    pub fn evaluate<T>(&self, values: &[T], multiply: fn(&[Scalar], &[T]) -> Scalar) -> Scalar {
         let partial_sums: Vec<_> = values
             .chunks(self.lower.len())
-            .map(|chunk| compute_weighted_sum(&self.lower, chunk.iter().map(&get_limbs)))
+            .map(|chunk| multiply(&self.lower, chunk))
             .collect();
         compute_inner_product(&partial_sums, &self.upper)
     }

@@ -5,7 +5,7 @@ use multiversion::multiversion;
 use zeroize::Zeroizing;
 
 use super::witness::PackedWitness;
-use crate::field::{Scalar, SecretScalars, WideSum, compute_inner_product};
+use crate::field::{NarrowSum, Scalar, SecretScalars, compute_inner_product};
 use crate::multilinear::bind_variable;
 
 /// A quadratic polynomial in the variable of one sumcheck round.
@@ -182,15 +182,9 @@ impl LazySum {
     }
 
     fn reduce(&self) -> Scalar {
-        let mut sum = WideSum::default();
-        let mut carry = 0u128;
-        for (limb, halves) in sum.0.iter_mut().zip(self.0.chunks(2)) {
-            carry += u128::from(halves[0]) + (u128::from(halves[1]) << 32);
-            *limb = carry as u64;
-            carry >>= 64;
-        }
-        sum.0[4] = carry as u64;
-        sum.reduce()
+        let join_halves =
+            |limb: usize| u128::from(self.0[2 * limb]) + (u128::from(self.0[2 * limb + 1]) << 32);
+        NarrowSum(std::array::from_fn(join_halves)).reduce()
     }
 }
 

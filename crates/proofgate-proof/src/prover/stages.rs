@@ -10,7 +10,7 @@ use super::sumcheck::{Rounds, prove_columns};
 use super::witness::Witness;
 use crate::claim::MaskClaim;
 use crate::error::ProveError;
-use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_weighted_sum};
+use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_word_product};
 use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
 use crate::messages::{Announcement, Commitment, PointBytes, Proof};
@@ -253,8 +253,7 @@ impl<'a> Prover<'a> {
         });
         let pads = &self.auxiliary[AuxiliaryLayout::new(parameters).link_pads];
         for ((test, row_sums), pad) in link_tests.tests.iter().zip(&self.link_row_sums).zip(pads) {
-            let projection =
-                compute_weighted_sum(row_sums, test.rows.iter().map(|&factor| [factor.into()]));
+            let projection = compute_word_product(row_sums, &test.rows);
             self.proof.link.update_projections.push(projection + pad);
         }
     }

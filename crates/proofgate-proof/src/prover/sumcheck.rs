@@ -9,7 +9,9 @@ use zeroize::Zeroizing;
 use super::gram::{Gram, LazySum, Quadratic, interpolate_rows};
 
 use super::witness::PackedWitness;
-use crate::field::{Scalar, SecretScalars, WideSum, combine_rows, compute_weighted_sum};
+use crate::field::{
+    Scalar, SecretScalars, WideSum, combine_rows, compute_inner_product, compute_word_product,
+};
 use crate::link::LinkTests;
 use crate::multilinear::{bind_variable, build_equality_table, evaluate_equality, get_pair};
 use crate::parameters::Parameters;
@@ -115,8 +117,7 @@ pub fn prove_planes(witness: &PackedWitness, rounds: &mut Rounds) -> SecretScala
     }
     let plane_weights = build_equality_table(&rounds.get_challenges().point);
     let compute_error = |gram: &Gram| {
-        gram.evaluate(&plane_weights)
-            - crate::field::compute_inner_product(&gram.get_diagonal(), &plane_weights)
+        gram.evaluate(&plane_weights) - compute_inner_product(&gram.get_diagonal(), &plane_weights)
     };
     Zeroizing::new(row_grams.iter().map(compute_error).collect())
 }
@@ -173,7 +174,7 @@ pub fn prove_rows(
                     let difference = rows
                         .get(1)
                         .map_or(rows[0][column], |upper| upper[column] - rows[0][column]);
-                    leading.add_limb_product(&difference.square().0.0, &weight.0.0);
+                    leading.add_product(&difference.square().0, &weight.0);
                 }
                 Quadratic {
                     ends: get_pair(&row_errors, pair),
@@ -240,12 +241,7 @@ pub fn prove_columns(
     } = rounds.get_challenges();
     let row_weights = build_equality_table(&point[parameters.row_rounds()]);
     let test_weights: Vec<_> = (link_tests.tests.iter().zip(betas))
-        .map(|(test, beta)| {
-            compute_weighted_sum(
-                &row_weights,
-                test.rows.iter().map(|&factor| [factor.into()]),
-            ) * beta
-        })
+        .map(|(test, beta)| compute_word_product(&row_weights, &test.rows) * beta)
         .collect();
     // The update term is x * cofactor, with cofactor = alpha * x + sum_m beta_m r_m.
     let mut cofactors = combine_rows(

@@ -130,7 +130,7 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
             .zip(&equation.opening)
         {
             for (sum, weight) in sums.iter_mut().zip(&equation.generator_weights) {
-                sum.add_multiple(weight, &value.0);
+                sum.add_product(&weight.0, value);
             }
         }
         for (sum, value) in coefficients

@@ -6,6 +6,7 @@ use ark_ff::{BigInteger, PrimeField};
 
 use crate::claim::MaskClaim;
 use crate::error::VerifyError;
+use crate::field::compute_integer_product;
 use crate::generators::Generators;
 use crate::link::{LinkTests, Projection, RESPONSE_BITS};
 use crate::messages::{Commitment, LinkMessage, Proof};
@@ -183,7 +184,7 @@ fn check_relation(
         }
         claim = even + odd * challenge;
     }
-    if Evaluator::new(remaining_point).evaluate(&proof.opening, |integer| integer.0) != claim {
+    if Evaluator::new(remaining_point).evaluate(&proof.opening, compute_integer_product) != claim {
         return Err(VerifyError::EvaluationEquation);
     }
     Ok(())
