@@ -4,7 +4,8 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, compute_inner_product};
+use crate::field::{Scalar, SecretScalars, compute_inner_product};
+use crate::parallel::Executor;
 
 /// Returns `eq(left, right)` for one variable.
 pub fn evaluate_equality(left: Scalar, right: Scalar) -> Scalar {
@@ -38,6 +39,18 @@ pub fn bind_variable(values: &mut Vec<Scalar>, challenge: Scalar) {
         values[pair] = lower + challenge * (upper - lower);
     }
     values.truncate(pair_count);
+}
+
+/// Substitutes `challenge` for the lowest variable of the row index of a matrix.
+pub fn bind_row_variable(rows: &mut Vec<SecretScalars>, challenge: Scalar, executor: Executor) {
+    executor.map(rows.chunks_mut(2), |pair| {
+        let (lower, upper) = pair.split_at_mut(1);
+        for (column, value) in lower[0].iter_mut().enumerate() {
+            *value +=
+                challenge * (upper.first().map_or(Scalar::ZERO, |upper| upper[column]) - *value);
+        }
+    });
+    *rows = rows.drain(..).step_by(2).collect();
 }
 
 /// Evaluates polynomials at one point, from two tables of square-root size.

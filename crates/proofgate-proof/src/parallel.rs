@@ -16,6 +16,8 @@ pub struct Executor {
 }
 
 impl Executor {
+    pub const SEQUENTIAL: Self = Self { thread_count: 1 };
+
     pub fn new(parameters: &Parameters) -> Self {
         let is_large = parameters.dimension() >= MIN_PARALLEL_DIMENSION;
         Self {

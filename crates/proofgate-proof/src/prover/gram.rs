@@ -6,7 +6,8 @@ use zeroize::Zeroizing;
 
 use super::witness::PackedWitness;
 use crate::field::{NarrowSum, Scalar, SecretScalars, compute_inner_product};
-use crate::multilinear::bind_variable;
+use crate::multilinear::{bind_row_variable, bind_variable};
+use crate::parallel::Executor;
 
 /// A quadratic polynomial in the variable of one sumcheck round.
 #[derive(Clone, Copy, Default)]
@@ -139,27 +140,8 @@ impl Gram {
         for row in &mut self.0 {
             bind_variable(row, challenge);
         }
-        self.0 = self
-            .0
-            .chunks(2)
-            .map(|pair| interpolate_rows(pair, challenge))
-            .collect();
+        bind_row_variable(&mut self.0, challenge, Executor::SEQUENTIAL);
     }
-}
-
-/// Returns `pair[0] + challenge * (pair[1] - pair[0])`, where a missing `pair[1]` is zero.
-pub fn interpolate_rows(pair: &[SecretScalars], challenge: Scalar) -> SecretScalars {
-    Zeroizing::new(match pair {
-        [lower, upper] => lower
-            .iter()
-            .zip(upper.iter())
-            .map(|(&lower, &upper)| lower + challenge * (upper - lower))
-            .collect(),
-        _ => pair[0]
-            .iter()
-            .map(|&lower| lower - challenge * lower)
-            .collect(),
-    })
 }
 
 /// A sum of up to 2^32 scalars in Montgomery form, as 32-bit limbs that add without carries.

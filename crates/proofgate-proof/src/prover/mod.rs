@@ -1,5 +1,6 @@
 //! The prover: masking, commitment and proof.
 
+mod bit_rows;
 mod gram;
 mod opening;
 mod planes;

@@ -6,11 +6,12 @@
 use ark_ff::{AdditiveGroup, Field};
 use zeroize::Zeroizing;
 
-use super::gram::{Gram, LazySum, Quadratic, interpolate_rows};
+use super::bit_rows::BitRows;
+use super::gram::{Gram, LazySum, Quadratic};
 
 use super::witness::PackedWitness;
 use crate::field::{
-    Scalar, SecretScalars, WideSum, combine_rows, compute_inner_product, compute_word_product,
+    Scalar, SecretScalars, combine_rows, compute_inner_product, compute_word_product,
 };
 use crate::link::LinkTests;
 use crate::multilinear::{bind_variable, build_equality_table, evaluate_equality, get_pair};
@@ -139,22 +140,7 @@ pub fn prove_rows(
         ..
     } = rounds.get_challenges().clone();
     let column_weights = build_equality_table(&tau[parameters.column_rounds()]);
-    let mut plane_weights = build_equality_table(&point);
-    plane_weights.resize(16, Scalar::ZERO);
-    let [lower_table, upper_table] =
-        [&plane_weights[..8], &plane_weights[8..]].map(build_subset_sums);
-    let mut bit_rows = witness.executor.map(0..parameters.row_count(), |row| {
-        let look_up = |&word: &u16| {
-            lower_table[usize::from(word & 255)] + upper_table[usize::from(word >> 8)]
-        };
-        Zeroizing::new(
-            witness
-                .get_word_row(row)
-                .iter()
-                .map(look_up)
-                .collect::<Vec<_>>(),
-        )
-    });
+    let mut bit_rows = BitRows::new(witness, &build_equality_table(&point));
     let mut gram = Gram::from_update_rows(witness);
     let mut link_sums = link_row_sums.to_vec();
     let mut link_factors: Vec<Vec<_>> = link_tests
@@ -165,22 +151,13 @@ pub fn prove_rows(
 
     for _ in parameters.row_rounds() {
         // The ends of each pair's quadratic are known, so only its leading coefficient takes a pass.
-        let pair_errors = witness
-            .executor
-            .map(bit_rows.chunks(2).enumerate(), |(pair, rows)| {
-                let mut leading = WideSum::default();
-                for (column, weight) in column_weights[..parameters.column_count].iter().enumerate()
-                {
-                    let difference = rows
-                        .get(1)
-                        .map_or(rows[0][column], |upper| upper[column] - rows[0][column]);
-                    leading.add_product(&difference.square().0, &weight.0);
-                }
-                Quadratic {
-                    ends: get_pair(&row_errors, pair),
-                    leading: leading.reduce_montgomery_product(),
-                }
-            });
+        let leading_coefficients = bit_rows.sum_squared_differences(&column_weights);
+        let pair_errors: Vec<_> = (leading_coefficients.iter().enumerate())
+            .map(|(pair, &leading)| Quadratic {
+                ends: get_pair(&row_errors, pair),
+                leading,
+            })
+            .collect();
         let (mut bit_term, mut update_term) = (Quadratic::default(), Quadratic::default());
         for (pair, (error, weight)) in pair_errors
             .iter()
@@ -203,9 +180,7 @@ pub fn prove_rows(
                 .map(|error| error.evaluate(challenge))
                 .collect(),
         );
-        bit_rows = witness
-            .executor
-            .map(bit_rows.chunks(2), |rows| interpolate_rows(rows, challenge));
+        bit_rows.bind_variable(challenge);
         gram.bind_variable(challenge);
         for values in link_sums
             .iter_mut()
@@ -217,7 +192,7 @@ pub fn prove_rows(
     }
     let row_weights = build_equality_table(&rounds.get_challenges().point[parameters.row_rounds()]);
     [
-        bit_rows.remove(0),
+        bit_rows.into_last_row(),
         combine_rows(
             &row_weights,
             witness.update.chunks(parameters.column_count),
@@ -278,14 +253,4 @@ pub fn prove_columns(
         }
     }
     [bits[0], update[0]]
-}
-
-fn build_subset_sums(terms: &[Scalar]) -> Vec<Scalar> {
-    let mut table = vec![Scalar::ZERO];
-    for &term in terms {
-        for index in 0..table.len() {
-            table.push(table[index] + term);
-        }
-    }
-    table
 }
