@@ -8,7 +8,7 @@ use crate::field::{Scalar, combine_rows, compute_inner_product};
 use crate::generators::{Generators, sum_multiples};
 use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
 use crate::parameters::Parameters;
-use crate::stream::StreamKey;
+use crate::stream::draw_weights;
 use crate::sums::{CommitmentSum, MaskSum, MaskedSum, add_elements};
 
 /// The sum of the accepted updates, with the blinders that open the sum of their commitments.
@@ -140,12 +140,7 @@ pub fn audit(
         return Err(AuditError::ParameterMismatch);
     }
     let generators = Generators::get(parameters);
-    let mut randomness = StreamKey::generate().open_stream();
-    let weights: Vec<_> = commitments
-        .rows
-        .iter()
-        .map(|_| randomness.read_weight())
-        .collect();
+    let weights = draw_weights(parameters.row_count());
     let columns = combine_rows(
         &weights,
         aggregate.values.chunks(parameters.column_count),

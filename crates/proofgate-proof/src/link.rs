@@ -9,7 +9,7 @@ use crate::encoding::check_length;
 use crate::error::VerifyError;
 use crate::field::{Scalar, compute_word_product};
 use crate::messages::{Commitment, Header};
-use crate::modulus::CHUNK_LEN;
+use crate::modulus::{CHUNK_LEN, multiply_residues};
 use crate::multilinear::Evaluator;
 use crate::parameters::{Parameters, RoundContext};
 use crate::seed::MaskSeed;
@@ -136,7 +136,7 @@ impl LinkTests {
                 let chunk = &mut buffer[..remaining.min(CHUNK_LEN)];
                 fill_chunk(range.start + column, chunk)?;
                 for (sum, test) in sums.iter_mut().zip(&self.tests) {
-                    *sum += modulus.multiply_vectors(chunk, &test.columns[column..])
+                    *sum += multiply_residues(chunk, &test.columns[column..])
                         * u128::from(test.rows[row]);
                 }
             }

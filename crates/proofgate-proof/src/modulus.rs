@@ -88,11 +88,6 @@ impl Modulus {
         subtract_residues(sums, terms, self.value);
     }
 
-    /// Returns the inner product of at most `CHUNK_LEN` residues, without reduction.
-    pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
-        multiply_residues(left, right)
-    }
-
     /// The byte length of `value_count` residues, zero-padded to whole blocks.
     pub fn packed_len(self, value_count: usize) -> usize {
         value_count.div_ceil(BLOCK_LEN) * self.block_byte_len()
@@ -174,9 +169,11 @@ fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
     }
 }
 
-/// Multiplies two residues per 64-bit lane. The sum of their high halves recovers the overflow.
+/// Returns the inner product without reduction. `right` is at least as long as `left`.
+///
+/// Each 64-bit lane multiplies two residues. The sum of the high halves recovers the overflow.
 #[multiversion(targets = "simd")]
-fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
+pub fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
     let ((left_pairs, last), right_pairs) = (left.as_chunks::<2>(), right.as_chunks::<2>().0);
     let mut wrapped = last.first().map_or(0, |&last| {
         u64::from(last) * u64::from(right[left.len() - 1])

@@ -5,6 +5,7 @@ use std::ops::Range;
 use ark_ff::{AdditiveGroup, Field, MontFp};
 
 use crate::field::{Scalar, compute_inner_product};
+use crate::generators::AUXILIARY_GENERATOR_COUNT;
 use crate::link::LinkTests;
 use crate::messages::Proof;
 use crate::multilinear::{build_equality_table, evaluate_equality};
@@ -35,6 +36,8 @@ impl AuxiliaryLayout {
         let slack_bits = 0..63;
         let link_pads = slack_bits.end..slack_bits.end + parameters.modulus.link_test_count();
         let end = link_pads.end + 3 * parameters.sumcheck_round_count();
+        // An entry without a generator would not be bound by the commitment.
+        assert!(end + 3 <= AUXILIARY_GENERATOR_COUNT);
         Self {
             round_pads: link_pads.end..end,
             slack_bits,

@@ -8,6 +8,16 @@ use crate::modulus::Modulus;
 use crate::parameters::{Parameters, RoundContext};
 use crate::stream::{ResidueStream, Stream, StreamKey};
 
+/// Separates the keys derived from one seed.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Mask,
+    RowBlinders,
+    ProofBlinders,
+    LinkPads,
+    ClaimTag,
+}
+
 pub struct MaskSeed(Zeroizing<[u8; 32]>);
 
 impl MaskSeed {
@@ -35,14 +45,26 @@ impl MaskSeed {
             .map(Self)
     }
 
+    pub fn derive_key(&self, purpose: Purpose, suffix: &[u8]) -> StreamKey {
+        let label = match purpose {
+            Purpose::Mask => "mask",
+            Purpose::RowBlinders => "row blinders",
+            Purpose::ProofBlinders => "proof blinders",
+            Purpose::LinkPads => "link pads",
+            Purpose::ClaimTag => "claim tag",
+        };
+        StreamKey::derive(&self.0, label, suffix)
+    }
+
     /// The residues `mask_j`.
     pub fn open_mask_stream(&self, modulus: Modulus) -> ResidueStream {
-        StreamKey::derive(&self.0, "mask", &[]).open_residue_stream(modulus)
+        self.derive_key(Purpose::Mask, &[])
+            .open_residue_stream(modulus)
     }
 
     /// The blinder shares `mu_j[C_r]`.
     pub fn derive_row_blinders(&self, parameters: &Parameters) -> SecretScalars {
-        StreamKey::derive(&self.0, "row blinders", &[])
+        self.derive_key(Purpose::RowBlinders, &[])
             .open_stream()
             .read_scalars(parameters.row_count())
     }
@@ -53,7 +75,7 @@ impl MaskSeed {
         parameters: &Parameters,
         nonce: &[u8; 32],
     ) -> SecretScalars {
-        let mut stream = StreamKey::derive(&self.0, "proof blinders", nonce).open_stream();
+        let mut stream = self.derive_key(Purpose::ProofBlinders, nonce).open_stream();
         stream.read_scalars(parameters.plane_commitment_count() + 1)
     }
 
@@ -63,14 +85,14 @@ impl MaskSeed {
         parameters: &Parameters,
         nonce: &[u8; 32],
     ) -> Zeroizing<Vec<u32>> {
-        let key = StreamKey::derive(&self.0, "link pads", nonce);
+        let key = self.derive_key(Purpose::LinkPads, nonce);
         Zeroizing::new(
             key.generate_residues(parameters.modulus, parameters.modulus.link_test_count()),
         )
     }
 
     pub fn compute_tag(&self, message: &[u8]) -> [u8; 32] {
-        *StreamKey::derive(&self.0, "claim tag", message).0
+        *self.derive_key(Purpose::ClaimTag, message).0
     }
 }
 

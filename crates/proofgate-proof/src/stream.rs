@@ -112,11 +112,14 @@ impl Stream {
         self.0.write_keystream(bytes);
         Zeroizing::new(bytes.as_chunks().0.iter().map(reduce_bytes).collect())
     }
+}
 
-    /// Reads a 128-bit weight for a random linear combination.
-    pub fn read_weight(&mut self) -> Scalar {
-        u128::from_le_bytes(self.read_bytes()).into()
-    }
+/// Draws 128-bit weights for a random linear combination from the operating system.
+pub fn draw_weights(count: usize) -> Vec<Scalar> {
+    let mut stream = StreamKey::generate().open_stream();
+    (0..count)
+        .map(|_| u128::from_le_bytes(stream.read_bytes()).into())
+        .collect()
 }
 
 impl TryRng for Stream {

@@ -64,13 +64,13 @@ pub struct Prover<'a> {
     /// `a`, followed by the blinder of `P`.
     pub auxiliary: SecretScalars,
     /// `m`, followed by the blinder of `M`.
-    auxiliary_mask: SecretScalars,
+    pub auxiliary_mask: SecretScalars,
     /// Per link test and row, the inner product of the update with the test's column factors.
     link_row_sums: Vec<SecretScalars>,
     /// The bit planes and the update, with all but the column variables bound.
     folded_rows: [SecretScalars; 2],
     /// `s`.
-    opening_mask: SecretScalars,
+    pub opening_mask: SecretScalars,
     /// The blinder of `S`.
     opening_mask_blinder: Zeroizing<Scalar>,
     /// `z`.

@@ -110,7 +110,7 @@ impl Witness for PackedWitness<'_> {
     }
 }
 
-/// The sum has at most 15 + 31 + 16 bits.
+/// The sum has at most 15 + 31 + 17 bits.
 #[multiversion(targets = "simd")]
 fn multiply_row(row: &[i16], factors: &[u32]) -> i64 {
     let products = row

@@ -5,7 +5,7 @@ use ark_ff::{Field, PrimeField};
 use super::support::create_stream_key;
 use crate::Parameters;
 use crate::field::*;
-use crate::modulus::Modulus;
+use crate::modulus::{CHUNK_LEN, Modulus, multiply_residues};
 use crate::prover::witness::PackedWitness;
 
 #[test]
@@ -36,16 +36,16 @@ fn delayed_reductions_match_field_arithmetic() {
             values.iter().map(Field::square).sum()
         );
         assert_eq!(
-            compute_weighted_sum(&values, std::iter::repeat([u64::MAX])),
-            sum * Scalar::from(u64::MAX)
+            compute_word_product(&values, &[u32::MAX; 5000]),
+            sum * Scalar::from(u32::MAX)
         );
         assert_eq!(
-            compute_weighted_sum(&values, std::iter::repeat(largest.0.0)),
+            compute_integer_product(&values, &vec![largest.0; 5000]),
             -sum
         );
         let row = [i32::MIN, -1, 0, i32::MAX];
         assert_eq!(
-            *combine_rows(&values, std::iter::repeat(&row[..]), 4),
+            *combine_rows(&values, std::iter::repeat_n(&row[..], 5000), 4),
             row.map(|value| sum * Scalar::from(value))
         );
     }
@@ -85,4 +85,31 @@ fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
         largest_sum = u64::from(modulus.value / 2 + 1);
     }
     assert!(Modulus::select(largest_sum).is_err());
+}
+
+#[test]
+fn branch_free_addition_matches_the_curve_library() {
+    let mut values = create_stream_key(6).open_stream().read_scalars(20).to_vec();
+    values.extend([0, 1, -1].map(|value| Scalar::new_unchecked(Scalar::from(value).into_bigint())));
+    let convert =
+        |value: Scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(&value));
+    for (&left, &right) in values
+        .iter()
+        .flat_map(|left| values.iter().map(move |right| (left, right)))
+    {
+        assert!((left + right).0 < Scalar::MODULUS && (left - right).0 < Scalar::MODULUS);
+        assert_eq!(convert(left + right), convert(left) + convert(right));
+        assert_eq!(convert(left - right), convert(left) - convert(right));
+    }
+}
+
+#[test]
+fn residue_inner_product_is_exact_at_the_largest_values() {
+    let largest = (1 << 31) - 2;
+    for len in [0, 1, 2, 33, CHUNK_LEN] {
+        assert_eq!(
+            multiply_residues(&vec![largest; len], &[largest; CHUNK_LEN]),
+            len as u128 * u128::from(largest).pow(2)
+        );
+    }
 }

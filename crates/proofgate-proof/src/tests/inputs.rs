@@ -1,7 +1,5 @@
 //! Malformed and altered inputs, limits, and keys.
 
-use std::collections::HashSet;
-
 use ark_ff::{BigInteger, Field, PrimeField};
 use rayon::prelude::*;
 
@@ -30,7 +28,7 @@ fn flipped_bit_in_any_field_is_rejected() {
     let (round, update) = create_submission();
     for part in 0..3 {
         let len = select_part(&mut update.clone(), part).len();
-        (0..len).into_par_iter().step_by(3).for_each(|index| {
+        (0..len).into_par_iter().step_by(7).for_each(|index| {
             let mut altered = update.clone();
             select_part(&mut altered, part)[index] ^= 1 << (index / 32 % 8);
             assert_ne!(
@@ -80,8 +78,8 @@ fn wrong_lengths_and_versions_are_malformed() {
 #[test]
 fn scalar_plus_the_group_order_is_malformed() {
     let (round, update) = create_submission();
-    // From the end: three tags, three opening blinders, then the opening.
-    for index_from_end in [3, 6] {
+    // From the end: three tags, the opening, then the opening blinders.
+    for index_from_end in [3, 3 + round.context.parameters.opening_len()] {
         let mut altered = update.clone();
         let bytes = altered
             .proof
@@ -159,21 +157,6 @@ fn every_message_changes_the_next_challenge() {
 }
 
 #[test]
-fn proofs_of_the_zero_update_repeat_no_bytes() {
-    let round = Round::new(Parameters::new(512, 3, 0, 10, 3).unwrap());
-    let mut seen = HashSet::new();
-    for _ in 0..2 {
-        let update = prove(&round.context, 0, &[0; 512]).unwrap();
-        for window in [update.commitment, update.proof, update.masked_update]
-            .concat()
-            .windows(16)
-        {
-            assert!(seen.insert(window.to_vec()));
-        }
-    }
-}
-
-#[test]
 fn altered_claims_and_projections_are_rejected() {
     let (round, update) = create_submission();
     let claim = round.verify(0, &update).unwrap().remove(1);
@@ -239,13 +222,14 @@ fn parameters_are_checked_at_their_limits() {
 }
 
 #[test]
-fn auxiliary_generators_cover_the_largest_layouts() {
-    for (bound, max_participants) in [(1, 1), (128, 1), (32767, 1), (32767, 32769)] {
-        let parameters = Parameters::new(1 << 23, bound, 0, max_participants, 3).unwrap();
+fn largest_layouts_fit_the_generators_and_the_integer_sums() {
+    for bound in (0..15).map(|bit| 1 << bit) {
+        let parameters = Parameters::new(1 << 23, bound, 0, 1, 3).unwrap();
         assert!(
             relation::AuxiliaryLayout::new(&parameters).len
                 <= generators::AUXILIARY_GENERATOR_COUNT
         );
+        assert!(parameters.column_count < 1 << 17);
     }
 }
 

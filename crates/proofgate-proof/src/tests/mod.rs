@@ -2,6 +2,8 @@
 
 mod arithmetic;
 mod dense;
+mod folds;
+mod independence;
 mod inputs;
 mod round_trip;
 mod soundness;

@@ -104,7 +104,7 @@ fn random_rounds_are_accepted_and_summed() {
 #[test]
 fn parallel_prover_is_accepted() {
     let mut rng = StdRng::seed_from_u64(1);
-    for (dimension, bound) in [(300_001, 32767), (70_000, 3)] {
+    for (dimension, bound) in [(600_001, 32767), (70_000, 3)] {
         let update = generate_update(&mut rng, dimension, bound);
         run_round(
             Parameters::new(

@@ -9,7 +9,7 @@ use crate::dishonest::*;
 use crate::field::{Scalar, encode_scalar};
 use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::link::{LinkTests, RESPONSE_BITS};
-use crate::multilinear::Evaluator;
+
 use crate::prover::stages::{Prover, Stage};
 use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
 use crate::seed::MaskSeed;
@@ -68,13 +68,12 @@ fn get_layout() -> AuxiliaryLayout {
 
 fn evaluate_relation(prover: &Prover) -> Scalar {
     let (parameters, challenges) = (&prover.context.parameters, &prover.transcript.challenges);
-    let columns = Evaluator::new(&challenges.point[parameters.column_rounds()]);
+
     Relation::new(
         parameters,
         &prover.proof,
         challenges,
         &prover.expand_link_tests(),
-        &columns,
     )
     .evaluate(&prover.auxiliary, Scalar::ONE)
 }

@@ -13,7 +13,13 @@ fn hash_prefix(bytes: &[u8]) -> String {
 #[test]
 fn submissions_and_sums_match_their_frozen_hashes() {
     let mut hashes = Vec::new();
-    for (dimension, bound) in [(1, 1), (1000, 127), (4096, 32767), (70_000, 1000)] {
+    for (dimension, bound) in [
+        (1, 1),
+        (1000, 127),
+        (4096, 32767),
+        (70_000, 1000),
+        (1 << 19, 32767),
+    ] {
         let parameters = Parameters::new(dimension, bound as u16, 1 << 50, 3000, 3).unwrap();
         let round = Round::new(parameters);
         let values: Vec<_> = (0..dimension as i64)
@@ -43,10 +49,11 @@ fn submissions_and_sums_match_their_frozen_hashes() {
         );
     }
     let expected = [
-        "c314624b2f22a5d4 312f3907043ca34f 0662b54b965fe645 a7e1f6438421b4c9",
-        "72cd49b4177ca56c 981b96788d2a4157 72f5cba4565a122a 32da818d35c927b0",
-        "089fde473a250a15 35783f72d06a3261 0b3289060fe8192b 18f5bef7e76c2ab5",
-        "b2336e7bc464dcc7 cf9b8ad9e836bfa2 bd8782218fb2e90b 51568a8f2f1d26ff",
+        "932864b2b564e92e f3b8a4212f19b6fc 4bcc03cb731dd10b 8f89af8abd0ec18d",
+        "2cf08a56cb079c47 e08a6866301d713f ea376e90f5cb2366 6758aa8a75158d20",
+        "70994246a0f77b2a 98833487e5c55c21 311384630a56684d 15cbf90742679ff3",
+        "e7a4b7bdbdb1e2cb ba8db7faa8bb857e 546d51b070ed97cf 3c3a868a9cf31a7f",
+        "42e47d8a501327c9 a854ec83056bea52 f2f6a66ed66a388d e1d60482a74c9f39",
     ];
     assert_eq!(hashes, expected);
 }
@@ -56,17 +63,14 @@ fn rejected_mask_word_is_replaced_without_shifting_the_stream() {
     // The low 31 bits of this word of the key stream are all set. The expected values were
     // computed with the AES of OpenSSL.
     const INDEX: usize = 31_117_926;
-    let (key, modulus) = (
-        create_stream_key(33),
-        Modulus {
-            value: (1 << 31) - 1,
-        },
-    );
+    let mut stream = create_stream_key(33).open_residue_stream(Modulus {
+        value: (1 << 31) - 1,
+    });
     let mut residues = [0; 3];
-    key.fill_residues(modulus, INDEX - 1, &mut residues);
+    stream.fill(INDEX - 1, &mut residues);
     assert_eq!(residues, [546_269_488, 1_165_168_896, 715_676_095]);
     let mut single = [0];
-    key.fill_residues(modulus, INDEX, &mut single);
+    stream.fill(INDEX, &mut single);
     assert_eq!(single[0], residues[1]);
 }
 

@@ -10,7 +10,7 @@ use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::messages::{Commitment, Proof};
 use crate::parameters::Parameters;
 use crate::relation::{AuxiliaryLayout, OpeningWeights, build_generator_weights};
-use crate::stream::Stream;
+use crate::stream::draw_weights;
 use crate::transcript::Challenges;
 
 /// A random combination of the two group equations of one proof, as terms that sum to the identity.
@@ -26,13 +26,12 @@ pub struct GroupEquation {
 }
 
 impl GroupEquation {
-    /// Decompresses the points. Each equation gets its own 128-bit weight from `randomness`.
+    /// Decompresses the points. Each equation gets a fresh random weight.
     pub fn new(
         parameters: &Parameters,
         commitment: &Commitment,
         proof: Proof,
         challenges: &Challenges,
-        randomness: &mut Stream,
     ) -> Result<Self, VerifyError> {
         let Proof {
             header,
@@ -42,8 +41,8 @@ impl GroupEquation {
             opening,
             ..
         } = proof;
-        let auxiliary_weight = randomness.read_weight();
-        let folded_weight = randomness.read_weight();
+        let batch_weights = draw_weights(2);
+        let (auxiliary_weight, folded_weight) = (batch_weights[0], batch_weights[1]);
         // A fold with challenge `e` turns the commitment `Z` to the opening into `e Z + L_0 + e^2 L_1`.
         let mut opening_weight = folded_weight;
         let mut fold_terms = Vec::new();

@@ -14,7 +14,6 @@ use crate::modulus::Modulus;
 use crate::multilinear::Evaluator;
 use crate::parameters::{Parameters, RoundContext};
 use crate::relation::{AuxiliaryLayout, Relation};
-use crate::stream::{Stream, StreamKey};
 use crate::transcript::{Challenges, Transcript};
 use batch::{GroupEquation, find_failures};
 
@@ -56,7 +55,6 @@ pub fn verify_batch(
     context: &RoundContext,
     inputs: &[ProofInput],
 ) -> Vec<Result<VerifiedProof, VerifyError>> {
-    let mut randomness = StreamKey::generate().open_stream();
     let mut equations = Vec::new();
     let mut input_indices = Vec::new();
     let mut results = Vec::new();
@@ -67,14 +65,7 @@ pub fn verify_batch(
             proof,
             projection,
         } = *input;
-        let result = check_scalar_equations(
-            context,
-            bank,
-            commitment,
-            proof,
-            Some(projection),
-            &mut randomness,
-        );
+        let result = check_scalar_equations(context, bank, commitment, proof, Some(projection));
         results.push(result.map(|(mask_claims, equation)| {
             equations.push(equation);
             input_indices.push(index);
@@ -94,9 +85,7 @@ pub fn verify_bounds(
     commitment: &[u8],
     proof: &[u8],
 ) -> Result<(), VerifyError> {
-    let mut randomness = StreamKey::generate().open_stream();
-    let (_, equation) =
-        check_scalar_equations(context, bank, commitment, proof, None, &mut randomness)?;
+    let (_, equation) = check_scalar_equations(context, bank, commitment, proof, None)?;
     if !find_failures(&context.parameters, &[equation]).is_empty() {
         return Err(VerifyError::GroupEquation);
     }
@@ -110,7 +99,6 @@ fn check_scalar_equations(
     commitment: &[u8],
     proof: &[u8],
     projection: Option<&Projection>,
-    randomness: &mut Stream,
 ) -> Result<(Vec<MaskClaim>, GroupEquation), VerifyError> {
     let parameters = &context.parameters;
     let commitment = Commitment::decode(parameters, commitment)?;
@@ -126,7 +114,7 @@ fn check_scalar_equations(
     let mask_claims = MaskClaim::extract_all(context, bank, &commitment, &proof, &challenges);
     Ok((
         mask_claims,
-        GroupEquation::new(parameters, &commitment, proof, &challenges, randomness)?,
+        GroupEquation::new(parameters, &commitment, proof, &challenges)?,
     ))
 }
 
