@@ -32,7 +32,7 @@ values, and the hash of the optimizer state carries the chain of aggregates, whi
 | 3,000 seeds, 2 cores | 1.7 million | 39 s | 0 |
 | 40,000 seeds, 16 cores | 23 million | 173 s | 0 |
 
-The test fails unless its seeds reach 46 listed events, among them all 19 refusals and all 3 abort reasons. The first fault rates reached
+The test fails unless its seeds reach 45 listed events, among them all 19 refusals and all 3 abort reasons. The first fault rates reached
 "too few participants" in 1 seed and the extension limit in 7. Wider ranges of `min_participants` and of disturbances gave 180 and 29.
 
 ## Defects
