@@ -15,7 +15,7 @@ pub struct DemoOptions {
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=3_000))]
     banks: u32,
     /// The number of rounds
-    #[arg(long, default_value_t = 6, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
     rounds: u32,
     /// The time from a round's opening to its deadline
     #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
