@@ -5,7 +5,7 @@ use multiversion::multiversion;
 use zeroize::Zeroizing;
 
 use super::witness::PackedWitness;
-use crate::field::{NarrowSum, Scalar, SecretScalars, compute_inner_product};
+use crate::field::{NarrowSum, Scalar, SecretScalars, WideSum, compute_inner_product};
 use crate::multilinear::{bind_row_variable, bind_variable};
 use crate::parallel::Executor;
 
@@ -19,14 +19,6 @@ pub struct Quadratic {
 }
 
 impl Quadratic {
-    /// Returns the product of two linear polynomials, each given by its values at 0 and 1.
-    pub fn multiply_lines(left: [Scalar; 2], right: [Scalar; 2]) -> Self {
-        Self {
-            ends: [left[0] * right[0], left[1] * right[1]],
-            leading: (left[1] - left[0]) * (right[1] - right[0]),
-        }
-    }
-
     pub fn add_scaled(&mut self, other: &Self, weight: Scalar) {
         self.ends = [0, 1].map(|index| self.ends[index] + weight * other.ends[index]);
         self.leading += weight * other.leading;
@@ -34,6 +26,30 @@ impl Quadratic {
 
     pub fn evaluate(&self, point: Scalar) -> Scalar {
         self.ends[0] + point * (self.ends[1] - self.ends[0] + (point - Scalar::ONE) * self.leading)
+    }
+}
+
+/// An unreduced sum of quadratic polynomials.
+#[derive(Default)]
+pub struct QuadraticSum {
+    ends: [WideSum; 2],
+    leading: WideSum,
+}
+
+impl QuadraticSum {
+    /// Adds the product of two linear polynomials, each given by its values at 0 and 1.
+    pub fn add_line_product(&mut self, left: [Scalar; 2], right: [Scalar; 2]) {
+        self.ends[0].add_product(&left[0].0, &right[0].0);
+        self.ends[1].add_product(&left[1].0, &right[1].0);
+        self.leading
+            .add_product(&(left[1] - left[0]).0, &(right[1] - right[0]).0);
+    }
+
+    pub fn reduce(&self) -> Quadratic {
+        Quadratic {
+            ends: self.ends.map(|sum| sum.reduce_montgomery_product()),
+            leading: self.leading.reduce_montgomery_product(),
+        }
     }
 }
 

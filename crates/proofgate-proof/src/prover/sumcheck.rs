@@ -7,7 +7,7 @@ use ark_ff::{AdditiveGroup, Field};
 use zeroize::Zeroizing;
 
 use super::bit_rows::BitRows;
-use super::gram::{Gram, LazySum, Quadratic};
+use super::gram::{Gram, LazySum, Quadratic, QuadraticSum};
 
 use super::witness::PackedWitness;
 use crate::field::{
@@ -166,12 +166,13 @@ pub fn prove_rows(
         {
             bit_term.add_scaled(error, weight);
             update_term.add_scaled(&gram.restrict_to_pair(pair), alpha);
-            for ((sums, factors), &beta) in link_sums.iter().zip(&link_factors).zip(&betas) {
-                update_term.add_scaled(
-                    &Quadratic::multiply_lines(get_pair(sums, pair), get_pair(factors, pair)),
-                    beta,
-                );
+        }
+        for ((sums, factors), &beta) in link_sums.iter().zip(&link_factors).zip(&betas) {
+            let mut link_term = QuadraticSum::default();
+            for pair in 0..pair_errors.len() {
+                link_term.add_line_product(get_pair(sums, pair), get_pair(factors, pair));
             }
+            update_term.add_scaled(&link_term.reduce(), beta);
         }
         let challenge = rounds.send_terms(&bit_term, &update_term);
         row_errors = Zeroizing::new(
@@ -230,24 +231,17 @@ pub fn prove_columns(
         .for_each(|(cofactor, value)| *cofactor += *alpha * value);
 
     for _ in parameters.column_rounds() {
-        let (mut bit_term, mut update_term) = (Quadratic::default(), Quadratic::default());
-        for (pair, weight) in rounds
-            .build_pair_weights(parameters.column_rounds().end)
-            .into_iter()
-            .enumerate()
-            .take(bits.len().div_ceil(2))
-        {
+        let (mut bit_term, mut update_term) = (QuadraticSum::default(), QuadraticSum::default());
+        let weights = rounds.build_pair_weights(parameters.column_rounds().end);
+        for (pair, weight) in weights.into_iter().enumerate().take(bits.len().div_ceil(2)) {
             let line = get_pair(&bits, pair);
-            bit_term.add_scaled(
-                &Quadratic::multiply_lines(line, line.map(|bit| bit - Scalar::ONE)),
-                weight,
+            bit_term.add_line_product(
+                line.map(|bit| weight * bit),
+                line.map(|bit| bit - Scalar::ONE),
             );
-            update_term.add_scaled(
-                &Quadratic::multiply_lines(get_pair(&update, pair), get_pair(&cofactors, pair)),
-                Scalar::ONE,
-            );
+            update_term.add_line_product(get_pair(&update, pair), get_pair(&cofactors, pair));
         }
-        let challenge = rounds.send_terms(&bit_term, &update_term);
+        let challenge = rounds.send_terms(&bit_term.reduce(), &update_term.reduce());
         for values in [&mut bits, &mut update, &mut cofactors] {
             bind_variable(values, challenge);
         }
