@@ -10,6 +10,7 @@ use crate::{
     prepare_prover, project, prove, verify_batch,
 };
 
+const BATCH_SIZE: usize = 64;
 const SUBSET_COUNT: usize = 3;
 const MAX_PARTICIPANTS: u32 = 3000;
 
@@ -28,10 +29,12 @@ pub struct Report {
     pub prove_s: f64,
     /// Projection and verification of one proof alone.
     pub verify_s: f64,
-    /// Projection and verification per proof, in a batch of `batch_size` distinct proofs.
+    /// Projection and verification per proof, in a batch of `batch_size` proofs.
     pub verify_batched_s: f64,
     /// The number of proofs in a batch.
     pub batch_size: usize,
+    /// The number of proofs made. A larger batch repeats them, and verifies each repetition in full.
+    pub distinct_proof_count: usize,
     /// The projection alone.
     pub project_s: f64,
     /// The mask claims of all subsets.
@@ -78,13 +81,13 @@ pub fn run(
         .num_threads(threads)
         .build()
         .expect("failed to start the prover threads");
-    let batch_size = ((1 << 25) / dimension).clamp(4, 64);
+    let distinct_proof_count = ((1 << 24) / dimension).clamp(4, BATCH_SIZE);
     let (setup_s, _) = measure_median([()], |()| prepare_prover(&parameters));
 
     let mut prover_peak_rss_bytes = None;
     let mut rng = rand::rng();
     let bound = coordinate_bound.cast_signed();
-    let updates = (0..batch_size as u32).map(|bank| {
+    let updates = (0..distinct_proof_count as u32).map(|bank| {
         if bank == 1 {
             prover_peak_rss_bytes = read_peak_rss();
         }
@@ -106,10 +109,11 @@ pub fn run(
     let (project_s, _) = measure_median(&submissions, |submission| {
         project_submission(&context, submission)
     });
-    let (verify_s, _) = measure_median(submissions.chunks(1), |single| {
-        verify_submissions(&context, single)
+    let (verify_s, _) = measure_median(&submissions, |single| {
+        verify_submissions(&context, &[single])
     });
-    let (batch_s, claims) = measure_median(0..5, |_| verify_submissions(&context, &submissions));
+    let batch: Vec<_> = submissions.iter().cycle().take(BATCH_SIZE).collect();
+    let (batch_s, claims) = measure_median(0..5, |_| verify_submissions(&context, &batch));
     let (mask_claims_s, _) = measure_median(&claims[0], |claims| {
         assert!(
             claims
@@ -126,8 +130,9 @@ pub fn run(
         setup_s,
         prove_s,
         verify_s,
-        verify_batched_s: batch_s / batch_size as f64,
-        batch_size,
+        verify_batched_s: batch_s / BATCH_SIZE as f64,
+        batch_size: BATCH_SIZE,
+        distinct_proof_count,
         project_s,
         mask_claims_s,
         upload_bytes: parameters.commitment_len()
@@ -154,7 +159,7 @@ fn project_submission(
 
 fn verify_submissions(
     context: &RoundContext,
-    submissions: &[(u32, ProvenUpdate)],
+    submissions: &[&(u32, ProvenUpdate)],
 ) -> Vec<Vec<MaskClaim>> {
     let projections: Vec<_> = submissions
         .iter()

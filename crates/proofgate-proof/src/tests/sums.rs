@@ -40,18 +40,7 @@ fn audit_fails_when_one_term_is_dropped_doubled_or_replaced() {
     let (masked_sum, mask_sums, commitments) = round.sum_updates(&updates);
     assert_eq!(run_audit(&masked_sum, &mask_sums, &commitments), Ok(()));
     let mut doubled = round.sum_updates(&updates);
-    doubled.0.add(&updates[2].masked_update).unwrap();
-    doubled.2.add(&updates[2].commitment).unwrap();
-    for (subset, sum) in doubled.1.iter_mut().enumerate() {
-        sum.add(
-            &round.context,
-            2,
-            subset,
-            &updates[2].commitment,
-            &round.keys[subset],
-        )
-        .unwrap();
-    }
+    round.add_update(&mut doubled, 2, &updates[2]);
     for wrong in [
         round.sum_updates(&updates[..2]),
         doubled,
@@ -101,21 +90,13 @@ fn partial_sums_merge_and_subtract() {
     let parameters = &round.context.parameters;
     let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&updates[..2]);
     let mut last = round.sum_updates(&[]);
-    last.0.add(&updates[2].masked_update).unwrap();
-    last.2.add(&updates[2].commitment).unwrap();
+    round.add_update(&mut last, 2, &updates[2]);
     masked_sum.merge(&last.0);
     commitments.merge(&last.2);
-    for (subset, sum) in last.1.iter_mut().enumerate() {
-        sum.add(
-            &round.context,
-            2,
-            subset,
-            &updates[2].commitment,
-            &round.keys[subset],
-        )
-        .unwrap();
-        mask_sums[subset].merge(sum);
-    }
+    mask_sums
+        .iter_mut()
+        .zip(&last.1)
+        .for_each(|(sum, term)| sum.merge(term));
     assert_eq!(
         audit(
             parameters,

@@ -6,6 +6,8 @@ use rand::rngs::StdRng;
 use crate::stream::StreamKey;
 use crate::*;
 
+pub type Sums = (MaskedSum, Vec<MaskSum>, CommitmentSum);
+
 pub struct Round {
     pub context: RoundContext,
     pub keys: Vec<SecretKey>,
@@ -90,29 +92,34 @@ impl Round {
     }
 
     /// Sums updates, in which the bank of each update is its index.
-    pub fn sum_updates(
-        &self,
-        updates: &[ProvenUpdate],
-    ) -> (MaskedSum, Vec<MaskSum>, CommitmentSum) {
+    pub fn sum_updates(&self, updates: &[ProvenUpdate]) -> Sums {
         let parameters = &self.context.parameters;
-        let mut masked_sum = MaskedSum::new(parameters);
-        let mut mask_sums = vec![MaskSum::new(parameters); self.keys.len()];
-        let mut commitments = CommitmentSum::new(parameters);
+        let mask_sums = vec![MaskSum::new(parameters); self.keys.len()];
+        let mut sums = (
+            MaskedSum::new(parameters),
+            mask_sums,
+            CommitmentSum::new(parameters),
+        );
         for (bank, update) in (0..).zip(updates) {
-            masked_sum.add(&update.masked_update).unwrap();
-            commitments.add(&update.commitment).unwrap();
-            for (subset, sum) in mask_sums.iter_mut().enumerate() {
-                sum.add(
-                    &self.context,
-                    bank,
-                    subset,
-                    &update.commitment,
-                    &self.keys[subset],
-                )
-                .unwrap();
-            }
+            self.add_update(&mut sums, bank, update);
         }
-        (masked_sum, mask_sums, commitments)
+        sums
+    }
+
+    pub fn add_update(&self, sums: &mut Sums, bank: u32, update: &ProvenUpdate) {
+        let (masked_sum, mask_sums, commitments) = sums;
+        masked_sum.add(&update.masked_update).unwrap();
+        commitments.add(&update.commitment).unwrap();
+        for (subset, sum) in mask_sums.iter_mut().enumerate() {
+            sum.add(
+                &self.context,
+                bank,
+                subset,
+                &update.commitment,
+                &self.keys[subset],
+            )
+            .unwrap();
+        }
     }
 }
 
