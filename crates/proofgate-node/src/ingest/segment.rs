@@ -12,15 +12,21 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::RwLock;
 use proofgate_core::{BankId, Digest, Header, SubmissionId, encoding};
+use rustix::fs::{OFlags, fcntl_setfl};
 
 use crate::{failpoint, files::sync_parent};
 
 const FORMAT_VERSION: u8 = 1;
 /// A record starts with one length byte, then the versioned header, then zeros.
 const PREFIX_BYTES: usize = 256;
+
+/// Direct I/O needs offsets, lengths and addresses that are multiples of the block size.
+const BLOCK_BYTES: usize = 4_096;
+/// Records of at least this size bypass the page cache, which a round of them would only fill and evict.
+const MIN_DIRECT_BYTES: usize = 1 << 20;
 
 pub(super) struct Segment {
     pub path: PathBuf,
@@ -40,16 +46,22 @@ impl Segment {
             .truncate(false)
             .mode(0o600)
             .open(path)?;
+        if payload_length >= MIN_DIRECT_BYTES {
+            // A file system without direct I/O refuses the flag, and keeps using the page cache.
+            _ = fcntl_setfl(&file, OFlags::DIRECT);
+        }
         // A process that was killed may have left records that were never synced.
         file.sync_data()?;
         sync_parent(path)?;
-        let record_length = (PREFIX_BYTES + payload_length) as u64;
+        let record_length = get_record_length(payload_length) as u64;
         let slot_count = file.metadata()?.len() / record_length;
         let mut slots = BTreeMap::new();
+        let mut block = allocate_aligned(BLOCK_BYTES);
         for slot in 0..slot_count {
-            let mut prefix = [0; PREFIX_BYTES];
-            file.read_exact_at(&mut prefix, slot * record_length)?;
-            slots.extend(decode_prefix(&prefix).map(|header| (header.compute_id(), slot)));
+            file.read_exact_at(&mut block, slot * record_length)?;
+            slots.extend(
+                decode_prefix(&block[..PREFIX_BYTES]).map(|header| (header.compute_id(), slot)),
+            );
         }
         Ok(Self {
             path: path.to_owned(),
@@ -84,20 +96,15 @@ impl Segment {
         let first_slot = self
             .next_slot
             .fetch_add(records.len() as u64, Ordering::Relaxed);
+        let mut record = allocate_aligned(get_record_length(self.payload_length));
         for ((header, payload), slot) in records.iter().zip(first_slot..) {
-            assert_eq!(
-                payload.len(),
-                self.payload_length,
-                "callers check the length of a payload"
-            );
             let encoded = encoding::encode_versioned(FORMAT_VERSION, header);
-            let mut prefix = [0; PREFIX_BYTES];
-            prefix[0] = encoded.len() as u8;
-            prefix[1..=encoded.len()].copy_from_slice(&encoded);
-            self.file.write_all_at(&prefix, self.get_offset(slot))?;
+            record[..PREFIX_BYTES].fill(0);
+            record[0] = encoded.len() as u8;
+            record[1..=encoded.len()].copy_from_slice(&encoded);
+            record[PREFIX_BYTES..][..self.payload_length].copy_from_slice(payload);
             failpoint::check_disk_space("body_write")?;
-            self.file
-                .write_all_at(payload, self.get_offset(slot) + PREFIX_BYTES as u64)?;
+            self.file.write_all_at(&record, self.get_offset(slot))?;
         }
         self.file.sync_data()?;
         let ids: Vec<_> = records
@@ -113,12 +120,19 @@ impl Segment {
         let Some(slot) = self.slots.read().get(&id).copied() else {
             return Ok(None);
         };
-        let mut record = vec![0; PREFIX_BYTES + self.payload_length];
+        let mut record = allocate_aligned(get_record_length(self.payload_length));
         self.file
             .read_exact_at(&mut record, self.get_offset(slot))?;
         let header =
             decode_prefix(&record[..PREFIX_BYTES]).filter(|header| header.compute_id() == id);
-        Ok(header.map(|header| (header, Bytes::from(record).slice(PREFIX_BYTES..))))
+        Ok(header.map(|header| {
+            (
+                header,
+                record
+                    .freeze()
+                    .slice(PREFIX_BYTES..PREFIX_BYTES + self.payload_length),
+            )
+        }))
     }
 
     /// Stops serving a corrupt record. Returns whether it was indexed.
@@ -127,8 +141,19 @@ impl Segment {
     }
 
     fn get_offset(&self, slot: u64) -> u64 {
-        slot * (PREFIX_BYTES + self.payload_length) as u64
+        slot * get_record_length(self.payload_length) as u64
     }
+}
+
+fn get_record_length(payload_length: usize) -> usize {
+    (PREFIX_BYTES + payload_length).next_multiple_of(BLOCK_BYTES)
+}
+
+fn allocate_aligned(length: usize) -> BytesMut {
+    let mut buffer = BytesMut::zeroed(length + BLOCK_BYTES);
+    buffer.advance(buffer.as_ptr().align_offset(BLOCK_BYTES));
+    buffer.truncate(length);
+    buffer
 }
 
 fn decode_prefix(prefix: &[u8]) -> Option<Header> {
