@@ -39,6 +39,22 @@ def train_plain(
         yield model, len(tables)
 
 
+def join_common_round(
+    banks: list[proofgate.Bank], pool: ThreadPoolExecutor
+) -> list[proofgate.Round]:
+    """Return the next round as each bank sees it. A round that closed on some banks is skipped."""
+    rounds = list(pool.map(proofgate.Bank.await_next_round, banks))
+    while (newest := max(joined.number for joined in rounds)) > min(
+        joined.number for joined in rounds
+    ):
+        lagging = [index for index, joined in enumerate(rounds) if joined.number < newest]
+        for index, joined in zip(
+            lagging, pool.map(lambda i: banks[i].await_next_round(), lagging), strict=True
+        ):
+            rounds[index] = joined
+    return rounds
+
+
 def submit_weights(training_round: proofgate.Round, weights: Weights) -> None:
     try:
         training_round.submit(weights)
@@ -57,9 +73,9 @@ def train_on_cluster(
         proofgate.write_initial_model(model_path, model)
         with start_cluster(Path(directory), model_path, len(tables), settings) as cluster:
             banks = [cluster.open_bank(index + 1) for index in range(len(tables))]
+            cluster.operate("resume")
             for round_index in range(options.rounds):
-                cluster.open_rounds(1)
-                rounds = list(pool.map(proofgate.Bank.await_next_round, banks))
+                rounds = join_common_round(banks, pool)
                 trained = train_banks(
                     rounds[0].model,
                     tables,

@@ -52,6 +52,8 @@ impl Session {
         let wait = async {
             let mut pending_count = 0;
             loop {
+                // A poll for a round that has ended would return at once.
+                let min_round = min_round.max(self.get_ended_round() + 1);
                 let info = self
                     .poll_round(min_round, Schedule::for_poll(SHORT_POLL, pending_count))
                     .await?;

@@ -1,0 +1,107 @@
+//! What a bank holds at each step of a round.
+
+use std::{sync::Arc, time::Instant};
+
+use proofgate_core::{
+    AbortReason, Announcement, Certificate, Endorsed, Header, Receipt, RoundResult, Submission,
+};
+use proofgate_model::{ClipReport, Model};
+
+use crate::{Error, submission::Outgoing};
+
+/// A verified round that the bank can take part in.
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// The announcement, which a majority of coordinators signed.
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// The model to train from.
+    pub model: Arc<Model>,
+    /// The deadline, as last reported. It can move later, never earlier.
+    pub deadline: Instant,
+}
+
+impl Round {
+    /// Returns the round number.
+    pub fn get_number(&self) -> u64 {
+        self.announcement.statement.round
+    }
+}
+
+/// A bank's change to the model, in canonical coordinate order.
+pub enum Update {
+    /// In model units, as from [`Model::compute_update`]. It is clipped to the bounds and quantized.
+    Floats(Vec<f32>),
+    /// In steps of the round's scale. Values outside the bounds are [`Error::Unprovable`].
+    Quantized(Vec<i16>),
+}
+
+impl From<Vec<f32>> for Update {
+    fn from(values: Vec<f32>) -> Self {
+        Self::Floats(values)
+    }
+}
+
+impl From<Vec<i16>> for Update {
+    fn from(values: Vec<i16>) -> Self {
+        Self::Quantized(values)
+    }
+}
+
+/// A proven submission that is durable in the state directory.
+#[derive(Clone, Debug)]
+pub struct PreparedSubmission {
+    pub(crate) outgoing: Outgoing,
+    /// How the update was clipped; `None` for [`Update::Quantized`].
+    pub clipping: Option<ClipReport>,
+    /// Whether the round already had this submission, so that the given update was not used.
+    pub is_resumed: bool,
+}
+
+impl PreparedSubmission {
+    /// Returns the header, whose digest identifies the submission.
+    pub fn get_header(&self) -> &Header {
+        &self.outgoing.header.statement
+    }
+
+    /// Returns everything that is sent. A large body is read from the state directory.
+    pub async fn load_submission(&self) -> Result<Submission, Error> {
+        let Outgoing {
+            commitment,
+            header,
+            body,
+        } = self.outgoing.clone();
+        Ok(Submission {
+            commitment,
+            header,
+            body: body.load_bytes().await?,
+        })
+    }
+}
+
+/// An accepted submission.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Accepted {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// How the update was clipped; `None` for [`Update::Quantized`].
+    pub clipping: Option<ClipReport>,
+}
+
+/// The verified end of a round.
+#[derive(Clone, Debug)]
+pub struct EndedRound {
+    /// The certificate.
+    pub certificate: Arc<Endorsed<Certificate>>,
+    /// The model after the round. An aborted round leaves it unchanged.
+    pub model: Arc<Model>,
+}
+
+impl EndedRound {
+    /// Returns the reason if the round was aborted, which voids its receipts.
+    pub fn get_abort_reason(&self) -> Option<&AbortReason> {
+        match &self.certificate.statement.result {
+            RoundResult::Published(_) => None,
+            RoundResult::Aborted(reason) => Some(reason),
+        }
+    }
+}
