@@ -80,6 +80,8 @@ pub struct IngestLoad {
     pub is_backlogged: bool,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
+    /// The recent time to receive a copy from another node, if any has arrived.
+    pub receive_ms: Option<u32>,
 }
 
 /// The leader's answer to a [`Heartbeat`].

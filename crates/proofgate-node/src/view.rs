@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 const DOWN_AFTER_MS: u64 = 1_500;
 /// The bodies of a node that has been silent for this long are copied or uploaded again.
 const ABANDONED_AFTER_MS: u64 = 3_000;
+/// A node is slow if a copy takes this many times the median to reach it, and at least the minimum.
+const SLOW_FACTOR: u32 = 4;
+const MIN_SLOW_MS: u32 = 200;
 
 /// What the leader knows. It guides placement and clean-up, and never decides an outcome.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,8 +31,6 @@ pub struct View {
     pub proof_rounds: Vec<u64>,
     /// The blobs that banks may read.
     pub public_blobs: Vec<BlobRef>,
-    /// The blobs that banks are about to read.
-    pub latest_blobs: Vec<BlobRef>,
     /// The ingest roles.
     pub ingest: Vec<IngestView>,
     /// The dedicated verifiers, with the time since their last heartbeat.
@@ -51,6 +52,8 @@ pub struct IngestView {
     pub incarnation: u64,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
+    /// The recent time to receive a copy from another node, if any has arrived.
+    pub receive_ms: Option<u32>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// Whether it gets no new bodies, because it is drained or its disk is failing.
@@ -98,18 +101,38 @@ impl View {
     }
 
     /// Lists the ingest roles that take new bodies, in random order. Coordinators are among them
-    /// only while the dedicated nodes have no node to spare.
+    /// only while the dedicated nodes have no node to spare, and so are nodes on a much slower link.
     pub(crate) fn list_upload_targets(&self) -> Vec<&IngestView> {
         let mut targets: Vec<_> = self
             .ingest
             .iter()
             .filter(|ingest| is_up(ingest.silent_ms) && !ingest.is_drained)
             .collect();
-        let is_dedicated = |ingest: &&IngestView| ingest.endpoint.principal.role == Role::Ingest;
-        if targets.iter().copied().filter(is_dedicated).count() > self.get_copy_count() {
-            targets.retain(is_dedicated);
-        }
+        let mut retain_if_spare = |is_preferred: &dyn Fn(&IngestView) -> bool| {
+            if targets.iter().filter(|ingest| is_preferred(ingest)).count() > self.get_copy_count()
+            {
+                targets.retain(|ingest| is_preferred(ingest));
+            }
+        };
+        retain_if_spare(&|ingest| ingest.endpoint.principal.role == Role::Ingest);
+        let slow_ms = self.compute_slow_threshold_ms();
+        retain_if_spare(&|ingest| {
+            ingest
+                .receive_ms
+                .is_none_or(|receive_ms| receive_ms <= slow_ms)
+        });
         targets.shuffle(&mut rand::rng());
         targets
+    }
+
+    fn compute_slow_threshold_ms(&self) -> u32 {
+        let mut times_ms: Vec<_> = self
+            .ingest
+            .iter()
+            .filter_map(|ingest| ingest.receive_ms)
+            .collect();
+        times_ms.sort_unstable();
+        let median_ms = times_ms.get(times_ms.len() / 2).copied().unwrap_or(0);
+        median_ms.saturating_mul(SLOW_FACTOR).max(MIN_SLOW_MS)
     }
 }

@@ -25,6 +25,8 @@ const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A backlog is reported for this long after the latest wait.
 const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
+/// A node that gets no copies because it is slow is tried again after this long.
+const RECEIVE_TIME_MEMORY: Duration = Duration::from_secs(45);
 
 pub(super) struct Budget {
     kibibytes: Arc<Semaphore>,
@@ -33,6 +35,7 @@ pub(super) struct Budget {
     stream_count: Arc<AtomicU32>,
     waiting_count: Arc<AtomicU32>,
     last_delay: Mutex<Option<Instant>>,
+    receive_time: Mutex<Option<(Instant, Duration)>>,
 }
 
 /// The memory of one body. It is returned on drop.
@@ -51,6 +54,7 @@ impl Budget {
             stream_count: Arc::default(),
             waiting_count: Arc::default(),
             last_delay: Mutex::default(),
+            receive_time: Mutex::default(),
         }
     }
 
@@ -65,6 +69,20 @@ impl Budget {
                 .last_delay
                 .lock()
                 .is_some_and(|instant| instant.elapsed() < BACKLOG_MEMORY)
+    }
+
+    /// Returns the moving average of the time to receive a body, unless it is out of date.
+    pub fn get_receive_ms(&self) -> Option<u32> {
+        let recent = self
+            .receive_time
+            .lock()
+            .filter(|(updated_at, _)| updated_at.elapsed() < RECEIVE_TIME_MEMORY);
+        recent.map(|(_, mean)| mean.as_millis() as u32)
+    }
+
+    fn record_receive_time(&self, duration: Duration) {
+        let previous = Duration::from_millis(self.get_receive_ms().unwrap_or(0).into());
+        *self.receive_time.lock() = Some((Instant::now(), (previous * 7 + duration) / 8));
     }
 
     /// Notes that the service has delayed an upload.
@@ -91,7 +109,10 @@ impl Budget {
                     body.extend_from_slice(&chunk);
                     last_chunk = Instant::now();
                 }
-                Some(None) if body.len() == length => return Ok((body.into(), reservation)),
+                Some(None) if body.len() == length => {
+                    self.record_receive_time(start.elapsed());
+                    return Ok((body.into(), reservation));
+                }
                 Some(Some(_)) => {
                     return Err(Status::out_of_range(format!(
                         "the body is longer than the announced {length} bytes"

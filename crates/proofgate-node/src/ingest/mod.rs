@@ -62,7 +62,6 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let router = ingest
         .add_routes(Router::new())
         .route(&ingest, reads::handle_read_blob);
-    tasks.spawn(ingest.clone().prefetch_blobs());
     tasks.spawn(
         link.clone()
             .send_heartbeats(move || (Some(ingest.get_load()), false)),
@@ -135,6 +134,7 @@ impl Ingest {
             address: self.address.clone(),
             upload_count: self.upload_budget.count_streams() + self.replica_budget.count_streams(),
             is_backlogged: self.upload_budget.is_backlogged(),
+            receive_ms: self.replica_budget.get_receive_ms(),
             is_disk_failing: self.store.is_disk_failing(),
         }
     }

@@ -1,6 +1,6 @@
 //! Serves proofs to verifiers and auditors, and models to banks.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{BlobRef, Body, Refusal, SubmissionId};
@@ -110,23 +110,5 @@ impl Ingest {
             self.blobs.get_or_load(blob, download).await
         });
         load.await.map_err(to_retry)?
-    }
-
-    /// Downloads each new aggregate and model before the banks ask for them.
-    pub(super) async fn prefetch_blobs(self: Arc<Self>) -> Infallible {
-        let (mut states, mut prefetched) = (self.link.subscribe(), Vec::new());
-        loop {
-            let changed = states
-                .wait_for(|state| state.view.latest_blobs != prefetched)
-                .await;
-            prefetched = changed
-                .expect("the link holds the sender")
-                .view
-                .latest_blobs
-                .clone();
-            for &blob in &prefetched {
-                _ = self.clone().get_blob(blob).await;
-            }
-        }
     }
 }

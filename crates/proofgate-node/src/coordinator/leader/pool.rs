@@ -54,6 +54,7 @@ impl Pool {
                 upload_count: ingest.upload_count,
                 is_backlogged: false,
                 is_disk_failing: false,
+                receive_ms: ingest.receive_ms,
             };
             pool.record_heartbeat(
                 ingest.endpoint.principal,
@@ -105,11 +106,6 @@ impl Leader {
         let pool = self.pool.lock();
         let state = self.coordinator.applied.read();
         let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
-        let aggregate = state
-            .certificates
-            .last()
-            .and_then(|latest| latest.statement.get_publication())
-            .map(|publication| publication.aggregate);
         let mut view = View {
             coordinators: committee.members.iter().map(get_endpoint).collect(),
             voters,
@@ -122,10 +118,6 @@ impl Leader {
                 .map(|round| round.get_number())
                 .collect(),
             public_blobs: state.list_public_blobs().collect(),
-            latest_blobs: aggregate
-                .into_iter()
-                .chain(state.model.map(|(model_state, _)| model_state.model))
-                .collect(),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
             ..View::default()
         };
@@ -155,6 +147,7 @@ impl Leader {
                         endpoint,
                         incarnation: heartbeat.incarnation,
                         upload_count: load.upload_count,
+                        receive_ms: load.receive_ms,
                         silent_ms,
                         is_drained,
                     }));
