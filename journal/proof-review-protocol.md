@@ -2,7 +2,8 @@
 
 **This is a review by a language model that did not write the crate. It is not an outside audit.**
 
-Reviewed: `crates/proofgate-proof` and `docs/protocol.md` at commit e4ef678, with `q = 2^31 - 1`. Later commits are not covered.
+Reviewed: `crates/proofgate-proof` and `docs/protocol.md` at commit e4ef678, and the changes up to 0d82af5 (last section).
+Later commits are not covered.
 
 Result: no break of soundness or zero knowledge was found. The findings concern tests, hardening and documentation.
 
@@ -61,3 +62,26 @@ Not checked: the dependencies, the generated machine code, and how the service u
      `d = 4096` (medians of 301 alternating runs), and no clear difference at 2,000,000. A fast path for zeros would widen this.
    - A holder's arithmetic on masks and blinders is variable-time; only its comparisons are constant-time.
    - The curve library's variable-time multiplication does not erase the digits of `a`, `m` and `s`.
+
+## Second pass, at commit 0d82af5
+
+These commits fit `q` to the round, allow any multiple of 256 as the column count, and add the fold, which changes the argument.
+No break was found. The prover's rewritten row rounds were not reread; they cannot affect soundness.
+
+- **Fold.** The analysis was rederived and holds: `z_a` and every `nu_j` precede `e`, so `V` and `Z` are fixed; a multiple of `H`
+  in `L_0` or `L_1` cannot cancel for a random `e`; the batch weights match `L_0 + e Z + e^2 L_1`. It uses only `z`, which was public before.
+- **Modulus.** All 16 values are prime, and the smallest `T * log2(q / 2)` is 149.997. The service passes its enrolled bank count as
+  `max_participants`, and admits a bank only from its first round on.
+- **Columns.** Padded columns have no generator and no entry in `z`, so they are zero. A row's link sum needs 63 bits at the widest layout and fits an `i64`.
+- **Experiments.** 166,298 malformed inputs (layouts without a fold) and the limit cases (with one) gave the same results as before. Proving time no
+  longer shows a dependence on `x`: 5.88 to 5.96 ms at `d = 4096`.
+- **Mutation testing.** 27 mutants: the survivors of finding 1, both group equations, both scalar checks of the fold and both inputs of its challenge.
+  Each now fails a test other than the frozen hashes.
+
+| Finding | State |
+|---|---|
+| 1 | Fixed |
+| 2 | Open; not reachable through the coordinator |
+| 3 | The length is asserted, and overflow of `q` is documented |
+| 4 | Unchanged in the crate; not remeasured |
+| 5 | Documented |
