@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use proofgate_core::{Refusal, Role, SubmissionId, decision::Verdict, encoding};
-use proofgate_node::rpc::{LeaseWork, ReportVerdicts};
+use proofgate_core::{BankId, Digest, Refusal, Role, SubmissionId, decision::Verdict, encoding};
+use proofgate_node::rpc::{FetchProofs, Heartbeat, LeaseWork, ReportVerdicts};
 use proofgate_proof::{MaskClaim, Projection};
+use proofgate_proto::status::Alarm;
+use proofgate_transport::Code;
 
 use crate::support::{ANY_NODE, CHEATER, Cluster, Setup, wait_for};
 
@@ -187,4 +189,83 @@ async fn submit_poisonous_proof(action: &str) {
 
     cluster.disarm_failpoint(ANY_NODE, "verify_bank_3");
     cluster.run_round().await;
+}
+
+#[tokio::test]
+async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let verifier = cluster.nodes.add_node(Role::Verifier).unwrap().0;
+    let client = cluster.open_node_client(verifier);
+    let get_leader = async || cluster.get_endpoint(cluster.wait_for_leader().await);
+    let unknown = SubmissionId {
+        bank: BankId(9),
+        digest: Digest::default(),
+    };
+    let text = "x".repeat(500_000);
+
+    let get_index = async || cluster.operator.get_status().await.unwrap().applied_index;
+    let first_index = get_index().await;
+    for _ in 0..100 {
+        let request = FetchProofs {
+            round: 1,
+            submissions: vec![unknown],
+        };
+        wait_for("a fetch", async || {
+            client
+                .call(&get_leader().await, request.clone(), CALL_TIMEOUT)
+                .await
+                .ok()
+        })
+        .await;
+    }
+    assert!(get_index().await < first_index + 50);
+
+    let alarm = Alarm {
+        node: cluster.list_coordinators()[0],
+        kind: "forged".into(),
+        message: text.clone(),
+    };
+    let heartbeat = Heartbeat {
+        incarnation: 0,
+        ingest: None,
+        is_overloaded: false,
+        alarms: vec![alarm],
+        exclusions_version: 0,
+    };
+    let view = wait_for("a view", async || {
+        client
+            .call(&get_leader().await, heartbeat.clone(), CALL_TIMEOUT)
+            .await
+            .ok()
+    })
+    .await
+    .view;
+    let forged = view
+        .alarms
+        .iter()
+        .find(|alarm| alarm.kind == "forged")
+        .unwrap();
+    assert_eq!((forged.node, forged.message.len()), (verifier, 500));
+
+    let verdicts = vec![Verdict::from_refusal(
+        unknown,
+        Refusal::from_malformed(text),
+    )];
+    let report = ReportVerdicts {
+        round: 1,
+        verdicts,
+        released: Vec::new(),
+    };
+    let code = wait_for("an answer to the report", async || {
+        let answer = client
+            .call(&get_leader().await, report.clone(), CALL_TIMEOUT)
+            .await;
+        Some(answer.map_or_else(|status| status.code(), |()| Code::Ok))
+            .filter(|code| ![Code::Unavailable, Code::DeadlineExceeded].contains(code))
+    });
+    assert_eq!(code.await, Code::OutOfRange);
+    round.finish().await;
+    cluster.assert_no_exits();
 }

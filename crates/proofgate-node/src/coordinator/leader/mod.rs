@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofgate_core::{
     SubmissionId,
-    state::{Command, RoundCommand},
+    state::{BodyReport, Command, Round, RoundCommand},
 };
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::sleep;
@@ -134,9 +134,21 @@ async fn handle_heartbeat(
 async fn handle_body_reports(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    ReportBodies(reports): ReportBodies,
+    ReportBodies(mut reports): ReportBodies,
 ) -> Result<u64, Status> {
     coordinator.get_leader()?;
+    // A verifier can make a node look for any body. Only a holder's loss is worth a log entry.
+    reports.retain(|(number, id, report)| {
+        let is_holder = |round: &Round| {
+            let holders = round
+                .ledger
+                .find_attempt(*id)
+                .map_or(&[][..], |attempt| &attempt.holders);
+            holders.iter().any(|holder| holder.node == peer.principal)
+        };
+        !matches!(report, BodyReport::Lost)
+            || coordinator.applied.inspect_round(*number, is_holder) == Some(true)
+    });
     let proposals = reports.into_iter().map(|(round, submission, report)| {
         coordinator.replica.propose(Command::Round(
             round,

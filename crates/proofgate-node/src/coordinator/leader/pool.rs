@@ -16,6 +16,9 @@ use crate::{
 
 /// A node that has been silent for this long is no longer listed.
 const FORGET_AFTER: Duration = Duration::from_secs(3_600);
+/// Alarms go to every node with every view, so one node must not be able to inflate them.
+const MAX_ALARMS_PER_NODE: usize = 16;
+const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
     started_at: Instant,
@@ -72,7 +75,14 @@ impl Pool {
         pool
     }
 
-    pub fn record_heartbeat(&mut self, node: Principal, heartbeat: Heartbeat) {
+    pub fn record_heartbeat(&mut self, node: Principal, mut heartbeat: Heartbeat) {
+        heartbeat.alarms.truncate(MAX_ALARMS_PER_NODE);
+        for alarm in &mut heartbeat.alarms {
+            alarm.node = node;
+            for text in [&mut alarm.kind, &mut alarm.message] {
+                text.truncate(text.floor_char_boundary(MAX_ALARM_TEXT_BYTES));
+            }
+        }
         let kind = if heartbeat.ingest.is_some() && node.role != Role::Verifier {
             Kind::Ingest
         } else {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Body, Principal,
     decision::{Agreement, LeaseQueue, VerifierId},
+    encoding,
     state::{AttemptStatus, ClusterState},
 };
 use proofgate_transport::{Peer, Status};
@@ -25,6 +26,8 @@ const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
 const MAX_LEASE_SUBMISSIONS: usize = 64;
 const MAX_LEASE_BODY_BYTES: usize = 64 << 20;
+/// A verdict stays in memory until its submission is decided. It has under 2 KiB per subset.
+const MAX_VERDICT_BYTES: usize = 128 << 10;
 /// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
 const DISPUTE_MEMORY: Duration = Duration::from_secs(60);
 
@@ -181,6 +184,15 @@ pub(super) async fn handle_verdicts(
     report: ReportVerdicts,
 ) -> Result<(), Status> {
     let (leader, node) = (coordinator.get_leader()?, peer.principal);
+    if report
+        .verdicts
+        .iter()
+        .any(|verdict| encoding::encode(verdict).len() > MAX_VERDICT_BYTES)
+    {
+        return Err(Status::out_of_range(format!(
+            "a verdict has more than {MAX_VERDICT_BYTES} bytes"
+        )));
+    }
     let verification = &leader.verification;
     let (number, queue) = &mut *verification.queue.lock();
     if *number != report.round {
