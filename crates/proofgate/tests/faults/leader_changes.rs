@@ -3,11 +3,11 @@
 use std::{rc::Rc, time::Duration};
 
 use proofgate_client::SendOptions;
-use proofgate_core::{CoordinatorId, Principal, state::Phase};
+use proofgate_core::state::Phase;
 use proofgate_proof::ProvenUpdate;
 use proofgate_proto::bank::{GetRound, Submit};
 
-use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, wait_for};
+use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, choose_coordinator, wait_for};
 
 define_tests! {
     cheats_fail_when_the_leader_crashes_at_a_header: cheat_during_crash("header_logged");
@@ -65,13 +65,6 @@ async fn cheat_during_crash(step: &str) {
     );
     cluster.wait_for_failpoint(scope, step).await;
     round.finish().await;
-}
-
-fn choose_coordinator(coordinator: Principal) -> SendOptions {
-    SendOptions {
-        first_coordinator: Some(CoordinatorId(coordinator.id)),
-        ..SendOptions::default()
-    }
 }
 
 /// The leader stops just before it proposes the deadline, and proposes it when it wakes.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use cluster::{Cluster, Setup};
 pub use failpoints::ANY_NODE;
-pub use round::{CHEATER, HONEST_BANKS, Proven, Round};
+pub use round::{CHEATER, HONEST_BANKS, Proven, Round, choose_coordinator};
 use tokio::time::{sleep, timeout};
 
 /// Only a failing test reaches this timeout.

@@ -5,8 +5,8 @@ use std::{cell::RefCell, collections::BTreeMap};
 use futures::future::join_all;
 use proofgate_client::SendOptions;
 use proofgate_core::{
-    AbortReason, AcceptanceTree, Announcement, BankId, Certificate, Outcome, Receipt, RoundResult,
-    Submission,
+    AbortReason, AcceptanceTree, Announcement, BankId, Certificate, CoordinatorId, Outcome,
+    Principal, Receipt, RoundResult, Submission,
     state::{Operation, Phase},
 };
 use proofgate_model::apply_aggregate;
@@ -20,7 +20,7 @@ use super::{
     run_with_timeout, wait_until,
 };
 
-/// The banks of [`Round::prove_honest`]. Each of three coordinators is the first choice of two.
+/// The banks of [`Round::prove_honest`].
 pub const HONEST_BANKS: std::ops::RangeInclusive<u32> = 1..=6;
 /// The bank of [`Round::prove_over_norm`].
 pub const CHEATER: u32 = 7;
@@ -40,6 +40,13 @@ pub struct Round<'a> {
     announcement: Announcement,
     context: RoundContext,
     receipts: RefCell<BTreeMap<u32, (Proven, Receipt)>>,
+}
+
+pub fn choose_coordinator(coordinator: Principal) -> SendOptions {
+    SendOptions {
+        first_coordinator: Some(CoordinatorId(coordinator.id)),
+        ..SendOptions::default()
+    }
 }
 
 impl Cluster {
@@ -161,12 +168,13 @@ impl Round<'_> {
         );
     }
 
+    /// Spreads the banks over the coordinators. Left alone, each keeps to the one that answered it last.
     pub async fn expect_receipts(&self, submissions: &[Proven]) {
-        join_all(
-            submissions
-                .iter()
-                .map(|proven| self.expect_receipt(proven, SendOptions::default())),
-        )
+        let coordinators = self.cluster.list_coordinators();
+        let sends = submissions.iter().zip(coordinators.into_iter().cycle());
+        join_all(sends.map(|(proven, coordinator)| {
+            self.expect_receipt(proven, choose_coordinator(coordinator))
+        }))
         .await;
     }
 
