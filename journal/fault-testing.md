@@ -20,7 +20,8 @@ checked rounds until the failpoint has fired, and fail if it never does.
 
 ## Bugs found by reading the node
 
-Each has a test. For the first seven, the test was also run with the fix taken out, and failed.
+Each has a test. For the first seven, the test was also run with the fix taken out, and failed. The last one's test on real processes
+passed before the fix too, since honest verifiers won the race at times; the seeded simulation lets the faulty one always ask first.
 
 | Symptom | Cause | Fix |
 |---|---|---|
