@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod bad_input;
 mod deployment;
+mod formats;
 mod membership;
 mod monitoring;
 mod rounds;
