@@ -6,8 +6,10 @@ It needs the `proofgate` binary on PATH or in $PROOFGATE_BINARY, scikit-learn an
 """
 
 import argparse
+import contextlib
 import multiprocessing
 import os
+import sys
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -23,6 +25,7 @@ from local_cluster import start_cluster
 from sklearn.metrics import roc_auc_score
 
 FLAGGED_FRACTION = 0.2
+THREAD_COUNT = 25
 
 
 def train_plain(
@@ -56,35 +59,41 @@ def join_common_round(
 
 
 def submit_weights(training_round: proofgate.Round, weights: Weights) -> None:
-    try:
+    with contextlib.suppress(proofgate.LateError):
         training_round.submit(weights)
-    except proofgate.LateError as error:
-        print(f"{error}; increase --round-seconds")
 
 
 def train_on_cluster(
     scenario: Scenario, model: Weights, tables: list[Table], seed: int, options: argparse.Namespace
 ) -> Iterator[tuple[Weights, int]]:
-    """Yield the same from a cluster, on which each bank has its own key, proofs and connection."""
-    settings = {"duration": f"{options.round_seconds}s", "min_participants": 2}
+    """Yield the same from a cluster, on which each bank has its own key, proofs and connection.
+
+    A round that lacks a bank is aborted and repeated, so the result does not depend on timing.
+    """
+    settings = {"duration": f"{options.round_seconds}s", "min_participants": len(tables)}
     settings |= {f"training.{key}": value for key, value in scenario.training.items()}
-    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(tables)) as pool:
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(THREAD_COUNT) as pool:
         model_path = Path(directory, "initial.safetensors")
         proofgate.write_initial_model(model_path, model)
         with start_cluster(Path(directory), model_path, len(tables), settings) as cluster:
             banks = [cluster.open_bank(index + 1) for index in range(len(tables))]
             cluster.operate("resume")
             for round_index in range(options.rounds):
-                rounds = join_common_round(banks, pool)
-                trained = train_banks(
-                    rounds[0].model,
-                    tables,
-                    scenario.attack,
-                    rounds[0].l2_bound,
-                    (seed, round_index),
-                )
-                list(pool.map(submit_weights, rounds, trained))
-                end = list(pool.map(proofgate.Round.await_end, rounds))[0]
+                trained = None
+                while True:
+                    rounds = join_common_round(banks, pool)
+                    model, l2_bound = rounds[0].model, rounds[0].l2_bound
+                    trained = trained or train_banks(
+                        model, tables, scenario.attack, l2_bound, (seed, round_index)
+                    )
+                    list(pool.map(submit_weights, rounds, trained))
+                    end = rounds[0].await_end()
+                    if end.abort_reason is None:
+                        break
+                    print(
+                        f"repeating a round; --round-seconds is too small: {end.abort_reason}",
+                        file=sys.stderr,
+                    )
                 yield end.model, end.participant_count
 
 

@@ -9,6 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::{Announcement, BankId, Outcome, Refusal, Role, Submission, state::Phase};
 use proofgate_model::quantize;
+use proofgate_proof::{prepare_prover, prove};
 use proofgate_proto::bank::CurrentRound;
 use zeroize::Zeroizing;
 
@@ -131,6 +132,10 @@ impl Bank {
                     )
                     .await?;
                 self.0.models.begin_round(&announcement, &info.sources);
+                // The prover's tables are built while the caller trains. Later calls find them cached.
+                if let Ok(context) = announcement.statement.to_context() {
+                    tokio::spawn(run_computation(move || prepare_prover(&context.parameters)));
+                }
                 self.0.history.lock().joined = Some((round, deadline));
                 return Ok(Round {
                     announcement,
@@ -350,7 +355,7 @@ impl Bank {
             Update::Quantized(values) => (Zeroizing::new(values), None),
         };
         let bank = self.get_id();
-        let proven = proofgate_proof::prove(&context, bank.0, &values)
+        let proven = prove(&context, bank.0, &values)
             .map_err(|error| Error::Unprovable(error.to_string()))?;
         let submission = Submission::sign(
             &context,
