@@ -1,29 +1,27 @@
-//! The Raft log. Readers use a copy in memory; one thread writes every change to redb, in order,
-//! and commits all that are waiting at once.
+//! The Raft log. Readers use a copy in memory; one thread appends every change to a file, in order,
+//! and commits all that are waiting with one sync.
 
 use std::{collections::BTreeMap, fmt::Debug, io, ops::RangeBounds, path::Path, sync::Arc};
 
+use bytes::Bytes;
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::RwLock;
 use proofgate_core::{Digest, encoding};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Entry, LogId, OpenError, RaftTypes, Vote,
+    record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
-use crate::{failpoint, files::sync_parent};
+use crate::failpoint;
 
-const FILE_NAME: &str = "log.redb";
-const FORMAT_VERSION: u8 = 1;
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const METADATA: TableDefinition<(), &[u8]> = TableDefinition::new("metadata");
-const CACHE_BYTES: usize = 16 << 20;
+const FILE_NAME: &str = "log";
+const FORMAT_VERSION: u8 = 2;
 const QUEUE_CAPACITY: usize = 1_024;
 /// One AppendEntries carries about this many commands at most, which bounds its size.
 const MAX_REPLICATED_COMMANDS: usize = 512;
@@ -43,12 +41,21 @@ struct Log {
     entries: BTreeMap<u64, Entry>,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Change {
     Append(Vec<Entry>),
     SaveVote(Vote),
     /// Removes the entries from this index on.
     Truncate(u64),
-    Purge(LogId),
+    /// Removes the entries up to this one. It holds those that remain, which start a new file.
+    Purge(LogId, Vec<Entry>),
+}
+
+/// One commit: its changes, and the metadata after them.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    metadata: Metadata,
+    changes: Vec<Change>,
 }
 
 struct Write {
@@ -64,21 +71,23 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub(super) fn create(directory: &Path, cluster_id: Digest, raft_id: u64) -> anyhow::Result<()> {
-        let path = directory.join(FILE_NAME);
-        let position = DiskPosition {
-            raft_id,
-            write_count: 0,
-        };
-        let mut metadata = Metadata {
+    pub(super) fn create(directory: &Path, cluster_id: Digest, raft_id: u64) -> io::Result<()> {
+        let metadata = Metadata {
             cluster_id,
-            position,
+            position: DiskPosition {
+                raft_id,
+                write_count: 1,
+            },
             vote: None,
             committed: None,
             last_purged: None,
         };
-        commit_writes(&Database::create(&path)?, &mut metadata, &[])?;
-        Ok(sync_parent(&path)?)
+        let record = Record {
+            metadata,
+            changes: Vec::new(),
+        };
+        let payload = encoding::encode_versioned(FORMAT_VERSION, &record);
+        RecordFile::create(&directory.join(FILE_NAME), &payload).map(drop)
     }
 
     /// Opens the log, and checks that it holds every write that `counter` has counted.
@@ -87,12 +96,9 @@ impl LogStore {
         cluster_id: Digest,
         counter: Arc<WriteCounter>,
     ) -> Result<Self, OpenError> {
-        let database = Database::builder()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .open(directory.join(FILE_NAME))
-            .map_err(classify_error)?;
-        let log = read_log(&database)?;
+        let path = directory.join(FILE_NAME);
+        let (payloads, end_offset) = RecordFile::read_payloads(&path)?;
+        let log = replay_records(&payloads)?;
         let (found, expected) = (
             log.metadata.position,
             DiskPosition {
@@ -112,13 +118,14 @@ impl LogStore {
                 "it is at {found:?}, and the write counter is at {expected:?}"
             )));
         }
+        let file = RecordFile::open_at(&path, end_offset)?;
         // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
         counter.store_count(found.write_count)?;
         let (writes, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let metadata = log.metadata.clone();
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(move || run_writer(&database, metadata, &counter, receiver))?;
+            .spawn(move || run_writer(file, metadata, &counter, receiver))?;
         Ok(Self {
             log: Arc::new(RwLock::new(log)),
             writes,
@@ -154,53 +161,48 @@ impl LogStore {
     }
 }
 
-fn classify_error(error: impl Into<redb::Error>) -> OpenError {
-    match error.into() {
-        redb::Error::Io(error) => error.into(),
-        error @ (redb::Error::Corrupted(_) | redb::Error::TableDoesNotExist(_)) => {
-            OpenError::Unusable(error.to_string())
+fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
+    let (mut metadata, mut entries) = (None, BTreeMap::new());
+    for payload in payloads {
+        let record: Record = encoding::decode_versioned(FORMAT_VERSION, payload)?;
+        metadata = Some(record.metadata);
+        for change in record.changes {
+            match change {
+                // A purge is always the first change in its file.
+                Change::Append(added) | Change::Purge(_, added) => {
+                    entries.extend(added.into_iter().map(|entry| (entry.log_id.index, entry)))
+                }
+                Change::Truncate(first_index) => drop(entries.split_off(&first_index)),
+                Change::SaveVote(_) => {}
+            }
         }
-        error => OpenError::Failed(error.into()),
     }
-}
-
-fn read_log(database: &Database) -> Result<Log, OpenError> {
-    let transaction = database.begin_read().map_err(classify_error)?;
-    let table = transaction.open_table(METADATA).map_err(classify_error)?;
-    let metadata = table.get(()).map_err(classify_error)?;
-    let metadata = metadata.ok_or_else(|| OpenError::Unusable("it has no metadata".into()))?;
-    let mut log = Log {
-        metadata: encoding::decode_versioned(FORMAT_VERSION, metadata.value())?,
-        entries: BTreeMap::new(),
-    };
-    for row in transaction
-        .open_table(ENTRIES)
-        .map_err(classify_error)?
-        .iter()
-        .map_err(classify_error)?
-    {
-        let (index, entry) = row.map_err(classify_error)?;
-        log.entries.insert(
-            index.value(),
-            encoding::decode_versioned(FORMAT_VERSION, entry.value())?,
-        );
-    }
-    Ok(log)
+    let metadata = metadata.ok_or_else(|| OpenError::Unusable("it has no intact record".into()))?;
+    Ok(Log { metadata, entries })
 }
 
 /// Ends at the first failure: after a failed sync, the state of the file is unknown.
 fn run_writer(
-    database: &Database,
-    mut metadata: Metadata,
+    mut file: RecordFile,
+    metadata: Metadata,
     counter: &WriteCounter,
     mut receiver: mpsc::Receiver<Write>,
 ) {
-    let mut writes = Vec::new();
+    let mut record = Record {
+        metadata,
+        changes: Vec::new(),
+    };
+    let (mut writes, mut callbacks) = (Vec::new(), Vec::new());
     while receiver.blocking_recv_many(&mut writes, QUEUE_CAPACITY) > 0 {
-        let result = commit_writes(database, &mut metadata, &writes)
-            .and_then(|()| Ok(counter.store_count(metadata.position.write_count)?));
         for write in writes.drain(..) {
-            (write.on_durable)(
+            record.add_change(write.change, write.committed);
+            callbacks.push(write.on_durable);
+        }
+        let result = record
+            .commit(&mut file)
+            .and_then(|()| counter.store_count(record.metadata.position.write_count));
+        for on_durable in callbacks.drain(..) {
+            on_durable(
                 result
                     .as_ref()
                     .copied()
@@ -213,41 +215,30 @@ fn run_writer(
     }
 }
 
-/// One sync suffices: if redb falls back to the previous commit, the write counter shows it.
-fn commit_writes(
-    database: &Database,
-    metadata: &mut Metadata,
-    writes: &[Write],
-) -> Result<(), redb::Error> {
-    failpoint::check_disk_space("log_write")?;
-    let transaction = database.begin_write()?;
-    let mut table = transaction.open_table(ENTRIES)?;
-    for write in writes {
-        metadata.committed = write.committed;
-        match &write.change {
-            Change::Append(entries) => {
-                for entry in entries {
-                    table.insert(
-                        entry.log_id.index,
-                        encoding::encode_versioned(FORMAT_VERSION, entry).as_slice(),
-                    )?;
-                }
+impl Record {
+    fn add_change(&mut self, change: Change, committed: Option<LogId>) {
+        self.metadata.committed = committed;
+        match change {
+            Change::SaveVote(vote) => self.metadata.vote = Some(vote),
+            Change::Purge(log_id, _) => {
+                self.metadata.last_purged = Some(log_id);
+                self.changes.clear();
             }
-            Change::SaveVote(vote) => metadata.vote = Some(*vote),
-            Change::Truncate(first_index) => table.retain_in(*first_index.., |_, _| false)?,
-            Change::Purge(log_id) => {
-                table.retain_in(..=log_id.index, |_, _| false)?;
-                metadata.last_purged = Some(*log_id);
-            }
+            Change::Append(_) | Change::Truncate(_) => {}
+        }
+        self.changes.push(change);
+    }
+
+    /// Makes the changes durable, and starts the next record.
+    fn commit(&mut self, file: &mut RecordFile) -> io::Result<()> {
+        failpoint::check_disk_space("log_write")?;
+        self.metadata.position.write_count += 1;
+        let payload = encoding::encode_versioned(FORMAT_VERSION, self);
+        match std::mem::take(&mut self.changes).first() {
+            Some(Change::Purge(..)) => file.replace(&payload),
+            _ => file.append(&payload),
         }
     }
-    drop(table);
-    metadata.position.write_count += 1;
-    transaction.open_table(METADATA)?.insert(
-        (),
-        encoding::encode_versioned(FORMAT_VERSION, metadata).as_slice(),
-    )?;
-    Ok(transaction.commit()?)
 }
 
 impl RaftLogReader<RaftTypes> for LogStore {
@@ -354,12 +345,14 @@ impl RaftLogStorage<RaftTypes> for LogStore {
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        {
+        let remaining = {
             let mut log = self.log.write();
             log.entries = log.entries.split_off(&(log_id.index + 1));
             log.metadata.last_purged = Some(log_id);
-        }
+            log.entries.values().cloned().collect()
+        };
         // A purge that a crash undoes is repeated, and a failure surfaces at the next write.
-        self.queue_change(Change::Purge(log_id), drop).await
+        self.queue_change(Change::Purge(log_id, remaining), drop)
+            .await
     }
 }

@@ -4,6 +4,7 @@ mod applied;
 mod disk;
 mod log_store;
 mod network;
+mod record_file;
 mod replica;
 mod snapshot;
 mod state_machine;

@@ -1,15 +1,18 @@
 use std::sync::Arc;
 
 use openraft::{
-    StorageError,
+    RaftLogReader, StorageError,
+    entry::RaftEntry,
+    storage::{RaftLogStorage, RaftLogStorageExt},
     testing::log::{StoreBuilder, Suite},
+    testing::log_id,
 };
 use proofgate_core::{Consortium, Digest};
 use tempfile::TempDir;
 
 use super::{
-    RaftTypes, log_store::LogStore, snapshot::SnapshotStore, state_machine::StateMachine,
-    write_counter::WriteCounter,
+    Entry, RaftTypes, Vote, log_store::LogStore, snapshot::SnapshotStore,
+    state_machine::StateMachine, write_counter::WriteCounter,
 };
 
 struct TemporaryStores;
@@ -36,4 +39,33 @@ impl StoreBuilder<RaftTypes, LogStore, StateMachine, TempDir> for TemporaryStore
 #[tokio::test]
 async fn storage_passes_the_openraft_suite() {
     Suite::test_all(TemporaryStores).await.unwrap();
+}
+
+#[tokio::test]
+async fn reopened_log_has_every_change() {
+    let create_entry = |term, index| Entry::new_blank(log_id::<RaftTypes>(term, 1, index));
+    let (directory, mut log, _) = TemporaryStores.build().await.unwrap();
+    let vote = Vote::new(2, 1);
+    log.blocking_append((0..10).map(|index| create_entry(1, index)))
+        .await
+        .unwrap();
+    log.save_vote(&vote).await.unwrap();
+    log.purge(create_entry(1, 3).log_id).await.unwrap();
+    log.truncate_after(Some(create_entry(1, 6).log_id))
+        .await
+        .unwrap();
+    log.blocking_append([create_entry(2, 7)]).await.unwrap();
+    drop(log);
+
+    let counter = Arc::new(WriteCounter::open(directory.path()).unwrap());
+    let mut log = LogStore::open(directory.path(), Digest::default(), counter).unwrap();
+    let entries = log.try_get_log_entries(..).await.unwrap();
+    let log_ids: Vec<_> = entries.iter().map(|entry| entry.log_id).collect();
+    let expected = [(1, 4), (1, 5), (1, 6), (2, 7)];
+    assert_eq!(
+        log_ids,
+        expected.map(|(term, index)| create_entry(term, index).log_id)
+    );
+    assert_eq!(log.read_vote().await.unwrap(), Some(vote));
+    assert_eq!(log.get_last_purged(), Some(create_entry(1, 3).log_id));
 }

@@ -153,7 +153,7 @@ async fn coordinator_with_a_corrupt_log_rejoins() {
     let honest = round.submit_all().await;
     let victim = cluster.wait_for_leader().await;
     cluster.nodes.kill_node(victim);
-    let path = cluster.get_data_path(victim).join("raft/log.redb");
+    let path = cluster.get_data_path(victim).join("raft/log");
     assert!(corrupt_occurrences(&path, &honest[0].submission.header.statement.proof.0) > 0);
     cluster.start_nodes(&[victim]);
     cluster.wait_for_alarm("disk_replaced", Some(victim)).await;

@@ -1,0 +1,138 @@
+//! An append-only file of checksummed records, each synced before the next is written.
+//!
+//! Reading stops at the first record that is torn or corrupt. The caller's write counter tells
+//! whether that record had been acknowledged.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use proofgate_core::Digest;
+
+use super::write_counter::verify_checksum;
+use crate::files::{sync_parent, write_durably};
+
+/// The file grows by this many zero bytes at a time, so that most syncs write no file metadata.
+const PREALLOCATION_BYTES: usize = 1 << 20;
+
+pub(super) struct RecordFile {
+    path: PathBuf,
+    file: File,
+    end_offset: u64,
+    file_length: u64,
+}
+
+impl RecordFile {
+    /// Creates or replaces the file atomically, with `payload` as its only record.
+    pub fn create(path: &Path, payload: &[u8]) -> io::Result<Self> {
+        let record = encode_record(payload);
+        write_durably(path, &[&record])?;
+        Self::open_at(path, record.len() as u64)
+    }
+
+    /// Returns the payloads of the intact records, and the offset of the end of the last one.
+    pub fn read_payloads(path: &Path) -> io::Result<(Vec<Bytes>, u64)> {
+        let bytes = Bytes::from(fs::read(path)?);
+        let (mut payloads, mut unread) = (Vec::new(), &bytes[..]);
+        while let Some((payload, rest)) = split_record(unread) {
+            payloads.push(bytes.slice_ref(payload));
+            unread = rest;
+        }
+        Ok((payloads, (bytes.len() - unread.len()) as u64))
+    }
+
+    /// Opens the file for appending at `end_offset`, and makes the records before it durable.
+    pub fn open_at(path: &Path, end_offset: u64) -> io::Result<Self> {
+        let file = File::options().write(true).open(path)?;
+        file.set_len(end_offset)?;
+        file.sync_data()?;
+        sync_parent(path)?;
+        Ok(Self {
+            path: path.to_owned(),
+            file,
+            end_offset,
+            file_length: end_offset,
+        })
+    }
+
+    /// Replaces every record with `payload`, atomically and durably.
+    pub fn replace(&mut self, payload: &[u8]) -> io::Result<()> {
+        *self = Self::create(&self.path, payload)?;
+        Ok(())
+    }
+
+    /// Appends `payload` durably.
+    pub fn append(&mut self, payload: &[u8]) -> io::Result<()> {
+        let mut record = encode_record(payload);
+        let end_offset = self.end_offset + record.len() as u64;
+        if end_offset > self.file_length {
+            record.resize(record.len() + PREALLOCATION_BYTES, 0);
+            self.file_length = end_offset + PREALLOCATION_BYTES as u64;
+        }
+        self.file.write_all_at(&record, self.end_offset)?;
+        self.end_offset = end_offset;
+        self.file.sync_data()
+    }
+}
+
+/// A record is the length of its other two parts, the checksum of the payload, and the payload.
+fn encode_record(payload: &[u8]) -> Vec<u8> {
+    let checksum = Digest::compute(payload).0;
+    let length = (checksum.len() + payload.len()) as u64;
+    [&length.to_le_bytes()[..], &checksum, payload].concat()
+}
+
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (record, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    Some((verify_checksum(record).ok()?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_at_any_offset_ends_the_file_before_that_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log");
+        let payloads: [&[u8]; 3] = [b"first", b"second", b"third"];
+        let mut file = RecordFile::create(&path, payloads[0]).unwrap();
+        let mut end_offsets = vec![file.end_offset];
+        for payload in &payloads[1..] {
+            file.append(payload).unwrap();
+            end_offsets.push(file.end_offset);
+        }
+        assert_eq!(RecordFile::read_payloads(&path).unwrap().0, payloads);
+        let intact = fs::read(&path).unwrap()[..file.end_offset as usize + 64].to_vec();
+        for offset in 0..file.end_offset as usize {
+            let mut flipped = intact.clone();
+            flipped[offset] ^= 0x80;
+            let intact_count = end_offsets.partition_point(|&end| end <= offset as u64);
+            for damaged in [&flipped, &intact[..offset]] {
+                fs::write(&path, damaged).unwrap();
+                let (found, _) = RecordFile::read_payloads(&path).unwrap();
+                assert_eq!(found, payloads[..intact_count], "offset {offset}");
+            }
+        }
+    }
+
+    #[test]
+    fn records_after_a_damaged_one_do_not_reappear() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log");
+        let mut file = RecordFile::create(&path, b"first").unwrap();
+        file.append(b"stale").unwrap();
+        file.file.write_all_at(b"?", file.end_offset - 1).unwrap();
+        file.append(b"later").unwrap();
+        let (_, end_offset) = RecordFile::read_payloads(&path).unwrap();
+        let mut file = RecordFile::open_at(&path, end_offset).unwrap();
+        file.append(b"fresh").unwrap();
+        let (found, _) = RecordFile::read_payloads(&path).unwrap();
+        assert_eq!(found, [&b"first"[..], b"fresh"]);
+    }
+}
