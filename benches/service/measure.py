@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Simulates workloads, and prints one line of figures for each round.
+
+p50, p99 and max are the receipt latencies of honest banks. rate is the receipts per second from
+the 10th to the 90th percentile of the receipt times. cpu is the service's, then the verifiers' part.
+"""
+
+import argparse
+import json
+import math
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from history import RoundTimes, read_rounds
+
+PINNING_INTERVAL_S = 1.0
+
+
+def get_percentile(values: list[float], percent: int) -> float:
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
+
+
+def pin_verifiers(simulator_pid: int, cores: set[int]) -> None:
+    """Confines every thread of the simulator's verifiers to `cores`."""
+    for children in Path(f"/proc/{simulator_pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for pid in children.read_text().split():
+                if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2] == ["verifier"]:
+                    for thread in Path(f"/proc/{pid}/task").iterdir():
+                        os.sched_setaffinity(int(thread.name), cores)
+
+
+def run_simulation(command: list[str | Path], verifier_core_count: int | None) -> None:
+    """Runs `command`. With `verifier_core_count`, the verifiers get that many cores of their own."""
+    cores = sorted(os.sched_getaffinity(0))
+    verifier_cores = set(cores[: verifier_core_count or 0])
+    other_cores = ",".join(str(core) for core in cores if core not in verifier_cores)
+    simulator = subprocess.Popen(["taskset", "-c", other_cores, *command], stdout=sys.stderr)
+    while verifier_cores and simulator.poll() is None:
+        pin_verifiers(simulator.pid, verifier_cores)
+        time.sleep(PINNING_INTERVAL_S)
+    simulator.wait()
+
+
+def format_round(figures: dict[str, Any], usage: dict[str, Any], times: RoundTimes) -> str:
+    latencies_ms = [latency_s * 1e3 for _, latency_s in times.list_latencies()]
+    p50, p99, maximum = (get_percentile(latencies_ms, percent) for percent in (50, 99, 100))
+    receipts = list(times.receipts.values())
+    rate = 0.8 * len(receipts) / (get_percentile(receipts, 90) - get_percentile(receipts, 10))
+    verifier_cpu_s = sum(node["cpu_s"] for name, node in usage.items() if "verifier" in name)
+    written_bytes = sum(node["disk_written_bytes"] for node in usage.values())
+    return (
+        f"p50 {p50:.1f} p99 {p99:.1f} max {maximum:.0f} "
+        f"turnaround {(figures['turnaround_s'] or math.inf) * 1e3:.0f} ms; rate {rate:.0f}/s; "
+        f"cpu {figures['service_cpu_s']:.1f} {verifier_cpu_s:.1f} s; "
+        f"rss {figures['service_peak_rss_bytes'] / 1e6:.0f} written {written_bytes / 1e6:.0f} MB"
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", type=Path, nargs="+")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/proofgate"))
+    parser.add_argument("--verifier-cores", type=int, help="the cores that only verifiers use")
+    arguments = parser.parse_args()
+    exit_code = 0
+    for workload in arguments.workloads:
+        with tempfile.TemporaryDirectory() as directory:
+            report_path, history_path = Path(directory, "report"), Path(directory, "history")
+            outputs: list[str | Path] = ["--report", report_path, "--history", history_path]
+            command = [arguments.binary.resolve(), "simulate", workload, *outputs]
+            run_simulation(command, arguments.verifier_cores)
+            report, rounds = json.loads(report_path.read_text()), read_rounds(history_path)
+        for figures in report["rounds"]:
+            number = figures["round"]
+            line = format_round(figures, report["node_usage"][str(number)], rounds[number])
+            print(f"{workload.stem} {number}: {line}", flush=True)
+        if problems := report["invalid_reasons"] + report["violations"]:
+            print(f"{workload.stem} FAILED: {problems[0]}", flush=True)
+            exit_code = 1
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())
