@@ -16,8 +16,10 @@ use proofgate_core::Digest;
 use super::write_counter::verify_checksum;
 use crate::files::{sync_parent, write_durably};
 
-/// The file grows by this many zero bytes at a time, so that most syncs write no file metadata.
-const PREALLOCATION_BYTES: usize = 1 << 20;
+/// The file grows by this many pages of zeros at a time, so that most syncs write no file metadata.
+/// Each page has its own write: after one large write, Linux caches and dirties them as one folio.
+const PREALLOCATED_PAGE_COUNT: usize = 64;
+const PAGE_BYTES: usize = 4_096;
 
 pub(super) struct RecordFile {
     path: PathBuf,
@@ -67,14 +69,16 @@ impl RecordFile {
 
     /// Appends `payload` durably.
     pub fn append(&mut self, payload: &[u8]) -> io::Result<()> {
-        let mut record = encode_record(payload);
-        let end_offset = self.end_offset + record.len() as u64;
-        if end_offset > self.file_length {
-            record.resize(record.len() + PREALLOCATION_BYTES, 0);
-            self.file_length = end_offset + PREALLOCATION_BYTES as u64;
-        }
+        let record = encode_record(payload);
         self.file.write_all_at(&record, self.end_offset)?;
-        self.end_offset = end_offset;
+        self.end_offset += record.len() as u64;
+        if self.end_offset > self.file_length {
+            self.file_length = self.end_offset;
+            for _ in 0..PREALLOCATED_PAGE_COUNT {
+                self.file.write_all_at(&[0; PAGE_BYTES], self.file_length)?;
+                self.file_length += PAGE_BYTES as u64;
+            }
+        }
         self.file.sync_data()
     }
 }
