@@ -46,6 +46,8 @@ pub struct LeaseQueue {
     positions: HashMap<SubmissionId, u64>,
     next_position: u64,
     incarnations: HashMap<Principal, u64>,
+    /// Until a verifier restarts, no job is suspect, and a lease need not look at every job.
+    has_seen_restart: bool,
 }
 
 #[derive(Debug)]
@@ -110,6 +112,7 @@ impl LeaseQueue {
             positions: HashMap::new(),
             next_position: 0,
             incarnations: HashMap::new(),
+            has_seen_restart: false,
         }
     }
 
@@ -152,6 +155,7 @@ impl LeaseQueue {
         if previous.is_none_or(|incarnation| incarnation == verifier.incarnation) {
             return Vec::new();
         }
+        self.has_seen_restart = true;
         let mut unverifiable = Vec::new();
         for job in self.jobs.values_mut() {
             for lease in job
@@ -187,7 +191,7 @@ impl LeaseQueue {
         expiry: Duration,
     ) -> Vec<(SubmissionId, usize)> {
         let mut is_solo = false;
-        let has_suspect = self.jobs.values().any(Job::is_suspect);
+        let has_suspect = self.has_seen_restart && self.jobs.values().any(Job::is_suspect);
         if has_suspect {
             let held = || {
                 self.jobs
