@@ -137,7 +137,8 @@ fn is_reason_true(
         "model_mismatch" => behavior == StaleModel,
         "replayed" => behavior == Replay,
         "update_mismatch" => behavior == SwappedUpdate,
-        "mask_mismatch" => behavior == WrongMask,
+        // Only a key holder can check the tags of the mask claims, which are part of the proof.
+        "mask_mismatch" => matches!(behavior, WrongMask | CorruptProof),
         "malformed" => behavior == CorruptProof,
         "invalid_proof" => {
             attempt.is_out_of_bounds
