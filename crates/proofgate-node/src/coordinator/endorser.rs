@@ -25,7 +25,7 @@ impl Coordinator {
                 (!unsigned.is_empty()).then_some(unsigned)
             };
             tokio::select! {
-                unsigned = self.applied.wait_for(find_unproposed) => {
+                unsigned = self.applied.wait_for(find_unproposed), if crate::on('e') || proposals.is_empty() => {
                     proposed.extend(unsigned.iter().map(|(subject, _)| *subject));
                     proposals.push(self.propose_signatures(unsigned));
                 }
