@@ -226,7 +226,6 @@ impl Verifier {
             released: Vec::new(),
         };
         let (mut ids, mut inputs) = (Vec::new(), Vec::new());
-work.proofs.iter().for_each(|p| crate::tr(5,p.0.statement.bank.0));
         for (header, fetched) in &work.proofs {
             let id = header.statement.compute_id();
             let opened = fetched.as_ref().and_then(|fetched| {

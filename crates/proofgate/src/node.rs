@@ -64,7 +64,7 @@ impl NodeCommand {
             Self::Verifier {
                 options,
                 stand_in: false,
-            } => if std::env::var("X").unwrap_or_default().contains('v') { crate::runtime::run_single_threaded(proofgate_node::run_verifier(&options.config)) } else { run_multi_threaded(proofgate_node::run_verifier(&options.config)) },
+            } => run_multi_threaded(proofgate_node::run_verifier(&options.config)),
             Self::Verifier {
                 options,
                 stand_in: true,

@@ -1,9 +1,8 @@
 //! Signs the statements that this coordinator has applied.
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use ed25519_dalek::Signer;
-use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Digest, RoundResult,
     state::{ClusterState, Command, Subject},
@@ -16,45 +15,29 @@ use crate::failpoint;
 impl Coordinator {
     pub(super) async fn endorse_statements(self: Arc<Self>) -> Infallible {
         let mut attestations = self.attestation.subscribe();
-        // New statements are signed while the proposals of earlier ones are still in flight.
-        let (mut proposals, mut proposed) = (FuturesUnordered::new(), HashSet::new());
         loop {
-            let find_unproposed = |state: &ClusterState| {
-                let mut unsigned = self.list_signable(state);
-                unsigned.retain(|(subject, _)| !proposed.contains(subject));
-                (!unsigned.is_empty()).then_some(unsigned)
+            let unsigned = tokio::select! {
+                unsigned = self.applied.wait_for(|state| Some(self.list_signable(state)).filter(|unsigned| !unsigned.is_empty())) => unsigned,
+                _ = attestations.changed() => continue,
             };
-            tokio::select! {
-                unsigned = self.applied.wait_for(find_unproposed), if crate::on('e') || proposals.is_empty() => {
-                    proposed.extend(unsigned.iter().map(|(subject, _)| *subject));
-                    proposals.push(self.propose_signatures(unsigned));
-                }
-                Some(subjects) = proposals.next() => {
-                    for subject in subjects {
-                        proposed.remove(&subject);
-                    }
-                }
-                _ = attestations.changed() => {}
+            let signing_key = self.node.identity.signing_key();
+            let signatures = unsigned
+                .into_iter()
+                .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
+                .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
+                .collect();
+            if self
+                .replica
+                .propose(Command::Endorse {
+                    coordinator: self.id,
+                    signatures,
+                })
+                .await
+                .is_err()
+            {
+                sleep(RETRY_DELAY).await;
             }
         }
-    }
-
-    /// Signs and proposes `unsigned`, and returns its subjects once they may be proposed again.
-    async fn propose_signatures(&self, unsigned: Vec<(Subject, Digest)>) -> Vec<Subject> {
-        let signing_key = self.node.identity.signing_key();
-        let signatures = unsigned
-            .iter()
-            .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
-            .map(|(subject, digest)| (*subject, signing_key.sign(&digest.0)))
-            .collect();
-        let command = Command::Endorse {
-            coordinator: self.id,
-            signatures,
-        };
-        if self.replica.propose(command).await.is_err() {
-            sleep(RETRY_DELAY).await;
-        }
-        unsigned.into_iter().map(|(subject, _)| subject).collect()
     }
 
     /// A published model is signed only if this coordinator's own audit and server step gave the same result.

@@ -106,7 +106,6 @@ pub(super) async fn handle_submit(
         let progress = coordinator.get_progress(round, id)?;
         if !matches!(progress, Progress::Pending) || timeout_at(wait_end, changed).await.is_err() {
             coordinator.node.monitor.metrics.record_progress(&progress);
-if matches!(progress, Progress::Decided(_)) { crate::tr(9,id.bank.0); }
             return Ok(progress);
         }
     }
@@ -177,7 +176,6 @@ impl Coordinator {
             None => state.check_header(&header).map(|_| false),
         };
         failpoint::trigger("header_received");
-crate::tr(0,id.bank.0);
         let logged = self
             .log_command(
                 is_logged,
@@ -188,7 +186,6 @@ crate::tr(0,id.bank.0);
             )
             .await?;
         failpoint::trigger("header_logged");
-crate::tr(1,id.bank.0);
         self.intake.observe_delay(start, SLOW_HEADER);
         Ok(logged)
     }

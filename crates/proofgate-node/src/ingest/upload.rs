@@ -73,11 +73,9 @@ pub(super) async fn handle_upload(
             return Err(ingest.report_mismatch(&header, refusal).await);
         }
         failpoint::wait_while_armed("body_received").await;
-crate::tr(2,header.bank.0);
         let holders = ingest.store_copies(&bodies, &header, body, &[]).await?;
         drop((reservation, slot));
         failpoint::trigger("body_stored");
-crate::tr(3,header.bank.0);
         let log_index = ingest
             .report_body(
                 header.round,
@@ -120,7 +118,6 @@ pub(super) async fn handle_replica(
 }
 
 async fn check_body(bodies: &RoundBodies, header: &Header, body: &Bytes) -> Result<(), Refusal> {
-    if crate::on('i') { return header.open_body(&bodies.context.parameters, body).map(drop); }
     let (parameters, header, body) = (bodies.context.parameters, header.clone(), body.clone());
     run_blocking(move || header.open_body(&parameters, &body).map(drop)).await
 }

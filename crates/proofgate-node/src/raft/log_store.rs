@@ -198,11 +198,9 @@ fn run_writer(
             record.add_change(write.change, write.committed);
             callbacks.push(write.on_durable);
         }
-static N: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0); let n = N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) + (std::process::id() << 20); crate::tr(20,n);
         let result = record
             .commit(&mut file)
             .and_then(|()| counter.store_count(record.metadata.position.write_count));
-crate::tr(21,n);
         for on_durable in callbacks.drain(..) {
             on_durable(
                 result

@@ -51,15 +51,6 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub async fn start(node: &Arc<Node>) -> anyhow::Result<Arc<Self>> {
-        if !crate::on('r') { return Self::start2(node).await; }
-        let rt = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let node = node.clone();
-        let t = rt.spawn(async move { Self::start2(&node).await });
-        std::thread::spawn(move || rt.block_on(std::future::pending::<()>()));
-        t.await?
-    }
-    async fn start2(node: &Arc<Node>) -> anyhow::Result<Arc<Self>> {
-        let client = if crate::on('r') { Client::new(&node.identity, node.config.proxy.as_deref()) } else { node.client.clone() };
         let disk = open_checked_disk(node).await?;
         let (applied, counts) = (
             disk.state_machine.applied.clone(),
@@ -67,7 +58,7 @@ impl Replica {
         );
         let is_founding_voter = disk.is_founding_voter();
         let network = Network {
-            client: client.clone(),
+            client: node.client.clone(),
             counts: counts.clone(),
         };
         let config = Arc::new(create_config(node.config.election_timeout).validate()?);
@@ -94,11 +85,11 @@ impl Replica {
         }
         let forwarder = Arc::new(Forwarder {
             raft: raft.clone(),
-            client: client.clone(),
+            client: node.client.clone(),
             applied: applied.clone(),
         });
         let read_forwarder = forwarder.clone();
-        let proposals = Batcher::start(MAX_BATCH_COMMANDS, if crate::on('c') {16} else {CONCURRENT_BATCHES}, move |commands| {
+        let proposals = Batcher::start(MAX_BATCH_COMMANDS, CONCURRENT_BATCHES, move |commands| {
             forwarder
                 .clone()
                 .run_on_leader(Propose(commands), |raft, Propose(commands)| {
@@ -367,7 +358,7 @@ fn create_config(election_timeout: Duration) -> Config {
         heartbeat_interval: election_timeout_ms / 6,
         election_timeout_min: election_timeout_ms * 2 / 3,
         election_timeout_max: election_timeout_ms,
-        enable_pre_vote: Some(true), broadcast_submitted_on_append: Some(crate::on('b')),
+        enable_pre_vote: Some(true),
         install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(*SNAPSHOT_ENTRIES.end()),
         replication_lag_threshold: *SNAPSHOT_ENTRIES.end(),

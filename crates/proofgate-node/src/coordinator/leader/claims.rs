@@ -103,11 +103,9 @@ impl Leader {
             );
         }
         failpoint::trigger("claims_checked");
-let bs: Vec<_> = decisions.iter().map(|d| d.get_submission().bank.0).collect(); bs.iter().for_each(|b| crate::tr(7,*b));
         self.commit_persistently(number, RoundCommand::Decide(decisions))
             .await;
         failpoint::trigger("decisions_logged");
-bs.iter().for_each(|b| crate::tr(8,*b));
     }
 
     /// Returns, for each agreement, whether it has a claim for `subset` that matches.

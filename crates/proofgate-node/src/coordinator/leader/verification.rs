@@ -151,7 +151,6 @@ impl Leader {
                 Some(first_holder) => {
                     holders.rotate_left(first_holder);
                     lease.submissions.push((attempt.header.clone(), holders));
-crate::tr(4,id.bank.0);
                 }
                 None => queue.release(verifier.node, id, now),
             }
@@ -219,7 +218,6 @@ pub(super) async fn handle_verdicts(
             verification.work_added.notify_waiters();
         }
         if let Some(agreement) = recorded.agreement {
-crate::tr(6,bank.0);
             _ = verification.agreements.send((*number, agreement));
         }
     }
