@@ -26,7 +26,27 @@ impl FileError {
 /// Reads and parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    toml::from_str(&text).map_err(|error| FileError::new(path, error))
+    toml::from_str(&text).map_err(|error| FileError::new(path, describe_toml_error(&text, &error)))
+}
+
+/// Names the line and its key, but not its value: a key file that is named by mistake stays out of the logs.
+fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
+    let Some(span) = error.span().filter(|span| span.end > 0) else {
+        return error.message().to_owned();
+    };
+    let line_index = text
+        .bytes()
+        .take(span.start)
+        .filter(|&byte| byte == b'\n')
+        .count();
+    let assignment = text
+        .lines()
+        .nth(line_index)
+        .and_then(|line| line.split_once('='));
+    let key = assignment.map_or(String::new(), |(key, _)| {
+        format!(" ({})", key.trim().escape_debug())
+    });
+    format!("line {}{key}: {}", line_index + 1, error.message())
 }
 
 /// Reads and validates a `consortium.toml`.

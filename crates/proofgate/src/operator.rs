@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, CoordinatorId, Digest, Principal, PublicKey, Role,
+    BankId, CoordinatorId, Digest, Principal, PublicKey, Role, RoundSettings,
     state::{Operation, OperationRecord, Roster},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -75,7 +75,7 @@ struct LoadModelOptions {
 /// The commands that map to one [`Operation`].
 #[derive(Subcommand)]
 enum Action {
-    /// Replace all settings, from the next round on. A missing key takes its default
+    /// Change settings, from the next round on. A missing key keeps its value; a [training] table replaces the whole table
     Configure {
         /// A TOML file, such as the output of `settings`
         settings: PathBuf,
@@ -138,7 +138,7 @@ impl OperatorOptions {
         match self.command {
             OperatorCommand::LoadModel(options) => options.load_model(&operator).await,
             OperatorCommand::Action(action) => {
-                let operation = action.into_operation()?;
+                let operation = action.into_operation(&operator).await?;
                 operator.operate(operation.clone()).await?;
                 match operation {
                     Operation::Enroll(banks) => {
@@ -200,9 +200,11 @@ impl LoadModelOptions {
 }
 
 impl Action {
-    fn into_operation(self) -> anyhow::Result<Operation> {
+    async fn into_operation(self, operator: &Operator) -> anyhow::Result<Operation> {
         Ok(match self {
-            Self::Configure { settings } => Operation::Configure(read_toml(&settings)?),
+            Self::Configure { settings } => {
+                Operation::Configure(merge_settings(operator, &settings).await?)
+            }
             Self::Enroll { certificates } => {
                 let paths = expand_directories(&certificates, "crt")?;
                 Operation::Enroll(
@@ -235,6 +237,18 @@ impl Action {
             Self::Abort { round, reason } => Operation::Abort { round, reason },
         })
     }
+}
+
+/// Returns the current settings with the keys of the file at `path` replaced. Falling back to
+/// defaults instead could shorten the retention or loosen the bounds unnoticed.
+async fn merge_settings(operator: &Operator, path: &Path) -> anyhow::Result<RoundSettings> {
+    // Only parsing the file itself gives errors with line numbers.
+    read_toml::<RoundSettings>(path)?;
+    let changes: toml::Table = read_toml(path)?;
+    ensure!(!changes.is_empty(), "{} has no setting", path.display());
+    let mut settings = toml::Table::try_from(operator.get_administration().await?.settings)?;
+    settings.extend(changes);
+    Ok(settings.try_into()?)
 }
 
 fn read_bank_key(certificate: &Path) -> anyhow::Result<(BankId, PublicKey)> {

@@ -200,6 +200,11 @@ async fn invalid_models_and_settings_are_refused() {
             "duration = '0s'",
             "duration is 0ns; expected 100ms to 7 days",
         ),
+        (
+            "\nduration = 5",
+            "invalid.toml: line 2 (duration): invalid type: integer `5`, expected a duration",
+        ),
+        ("", "invalid.toml has no setting"),
         ("[training]\nl2_bound = nan", "l2_bound"),
     ] {
         shell.write_file("invalid.toml", settings);
@@ -215,5 +220,13 @@ async fn invalid_models_and_settings_are_refused() {
         "\u{feff}duration = \"7m\"\r\nmin_participants = 3\r\n",
     );
     cluster.run_operator("configure windows.toml");
-    assert_contains(&cluster.run_operator("settings"), "duration = \"7m\"");
+    let expected = RoundSettings {
+        duration: std::time::Duration::from_secs(420),
+        min_participants: 3,
+        ..create_settings()
+    };
+    assert_eq!(
+        toml::from_str::<RoundSettings>(&cluster.run_operator("settings")).unwrap(),
+        expected
+    );
 }
