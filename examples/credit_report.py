@@ -62,7 +62,7 @@ def print_results(results: dict[str, list[Result]]) -> None:
 
 
 def plot_results(results: dict[str, list[Result]], path: Path) -> None:
-    figure = Figure(figsize=(10, 4), layout="constrained")
+    figure = Figure(figsize=(10, 5), layout="constrained")
     honest_axes, attack_axes = figure.subplots(1, 2, sharey=True)
     for index, (name, runs) in enumerate(results.items()):
         scenario = SCENARIOS[name]
@@ -81,6 +81,6 @@ def plot_results(results: dict[str, list[Result]], path: Path) -> None:
     for axes, title in [(honest_axes, "All banks honest"), (attack_axes, "10% of banks attack")]:
         axes.set(title=title, xlabel="Round")
         axes.grid(alpha=0.3)
-        axes.legend(loc="center right", bbox_to_anchor=(1, 0.45), fontsize=9)
+        axes.legend(loc="upper center", bbox_to_anchor=(0.5, -0.15), ncols=2, fontsize=9)
     honest_axes.set_ylabel("Held-out ROC-AUC")
     figure.savefig(path, dpi=110)
