@@ -1,7 +1,8 @@
 //! What the recorded faults prove about the service's availability.
 //!
-//! A fault's times are approximate, so there are two estimates. Safety checks use the intervals in which a coordinator
-//! was *certainly* down. Liveness checks use the intervals in which the service was *possibly* unavailable.
+//! A fault's times are approximate, so there are three estimates. Safety checks use the intervals in which a coordinator
+//! was *certainly* down. A stall is excused while the service was *possibly* unavailable, recovery time included. An
+//! excluded bank is excused only while the faults *held* a majority down.
 
 use std::collections::BTreeSet;
 
@@ -33,6 +34,8 @@ pub(crate) struct Availability {
     possible: Vec<Downtime>,
     /// The intervals in which the service was possibly unavailable.
     outages: Vec<(f64, f64)>,
+    /// The intervals in which the faults held a majority down, without the time to recover from them.
+    majority_losses: Vec<(f64, f64)>,
 }
 
 impl Availability {
@@ -45,6 +48,16 @@ impl Availability {
         let mut certain = recorded.clone();
         certain.retain(|downtime| downtime.action != FaultAction::Degrade);
         extend_fatal_disk_losses(&mut certain, majority);
+
+        let mut held = recorded.clone();
+        for downtime in &mut held {
+            downtime.start_s -= uncertainty_s;
+            // Without its disk, a coordinator is down until it has rejoined, which no client sees.
+            if downtime.is_disk_lost() {
+                downtime.end_s += run.tolerances.recovery_s;
+            }
+        }
+        let mut majority_losses = find_outages(majority, &held);
 
         let mut possible = recorded;
         for downtime in &mut possible {
@@ -66,6 +79,7 @@ impl Availability {
         let mut outages = find_outages(majority, &possible);
         if run.has_unlisted_outages {
             outages.push((f64::NEG_INFINITY, f64::INFINITY));
+            majority_losses.push((f64::NEG_INFINITY, f64::INFINITY));
         }
         Self {
             majority,
@@ -73,6 +87,7 @@ impl Availability {
             certain,
             possible,
             outages,
+            majority_losses,
         }
     }
 
@@ -87,9 +102,12 @@ impl Availability {
 
     /// Whether the service was possibly unavailable at some time in the interval.
     pub fn has_outage(&self, start_s: f64, end_s: f64) -> bool {
-        self.outages
-            .iter()
-            .any(|outage| outage.0 <= end_s && start_s <= outage.1)
+        has_overlap(&self.outages, start_s, end_s)
+    }
+
+    /// Whether the faults held a majority down at some time in the interval.
+    pub fn has_majority_loss(&self, start_s: f64, end_s: f64) -> bool {
+        has_overlap(&self.majority_losses, start_s, end_s)
     }
 
     /// Whether enough nodes failed in the interval to make every copy of a body unreachable.
@@ -101,6 +119,12 @@ impl Availability {
         self.has_outage(start_s, end_s)
             || count_nodes(overlapping, can_hold_bodies) >= self.majority
     }
+}
+
+fn has_overlap(intervals: &[(f64, f64)], start_s: f64, end_s: f64) -> bool {
+    intervals
+        .iter()
+        .any(|interval| interval.0 <= end_s && start_s <= interval.1)
 }
 
 fn is_coordinator(node: &Node) -> bool {

@@ -108,9 +108,9 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Whether an outage overlaps the time in which `attempt` waited for its first answer.
+    /// Whether a majority was down at some time while `attempt` waited for its first answer.
     pub fn is_disrupted(&self, attempt: &Attempt) -> bool {
-        self.availability.has_outage(
+        self.availability.has_majority_loss(
             attempt.sent_s,
             attempt.get_answer_time().unwrap_or(self.end_s),
         )

@@ -332,6 +332,23 @@ fn detects_an_excluded_honest_bank() {
 }
 
 #[test]
+fn detects_an_exclusion_while_a_majority_is_up_after_earlier_faults() {
+    use FaultAction::*;
+    let fault_lists: [&[(FaultAction, &[u32], f64)]; 3] = [
+        &[(Kill, &[0, 1], 208.0)],
+        &[(Kill, &[0], 208.0), (Pause, &[1], 213.0)],
+        &[(Wipe, &[0], 120.0), (Wipe, &[1], 125.0)],
+    ];
+    for faults in fault_lists {
+        let mut fixture = create_history_with_refusal("late");
+        for &(action, coordinators, start_s) in faults {
+            fixture.record_fault(action, coordinators, start_s, Some(start_s + 1.0));
+        }
+        fixture.assert_violations(&[RightRefusalReason, HonestBanksIncluded]);
+    }
+}
+
+#[test]
 fn detects_two_acceptances_of_an_equivocator() {
     let mut fixture = Fixture::new(&[&HONEST]);
     fixture.run_round(&ALL_BEHAVIORS, |updates| {
