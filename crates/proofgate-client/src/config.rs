@@ -50,13 +50,13 @@ pub enum ModelDelivery {
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
     /// The longest time without a valid answer from any node.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "proofgate_core::duration")]
     pub request: Duration,
     /// The longest time from sending a submission to its outcome.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "proofgate_core::duration")]
     pub submission: Duration,
     /// The longest wait for a round to open or to end; unlimited by default.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "proofgate_core::duration::optional")]
     pub round: Option<Duration>,
 }
 

@@ -2,6 +2,7 @@
 
 mod committee;
 pub mod decision;
+pub mod duration;
 pub mod encoding;
 mod ids;
 mod receipt;

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 pub struct RoundSettings {
     /// The time from a round's opening to its scheduled deadline.
-    #[serde(with = "duration_format")]
+    #[serde(with = "crate::duration")]
     pub duration: Duration,
     /// The least time that remains before the deadline after a leader change or an overload.
-    #[serde(with = "duration_format")]
+    #[serde(with = "crate::duration")]
     pub recovery_window: Duration,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked.
     pub min_participants: u32,
@@ -68,29 +68,5 @@ impl RoundSettings {
             }
         }
         Ok(())
-    }
-}
-
-/// Text such as `10m` in TOML and JSON, and two integers in the binary encoding, so that decoding
-/// a request or a log entry runs no text parser.
-mod duration_format {
-    use std::time::Duration;
-
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(value: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            humantime_serde::serialize(value, serializer)
-        } else {
-            value.serialize(serializer)
-        }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
-        if deserializer.is_human_readable() {
-            humantime_serde::deserialize(deserializer)
-        } else {
-            Duration::deserialize(deserializer)
-        }
     }
 }

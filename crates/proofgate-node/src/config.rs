@@ -38,7 +38,7 @@ pub struct NodeConfig {
     /// The memory, in MiB, for bodies that an ingest role is receiving from banks.
     pub upload_memory_mib: u32,
     /// The time without a leader's message after which a coordinator may start an election.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "proofgate_core::duration")]
     pub election_timeout: Duration,
     /// The limits on each bank.
     pub bank_limits: BankLimits,

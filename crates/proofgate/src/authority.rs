@@ -40,7 +40,7 @@ pub struct SignOptions {
     #[arg(long, value_parser = build_role_parser())]
     role: Role,
     /// The time until the certificates expire
-    #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "365d", value_parser = proofgate_core::duration::parse_duration)]
     validity: Duration,
     /// Receives one certificate per request, such as bank-17.crt
     #[arg(long, value_name = "DIRECTORY")]

@@ -15,7 +15,7 @@ pub struct ClientOptions {
     #[arg(long, global = true, env = "PROOFGATE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The longest time without an answer from any node [default: the file's timeouts.request, or 30s]
-    #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = proofgate_core::duration::parse_duration)]
     timeout: Option<Duration>,
 }
 

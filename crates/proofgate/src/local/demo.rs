@@ -18,7 +18,7 @@ pub struct DemoOptions {
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
     rounds: u32,
     /// The time from a round's opening to its deadline
-    #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "6s", value_parser = proofgate_core::duration::parse_duration)]
     round_duration: Duration,
 }
 

@@ -33,7 +33,7 @@ struct RunOptions {
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
     /// Stop if the cluster does not answer, or a round is overdue, for this long
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5m", value_parser = proofgate_core::duration::parse_duration)]
     timeout: Duration,
 }
 
@@ -90,7 +90,7 @@ pub struct LoadOptions {
     #[arg(long)]
     download_model: bool,
     /// The time from the last round to asking for every answer again
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5s", value_parser = proofgate_core::duration::parse_duration)]
     recheck_delay: Duration,
     /// Report progress on stdout, and wait for a line on stdin before the end
     #[arg(long, hide = true)]
@@ -175,10 +175,10 @@ pub struct RunRoundsOptions {
     #[command(flatten)]
     run: RunOptions,
     /// The time from configuring the cluster to opening the first round, in which every `load` must have started
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = proofgate_core::duration::parse_duration)]
     start_delay: Duration,
     /// The largest difference between the clocks of the machines that record histories
-    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "50ms", value_parser = proofgate_core::duration::parse_duration)]
     clock_skew: Duration,
     /// Faults that no history lists may take a majority of coordinators down, which excuses excluded banks
     #[arg(long)]
