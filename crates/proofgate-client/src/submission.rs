@@ -15,6 +15,9 @@ use crate::{
     run_blocking, storage,
 };
 
+/// While all targets of an upload are stalled, the coordinators are asked for others this often.
+const TARGET_UPDATE_DELAY: Duration = Duration::from_millis(500);
+
 /// Deviations from the ordinary way to send a submission, for tests and simulations.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendOptions {
@@ -180,7 +183,19 @@ impl Session {
         }
         uploads.attempt_count += 1;
         let body = outgoing.body.clone().load_bytes().await?;
-        match Box::pin(self.upload_body(&outgoing.header.statement, body, targets, duration)).await
+        let list_targets = || async {
+            tokio::time::sleep(TARGET_UPDATE_DELAY).await;
+            match self
+                .call_submit(outgoing, None, 0, Schedule::IMMEDIATE)
+                .await
+            {
+                Ok(Progress::NeedsBody(targets)) => targets,
+                _ => Vec::new(),
+            }
+        };
+        let header = &outgoing.header.statement;
+        match Box::pin(self.upload_with_updates(header, body, targets, duration, list_targets))
+            .await
         {
             Ok(uploaded) => uploads.log_index = uploaded.log_index,
             Err(status) => self.record_cause(format!("the upload failed: {}", status.message())),

@@ -1,6 +1,7 @@
 //! Uploads a body, and hedges to another node when the upload stops making progress.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -8,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::{
     Stream, StreamExt,
-    future::{BoxFuture, select_all},
+    future::{BoxFuture, OptionFuture, select_all},
     stream,
 };
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ struct Transfer {
 }
 
 struct Attempt<'a> {
+    target: Endpoint,
     call: BoxFuture<'a, Result<Uploaded, Status>>,
     transfer: Arc<Mutex<Transfer>>,
 }
@@ -112,10 +114,6 @@ impl ChunkPlan {
 impl Session {
     /// Uploads `body` to one of `targets`, spread over `duration`. Fails once every target has
     /// failed, or once two have found that `body` does not match `header`.
-    ///
-    /// At most two uploads run at once. A saturated node reads only the first chunk of an upload
-    /// until it has memory for all of it, so a hedge costs little while both wait, and the one that
-    /// still waits is cancelled as soon as the other is being read.
     pub async fn upload_body(
         &self,
         header: &Header,
@@ -123,13 +121,33 @@ impl Session {
         targets: &[Endpoint],
         duration: Duration,
     ) -> Result<Uploaded, Status> {
+        self.upload_with_updates(header, body, targets, duration, std::future::pending)
+            .await
+    }
+
+    /// Does the same as [`Self::upload_body`]. Whenever all targets have stalled, `list_targets`
+    /// supplies the current ones, since every node of the first list may be down.
+    ///
+    /// At most two uploads run at once. A saturated node reads only the first chunk of an upload
+    /// until it has memory for all of it, so a hedge costs little while both wait, and the one that
+    /// still waits is cancelled as soon as the other is being read.
+    pub(crate) async fn upload_with_updates<F: Future<Output = Vec<Endpoint>>>(
+        &self,
+        header: &Header,
+        body: Bytes,
+        targets: &[Endpoint],
+        duration: Duration,
+        list_targets: impl Fn() -> F,
+    ) -> Result<Uploaded, Status> {
         let request = Upload {
             header: header.clone(),
             length: body.len() as u64,
         };
         let plan = ChunkPlan::new(body, duration);
         let start = Instant::now();
-        let mut targets = targets.iter().peekable();
+        let mut known_targets = targets.to_vec();
+        let mut targets = VecDeque::from(known_targets.clone());
+        let mut target_update = None;
         let mut running: Vec<Attempt> = Vec::new();
         let mut last_error = Status::unavailable("no ingest node is up");
         let mut mismatch_count = 0;
@@ -151,7 +169,7 @@ impl Session {
                 .max()
                 .unwrap_or(now);
             if stall_time <= now
-                && let Some(target) = targets.next()
+                && let Some(target) = targets.pop_front()
             {
                 running.truncate(1);
                 running.push(self.start_upload(target, &request, &plan, start));
@@ -161,13 +179,18 @@ impl Session {
                 return Err(last_error);
             }
             let is_compared = running.len() > 1;
+            if stall_time <= now && target_update.is_none() {
+                target_update = Some(Box::pin(list_targets()));
+            }
             tokio::select! {
                 biased;
                 (result, index) = async {
                     let (result, index, _) = select_all(running.iter_mut().map(|attempt| &mut attempt.call)).await;
                     (result, index)
                 } => {
-                    drop(running.remove(index));
+                    // A node that has failed may come back, so it may be listed again.
+                    let ended_target = running.remove(index).target;
+                    known_targets.retain(|target| *target != ended_target);
                     last_error = match result {
                         Ok(uploaded) => return Ok(uploaded),
                         Err(status) => status,
@@ -177,7 +200,13 @@ impl Session {
                         return Err(last_error);
                     }
                 }
-                () = sleep_until(stall_time.into()), if targets.peek().is_some() => {}
+                () = sleep_until(stall_time.into()), if stall_time > now => {}
+                Some(mut listed) = OptionFuture::from(target_update.as_mut()) => {
+                    target_update = None;
+                    listed.retain(|target| !known_targets.contains(target));
+                    known_targets.extend_from_slice(&listed);
+                    targets.extend(listed);
+                }
                 () = tokio::time::sleep(COMPARISON_INTERVAL), if is_compared => {}
             }
         }
@@ -185,7 +214,7 @@ impl Session {
 
     fn start_upload<'a>(
         &'a self,
-        target: &'a Endpoint,
+        target: Endpoint,
         request: &'a Upload,
         plan: &ChunkPlan,
         start: Instant,
@@ -199,16 +228,18 @@ impl Session {
         let timeout = BASE_TIMEOUT
             + plan.duration
             + Duration::from_secs_f64(plan.body.len() as f64 / MIN_BYTES_PER_SECOND);
+        let endpoint = target.clone();
         let call = async move {
             let result = self
                 .0
                 .client
-                .upload(target, request.clone(), chunks, timeout)
+                .upload(&endpoint, request.clone(), chunks, timeout)
                 .await;
-            self.observe(target, started_at, request, &result);
+            self.observe(&endpoint, started_at, request, &result);
             result
         };
         Attempt {
+            target,
             call: Box::pin(call),
             transfer,
         }

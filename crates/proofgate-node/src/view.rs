@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 const DOWN_AFTER_MS: u64 = 1_500;
 /// The bodies of a node that has been silent for this long are copied or uploaded again.
 const ABANDONED_AFTER_MS: u64 = 3_000;
+/// A node that has been silent for this long may have left uploads unanswered.
+const SUSPECT_AFTER_MS: u64 = 500;
 /// A node is slow if a copy takes this many times the median to reach it, and at least the minimum.
 const SLOW_FACTOR: u32 = 4;
 const MIN_SLOW_MS: u32 = 200;
@@ -98,6 +100,13 @@ impl View {
         self.find_ingest(node)
             .map_or(self.leader_uptime_ms, |ingest| ingest.silent_ms)
             >= ABANDONED_AFTER_MS
+    }
+
+    /// Returns whether an ingest role went silent so recently that banks may still be waiting for it.
+    pub(crate) fn has_newly_silent_ingest(&self) -> bool {
+        self.ingest
+            .iter()
+            .any(|ingest| (SUSPECT_AFTER_MS..ABANDONED_AFTER_MS).contains(&ingest.silent_ms))
     }
 
     /// Lists the ingest roles that take new bodies, in random order. Coordinators are among them

@@ -182,6 +182,12 @@ async fn ingest_nodes_lose_their_bodies() {
 }
 
 #[tokio::test]
+async fn every_upload_target_goes_silent() {
+    let faults = ["round = 1, at_s = -1.5, action = 'pause', target = 'ingest', count = 3"];
+    assert_faults_tolerated("verifiers = 3, ingest_nodes = 3", &faults).await;
+}
+
+#[tokio::test]
 async fn receipts_survive_a_crash_of_all_seven_coordinators() {
     let fault =
         "round = 1, at_s = -0.1, action = 'kill', target = 'all_coordinators', duration_s = 1";

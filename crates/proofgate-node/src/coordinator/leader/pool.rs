@@ -189,12 +189,14 @@ impl Leader {
         let view = self.build_view();
         if view.list_upload_targets().len() < view.get_copy_count() {
             UploadCondition::Unavailable
-        } else if self.pool.lock().list_recent().any(|(_, heartbeat)| {
-            heartbeat
-                .ingest
-                .as_ref()
-                .is_some_and(|load| load.is_backlogged)
-        }) {
+        } else if view.has_newly_silent_ingest()
+            || self.pool.lock().list_recent().any(|(_, heartbeat)| {
+                heartbeat
+                    .ingest
+                    .as_ref()
+                    .is_some_and(|load| load.is_backlogged)
+            })
+        {
             UploadCondition::Backlog
         } else {
             UploadCondition::Normal
