@@ -2,7 +2,7 @@
 //!
 //! They exist only with the feature `failpoints`, which the fault tests enable. A failpoint is armed
 //! while a file with its name lies in a directory of the path list `PROOFGATE_FAILPOINTS`. The file
-//! holds `crash` (SIGKILL), `pause` (SIGSTOP), `panic` or `fail`, and then ` once` if the first
+//! holds `crash` (SIGKILL), `pause` (SIGSTOP), `hang`, `panic` or `fail`, and then ` once` if the first
 //! process to get there disarms it. That process writes its id to `<name>.fired`.
 
 use std::{io, time::Duration};
@@ -42,6 +42,7 @@ pub(crate) fn trigger(name: impl std::fmt::Display) -> bool {
         "crash" => _ = raise(SIGKILL),
         // A signal to the process, rather than to this thread, could let the step go on for a while.
         "pause" => _ = raise(SIGSTOP),
+        "hang" => std::thread::sleep(Duration::MAX),
         "fail" => return true,
         action => panic!("failpoint {name} has the action {action:?}"),
     }

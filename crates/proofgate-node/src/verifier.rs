@@ -27,6 +27,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A fetch that reads bodies at fewer bytes per second than this is hedged to another holder.
 const MIN_FETCH_RATE: f64 = 100e6;
+/// A batch gets this long plus `VERIFY_TIMEOUT_PER_COORDINATE`, over 300 times what it needs on a free core.
+const MIN_VERIFY_TIMEOUT: Duration = Duration::from_secs(10);
+const VERIFY_TIMEOUT_PER_COORDINATE: Duration = Duration::from_micros(50);
+const VERIFY_TIMEOUT_STEP_COUNT: u32 = 20;
 const STAND_IN_NICENESS: i32 = 10;
 
 /// Runs a dedicated verifier until SIGTERM or SIGINT.
@@ -65,7 +69,7 @@ async fn run_workers(node: Arc<Node>) -> anyhow::Result<()> {
         .map_or_else(std::thread::available_parallelism, Ok)?
         .get()
     {
-        tasks.spawn(verifier.clone().run_worker());
+        tasks.spawn_fallible(verifier.clone().run_worker());
     }
     node.run_until_signal(&mut tasks).await
 }
@@ -102,7 +106,9 @@ impl Verifier {
     }
 
     /// Keeps one core busy. Under a backlog, it fetches the next batch while it verifies this one.
-    async fn run_worker(self: Arc<Self>) -> Infallible {
+    ///
+    /// Only the end of the process stops a thread that hangs, and the leader then treats its proofs as after a crash.
+    async fn run_worker(self: Arc<Self>) -> anyhow::Result<Infallible> {
         let mut prefetched = None;
         loop {
             let Some(work) = (if prefetched.is_some() {
@@ -113,21 +119,27 @@ impl Verifier {
                 continue;
             };
             let (has_backlog, verifier) = (work.has_backlog, self.clone());
+            let timeout = MIN_VERIFY_TIMEOUT
+                + VERIFY_TIMEOUT_PER_COORDINATE * work.context.parameters.dimension() as u32;
             let verify = async {
-                let report = run_blocking(move || verifier.verify_work(&work)).await;
+                let report = tokio::select! {
+                    report = run_blocking(move || verifier.verify_work(&work)) => report,
+                    () = sleep_in_steps(timeout) => anyhow::bail!("a batch of proofs was not verified within {timeout:?}"),
+                };
                 failpoint::trigger("proofs_verified");
                 // If the report is lost, the lease expires.
                 let link = self.link.clone();
                 tokio::spawn(async move { link.call_leader(report, CALL_TIMEOUT).await });
+                Ok(())
             };
             let prefetch = async {
-                if has_backlog {
+                Ok(if has_backlog {
                     self.fetch_work().await
                 } else {
                     None
-                }
+                })
             };
-            ((), prefetched) = tokio::join!(verify, prefetch);
+            ((), prefetched) = tokio::try_join!(verify, prefetch)?;
         }
     }
 
@@ -258,6 +270,13 @@ impl Verifier {
             .verdicts
             .extend(verify_isolating_panics(&work.context, &ids, &inputs));
         report
+    }
+}
+
+/// Sleeps for `duration`. A pause of the process, however long, counts as one step.
+async fn sleep_in_steps(duration: Duration) {
+    for _ in 0..VERIFY_TIMEOUT_STEP_COUNT {
+        sleep(duration / VERIFY_TIMEOUT_STEP_COUNT).await;
     }
 }
 

@@ -74,6 +74,7 @@ define_tests! {
     one_verifier_that_restarts_always_refuses_nobody: run_with_faulty_verifier(Misbehavior::RestartAlways);
     proof_that_panics_verifiers_is_refused_alone: submit_poisonous_proof("panic");
     proof_that_kills_verifiers_is_refused_alone: submit_poisonous_proof("crash");
+    proof_that_hangs_verifiers_is_refused_alone: submit_poisonous_proof("hang");
 }
 
 /// The faulty verifier is this test, with the identity of a fourth verifier. It gets every submission first.
@@ -183,7 +184,7 @@ async fn submit_poisonous_proof(action: &str) {
     assert!(
         exits
             .iter()
-            .all(|exit| action == "crash" && exit.node.role == Role::Verifier),
+            .all(|exit| action != "panic" && exit.node.role == Role::Verifier),
         "{exits:?}"
     );
 
