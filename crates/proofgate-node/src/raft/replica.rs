@@ -359,6 +359,8 @@ fn create_config(election_timeout: Duration) -> Config {
         election_timeout_min: election_timeout_ms * 2 / 3,
         election_timeout_max: election_timeout_ms,
         enable_pre_vote: Some(true),
+        // Otherwise a restarted leader raises its term without a pre-vote, which deposes its successor.
+        enable_leader_restore: Some(false),
         install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(*SNAPSHOT_ENTRIES.end()),
         replication_lag_threshold: *SNAPSHOT_ENTRIES.end(),

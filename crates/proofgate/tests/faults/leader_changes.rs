@@ -233,3 +233,15 @@ async fn minority_gives_no_receipt_and_no_certificate() {
     round.finish().await;
     cluster.assert_no_exits();
 }
+
+/// A higher term would depose the leader that the others have elected meanwhile.
+#[tokio::test]
+async fn restarted_leader_keeps_its_term_without_a_majority() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let coordinators = cluster.list_leader_first().await;
+    let get_term = async || Some(cluster.nodes.get_status(coordinators[0]).await.ok()?.term);
+    cluster.kill_nodes(&coordinators[1..]);
+    let expected_term = wait_for("the term", get_term).await;
+    cluster.nodes.restart_node(coordinators[0]).unwrap();
+    assert_eq!(wait_for("the term", get_term).await, expected_term);
+}
