@@ -20,7 +20,6 @@ pub struct RoundClock {
     recovery_window_ms: u64,
     elapsed_ms: u64,
     extension_ms: u64,
-    has_waited_for_failover: bool,
     body_window_ms: u64,
     body_elapsed_ms: u64,
     backlog_ms: u64,
@@ -33,7 +32,6 @@ impl RoundClock {
             recovery_window_ms: settings.recovery_window.as_millis() as u64,
             elapsed_ms: 0,
             extension_ms: 0,
-            has_waited_for_failover: false,
             body_window_ms: BASE_BODY_WINDOW_MS + body_length as u64 * 1_000 / MIN_UPLOAD_RATE,
             body_elapsed_ms: 0,
             backlog_ms: 0,
@@ -72,11 +70,10 @@ impl RoundClock {
     /// Extends the deadline so that banks have time to retry after `disturbance`.
     pub(super) fn recover(&mut self, disturbance: Disturbance) {
         let window_ms = match disturbance {
-            // A coordinator may stay down for long. Banks need only the time to try another one, once.
-            Disturbance::UnreachableCoordinator if self.has_waited_for_failover => 0,
+            // A coordinator may stay down for long. A bank that sent before the scheduled deadline needs
+            // only the time to try another one, and earlier extensions count toward that time.
             Disturbance::UnreachableCoordinator => {
-                self.has_waited_for_failover = true;
-                self.recovery_window_ms / 2
+                (self.recovery_window_ms / 2).saturating_sub(self.extension_ms)
             }
             Disturbance::NewTerm | Disturbance::TickGap | Disturbance::Overload => {
                 self.recovery_window_ms

@@ -96,6 +96,16 @@ fn unreachable_coordinator_extends_a_round_once() {
 }
 
 #[test]
+fn earlier_extension_counts_toward_the_wait_for_an_unreachable_coordinator() {
+    let mut cluster = Cluster::start();
+    cluster.tick(2_200);
+    apply_tick(&mut cluster, create_disturbed_tick(Disturbance::Overload));
+    cluster.tick(1_000);
+    let tick = create_disturbed_tick(Disturbance::UnreachableCoordinator);
+    assert_eq!(apply_tick(&mut cluster, tick), 300);
+}
+
+#[test]
 fn ticks_alone_end_the_wait_for_a_silent_bank() {
     let (mut cluster, submission) = close_with_missing_body();
     let window_ms = cluster.get_round().clock.get_body_window_ms();

@@ -62,6 +62,14 @@ impl Leader {
             } else {
                 overload
             };
+            if let Some((disturbance, remaining_ms)) = disturbance.zip(remaining_ms) {
+                tracing::debug!(
+                    round = number,
+                    remaining_ms,
+                    ?disturbance,
+                    "the tick may extend the round"
+                );
+            }
             let tick = RoundCommand::Tick(Tick {
                 elapsed_ms,
                 disturbance,
