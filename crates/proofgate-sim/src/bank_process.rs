@@ -8,12 +8,13 @@ use std::{
 };
 
 use anyhow::Context;
+use rustix::process::{Pid, getpriority_process, setpriority_pgrp};
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
     process::ChildStdout,
 };
 
-use crate::child::ChildGroup;
+use crate::{CORE_COUNT, child::ChildGroup};
 
 /// The child has loaded its banks.
 pub const READY: &str = "ready";
@@ -26,6 +27,23 @@ pub const RECHECK: &str = "recheck";
 /// Asks the child to stop its banks and exit.
 pub const STOP: &str = "stop";
 
+/// All bank processes together get at most the scheduler weight of this many threads per core.
+const MAX_WEIGHT_PER_CORE: f64 = 4.0;
+/// Linux divides a thread's weight by this for each step of niceness.
+const WEIGHT_RATIO: f64 = 1.25;
+
+/// Returns the number of proofs that each of `process_count` processes makes at once.
+pub(crate) fn count_proving_threads(process_count: u32) -> usize {
+    CORE_COUNT.div_ceil(process_count as usize)
+}
+
+/// Real banks have their own machines. At equal priority, 300 processes on 2 cores leave a
+/// coordinator too little CPU time to stay the leader.
+fn compute_niceness(process_count: u32) -> i32 {
+    let excess = f64::from(process_count) / (MAX_WEIGHT_PER_CORE * *CORE_COUNT as f64);
+    excess.log(WEIGHT_RATIO).max(0.0) as i32
+}
+
 pub(crate) struct BankProcess {
     child: ChildGroup,
     lines: Lines<BufReader<ChildStdout>>,
@@ -33,13 +51,16 @@ pub(crate) struct BankProcess {
 }
 
 impl BankProcess {
-    /// Starts `command` with `thread_count` proving threads, and with its stderr in `log_path`.
+    /// Starts `command` as one of `process_count` bank processes, with its stderr in `log_path`.
     pub fn spawn(
         mut command: Command,
-        thread_count: usize,
+        process_count: u32,
         log_path: PathBuf,
     ) -> anyhow::Result<Self> {
-        command.env("RAYON_NUM_THREADS", thread_count.to_string());
+        command.env(
+            "RAYON_NUM_THREADS",
+            count_proving_threads(process_count).to_string(),
+        );
         // Huge pages triple the memory of a small process, and there are hundreds of these.
         command.env("MIMALLOC_ALLOW_THP", "0");
         command
@@ -47,6 +68,9 @@ impl BankProcess {
             .stdout(Stdio::piped())
             .stderr(File::create(&log_path)?);
         let mut child = ChildGroup::spawn(command).context("cannot start a bank process")?;
+        let niceness = getpriority_process(None)? + compute_niceness(process_count);
+        // A child that has exited shows at the next read.
+        _ = setpriority_pgrp(Some(Pid::from_child(&child.0)), niceness);
         let stdout = ChildStdout::from_std(child.0.stdout.take().expect("stdout is piped"))?;
         Ok(Self {
             child,

@@ -18,3 +18,7 @@ pub mod simulation;
 pub mod workload;
 
 pub use cluster::{ClusterDirectory, ClusterSpecification, LocalCluster};
+
+/// The number of cores that this process may use.
+static CORE_COUNT: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));

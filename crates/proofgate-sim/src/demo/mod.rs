@@ -98,7 +98,7 @@ pub async fn run_demo(
         command.arg("demo-bank").arg("--config").arg(&config_path);
         banks.push(BankProcess::spawn(
             command,
-            1,
+            bank_count,
             config_path.with_extension("log"),
         )?);
     }

@@ -102,7 +102,7 @@ impl<'a> FaultInjector<'a> {
 
     async fn run_round(&self, round_index: u32) -> anyhow::Result<()> {
         let opened = self.follower.wait_for_opening(round_index).await;
-        let faults: Vec<_> = (0..)
+        let mut faults: Vec<_> = (0..)
             .zip(&self.workload.faults)
             .filter(|(_, fault)| fault.round == round_index)
             .collect();
@@ -116,29 +116,51 @@ impl<'a> FaultInjector<'a> {
         {
             block_in_place(|| self.cluster.save_node_data(node))?;
         }
-        try_join_all(
-            faults
-                .into_iter()
-                .map(|(index, fault)| self.run_fault(&opened, index, fault)),
-        )
-        .await
-        .map(drop)
+        faults.sort_by(|left, right| left.1.at_s.total_cmp(&right.1.at_s));
+        let groups = faults.chunk_by(|left, right| left.1.at_s == right.1.at_s);
+        try_join_all(groups.map(|faults| self.run_simultaneous(&opened, faults)))
+            .await
+            .map(drop)
     }
 
-    async fn run_fault(
+    /// Faults with the same start share one leader lookup, so that none waits for the election that another causes.
+    async fn run_simultaneous(
         &self,
         opened: &OpenedRound,
+        faults: &[(u32, &Fault)],
+    ) -> anyhow::Result<()> {
+        let start_s = self.workload.round.duration_s + faults[0].1.at_s;
+        sleep_until(opened.to_instant(start_s).into()).await;
+        let is_leader_needed = faults.iter().any(|(_, fault)| match fault.target {
+            FaultTarget::Leader | FaultTarget::Follower | FaultTarget::Majority => true,
+            FaultTarget::Ingest => self.workload.cluster.ingest_nodes == 0,
+            _ => false,
+        });
+        let mut leader = None;
+        if is_leader_needed
+            && self.list_healthy_coordinators().len() as u32
+                > self.workload.cluster.coordinators / 2
+        {
+            leader = timeout(LEADER_TIMEOUT, self.cluster.wait_for_leader())
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
+        let mut healings = Vec::new();
+        for &(index, fault) in faults {
+            let nodes = self.select_nodes(fault, leader);
+            self.inject_fault(index, fault.action, &nodes)?;
+            healings.push(self.heal_when_due(index, fault, nodes));
+        }
+        try_join_all(healings).await.map(drop)
+    }
+
+    async fn heal_when_due(
+        &self,
         index: u32,
         fault: &Fault,
+        nodes: Vec<Principal>,
     ) -> anyhow::Result<()> {
-        sleep_until(
-            opened
-                .to_instant(self.workload.round.duration_s + fault.at_s)
-                .into(),
-        )
-        .await;
-        let nodes = self.select_nodes(fault).await;
-        self.inject_fault(index, fault.action, &nodes)?;
         if let Some(duration_s) = fault.duration_s {
             tokio::select! {
                 () = sleep(Duration::from_secs_f64(duration_s)) => {}
@@ -162,22 +184,13 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Prefers nodes that no other fault holds down.
-    async fn select_nodes(&self, fault: &Fault) -> Vec<Principal> {
+    fn select_nodes(&self, fault: &Fault, leader: Option<Principal>) -> Vec<Principal> {
         let mut nodes = self.list_candidates(fault.target);
         let node_count = match fault.target {
             FaultTarget::AllCoordinators | FaultTarget::AllVerifiers => return nodes,
             FaultTarget::Majority => nodes.len() / 2 + 1,
             _ => fault.count.unwrap_or(1) as usize,
         };
-        let mut leader = None;
-        if nodes[0].role == Role::Coordinator
-            && self.list_healthy_coordinators().len() > nodes.len() / 2
-        {
-            leader = timeout(LEADER_TIMEOUT, self.cluster.wait_for_leader())
-                .await
-                .ok()
-                .and_then(Result::ok);
-        }
         let is_leader_included =
             matches!(fault.target, FaultTarget::Leader | FaultTarget::Majority);
         nodes.sort_by_key(|&node| {

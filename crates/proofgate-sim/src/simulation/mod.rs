@@ -167,9 +167,7 @@ impl Simulation<'_> {
         let workload_path = self.run_directory.join("workload.toml");
         fs::write(&workload_path, toml::to_string(self.workload)?)?;
         let process_count = self.workload.get_process_count();
-        let thread_count = std::thread::available_parallelism()?
-            .get()
-            .div_ceil(process_count as usize);
+        let thread_count = bank_process::count_proving_threads(process_count);
         let mut banks = Vec::new();
         for index in 0..process_count {
             let history_path = self.run_directory.join(format!("shard-{index}.jsonl"));
@@ -190,7 +188,7 @@ impl Simulation<'_> {
             command.args(options.is_download_forced.then_some("--download-model"));
             banks.push(BankProcess::spawn(
                 command,
-                thread_count,
+                process_count,
                 history_path.with_extension("log"),
             )?);
             history_paths.push(history_path);

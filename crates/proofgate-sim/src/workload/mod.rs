@@ -172,7 +172,7 @@ impl Default for Retries {
 
 /// The banks that have one behavior.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct BehaviorShare {
     /// What they do.
     pub kind: Behavior,
@@ -182,15 +182,23 @@ pub struct BehaviorShare {
     pub duration_s: Option<f64>,
 }
 
+impl Default for BehaviorShare {
+    fn default() -> Self {
+        Self {
+            kind: Behavior::OverNorm,
+            fraction: 0.01,
+            duration_s: None,
+        }
+    }
+}
+
 /// One fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Fault {
     /// The round, from 1.
-    #[serde(default = "get_one")]
     pub round: u32,
     /// The start, relative to the round's scheduled deadline.
-    #[serde(default = "get_default_fault_time")]
     pub at_s: f64,
     /// What happens to the target.
     pub action: FaultAction,
@@ -200,6 +208,19 @@ pub struct Fault {
     pub count: Option<u32>,
     /// The time until the fault is healed; never by default.
     pub duration_s: Option<f64>,
+}
+
+impl Default for Fault {
+    fn default() -> Self {
+        Self {
+            round: 1,
+            at_s: -5.0,
+            action: FaultAction::Kill,
+            target: FaultTarget::Leader,
+            count: None,
+            duration_s: None,
+        }
+    }
 }
 
 /// Selects the nodes of a fault when it starts.
@@ -224,10 +245,6 @@ pub enum FaultTarget {
 
 fn get_one<T: From<u8>>() -> T {
     T::from(1)
-}
-
-fn get_default_fault_time() -> f64 {
-    -5.0
 }
 
 impl Workload {

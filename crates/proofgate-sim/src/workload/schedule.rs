@@ -9,10 +9,15 @@ use rand::{
 };
 
 use super::{BurstShape, Workload};
+use crate::CORE_COUNT;
 
 const DEFAULT_SLOW_UPLOAD_S: f64 = 5.0;
-/// Banks start to prove during this share of the time in which they send.
-const PROVING_SHARE: f64 = 0.25;
+/// Banks start to prove during this share of the time in which they send: the least on a machine with many cores.
+const MIN_PROVING_SHARE: f64 = 0.25;
+const MAX_PROVING_SHARE: f64 = 0.8;
+/// Twice the CPU time in which a bank reads a round and proves, which leaves half of the cores to the service.
+const PROVING_BUDGET_S: f64 = 0.02;
+const PROVING_BUDGET_PER_COORDINATE_S: f64 = 1e-6;
 
 /// What one bank does in every round.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -109,7 +114,12 @@ impl Workload {
     /// little, so that its work does not count in the turnaround of the previous round.
     fn compute_proving_start(&self, quantile: f64) -> f64 {
         let (first_send_s, last_send_s) = self.get_send_window();
-        PROVING_SHARE * (first_send_s + quantile * (last_send_s - first_send_s))
+        let budget_s = f64::from(self.banks.count)
+            * (PROVING_BUDGET_S + PROVING_BUDGET_PER_COORDINATE_S * self.round.dimension as f64)
+            / *CORE_COUNT as f64;
+        let window_s = last_send_s - first_send_s;
+        MIN_PROVING_SHARE * first_send_s
+            + quantile * budget_s.clamp(MIN_PROVING_SHARE * window_s, MAX_PROVING_SHARE * window_s)
     }
 
     /// Returns the earliest and the latest send time. The earliest leaves time to fetch the model and prove.
@@ -138,7 +148,7 @@ impl Workload {
             (missing_behaviors.remove(&behavior) || is_drawn)
                 && (round_index > 1 || behavior != Behavior::Replay)
         });
-        let (_, last_send_s) = self.get_send_window();
+        let (first_send_s, last_send_s) = self.get_send_window();
         let burst_count =
             (self.arrival.burst_fraction * participants.len() as f64).round() as usize;
         let mut arrivals: Vec<_> = (participants.iter().enumerate())
@@ -157,9 +167,9 @@ impl Workload {
         // Proofs start in send order, so that early senders on a busy machine do not wait for late ones.
         let mut turns = vec![None; roles.len()];
         for (rank, &(send_s, index)) in arrivals.iter().enumerate() {
-            let prove_s = self
-                .compute_proving_start(rank as f64 / arrivals.len() as f64)
-                .min(PROVING_SHARE * send_s);
+            let send_quantile = (send_s - first_send_s) / (last_send_s - first_send_s);
+            let prove_s =
+                self.compute_proving_start(send_quantile.min(rank as f64 / arrivals.len() as f64));
             let is_thief =
                 roles[index].behavior == Behavior::StolenProof && !honest_banks.is_empty();
             let victim = is_thief.then(|| honest_banks[index % honest_banks.len()]);
@@ -179,6 +189,8 @@ impl Workload {
         let (first_send_s, last_send_s) = self.get_send_window();
         let burst_start_s = (last_send_s - self.arrival.burst_window_s).max(first_send_s);
         let position = match self.arrival.shape {
+            // The burst window covers the whole round, so no time precedes it.
+            _ if !is_in_burst && burst_start_s == first_send_s => quantile,
             _ if !is_in_burst => return first_send_s + quantile * (burst_start_s - first_send_s),
             BurstShape::Uniform => quantile,
             BurstShape::Ramp => quantile.sqrt(),
