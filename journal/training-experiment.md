@@ -24,7 +24,8 @@ No search for an optimal attack was made.
 
 The first two runs used `min_participants = 2` and let late banks drop out. With a load average near 300, the second run lost more than 10,000
 submissions to its 8 s deadline, so its result would have measured the machine. The experiment now sets `min_participants` to the number of banks, and repeats an
-aborted round with the same weights. The first complete run repeated 69 rounds, for 1,260 published ones.
+aborted round with the same weights. The first complete run repeated 69 rounds, for 1,260 published ones. A second complete run, on a later
+commit, gave the same ROC-AUC within 0.0001 for every scenario and seed.
 
 ## Tensors across the language boundary
 
