@@ -49,7 +49,7 @@ from every coordinator subset, security is not post-quantum, and the composition
 
 ## Implementation decisions
 
-- **Stages, no hooks.** The prover is nine stages, and each absorbs the previous message only when it starts. A dishonest
+- **Stages, no hooks.** The prover is ten stages, and each absorbs the previous message only when it starts. A dishonest
   prover is the real prover plus a closure between stages, so the production path has no test switches.
 - **Two witnesses.** The tests implement the witness literally over field elements. It can hold digits that are not bits,
   and on honest input it gives the same bytes as the optimized witness.
@@ -58,3 +58,10 @@ from every coordinator subset, security is not post-quantum, and the composition
 - **Link pads** are `residue + q * t` with 208 uniform bits in `t`. That is simpler than sampling a residue class in a
   fixed interval, and the statistical distance is `2^-137` per test for every modulus.
 - **Rows of at least 256 columns** align with the bit-packing blocks. A one-coordinate proof is 13 kB as a result.
+
+## Mutation check
+
+Each of 37 mutants deleted or weakened one check: every error return of the parser, the verifier and the audit, each group
+equation, the batch and audit weights, each part of a mask claim, and inputs of the transcript and of the seeds. With the
+frozen vectors excluded, every mutant failed a test. `proof-review-protocol.md` lists the mutants that an earlier version of
+the tests missed.
