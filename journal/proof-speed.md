@@ -19,7 +19,7 @@ version (1eaf50e) missed all four time goals in the portable build.
 turn, 9 to 19 passes. A pass reports its fastest repetition: 100 proofs at 4,096 and 4 at 2M; 26 and 2 batches. Cells are
 the best / median / worst pass; other tables give the best pass. Batches hold 64 proofs, repeat two distinct ones and
 include the projection. **Differences under 10% are noise.** There was no run on an idle machine. At the peak of the load,
-the medians of `proofgate bench proof` were up to 1.9 times the best pass.
+the medians of `proofgate bench proof` were up to 2.1 times the best pass.
 
 On a CPU without AVX-512 IFMA, simulated by building without that backend, the four times are 7.6 ms, 0.65 ms, 823 ms and
 11.9 ms, so all four goals are missed there. A later tuning of Plonky3 made it faster than the goals assume
@@ -70,6 +70,11 @@ generators. A test compares its commitments with those of the first library.
 | 1,536 | 6.0 | 2.8 | 0.41 | 1.71 | 57 kB |
 | 2,048 | 6.4 | 3.5 | 0.37 | 1.93 | 73 kB |
 | 1,024, folded once | 7.0 | 2.3 | 0.48 | 1.53 | 25 kB |
+
+1,024 columns is the only layout that meets both goals at this size, and the service pays for it. The upload grows from 41 to 55
+kB against 512 columns, so a cluster that is limited by its disk accepts a quarter fewer updates per second, and batches of one
+verify 0.5 ms slower. The folded layout has the smallest upload (39 kB) and the same verification times, for 2.2 ms more in each
+bank's prover. It is the better choice if that disk limit matters more than the prover's goal.
 
 ## Folding the opening
 
