@@ -99,7 +99,7 @@ pub struct Submit {
 pub enum Progress {
     /// No reachable node stores the body. Upload it to one of these, best first.
     NeedsBody(Vec<Endpoint>),
-    /// The body is stored and awaits a decision.
+    /// The body is stored and awaits a decision, or the service has no capacity for the upload yet.
     Pending,
     /// The final answer.
     Decided(Outcome),

@@ -101,14 +101,15 @@ pub(super) async fn handle_submit(
         coordinator.node.monitor.metrics.record_refusal(&refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
-    loop {
-        let changed = coordinator.applied.watch_bank(id.bank);
-        let progress = coordinator.get_progress(round, id)?;
-        if !matches!(progress, Progress::Pending) || timeout_at(wait_end, changed).await.is_err() {
-            coordinator.node.monitor.metrics.record_progress(&progress);
-            return Ok(progress);
-        }
-    }
+    let progress = timeout_at(wait_end, coordinator.wait_for_progress(round, id))
+        .await
+        .unwrap_or(Ok(Progress::Pending))?;
+    coordinator.node.monitor.metrics.record_progress(&progress);
+    Ok(progress)
+}
+
+fn has_small_bodies(round: &Round) -> bool {
+    Body::get_length(&round.to_context().parameters) <= SMALL_BODY_BYTES
 }
 
 pub(super) fn get_wait_end(wait_ms: u32) -> Instant {
@@ -216,6 +217,25 @@ impl Coordinator {
         }
     }
 
+    /// Waits until the submission has an outcome, or its bank should upload.
+    async fn wait_for_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
+        loop {
+            let changed = self.applied.watch_bank(id.bank);
+            let progress = self.get_progress(round, id)?;
+            if matches!(progress, Progress::NeedsBody(_))
+                && self.applied.inspect_round(round, has_small_bodies) == Some(true)
+            {
+                self.upload_grants.acquire_grant(id.bank).await;
+                return self.get_progress(round, id);
+            }
+            self.upload_grants.release_grant(id.bank);
+            if !matches!(progress, Progress::Pending) {
+                return Ok(progress);
+            }
+            changed.await;
+        }
+    }
+
     fn get_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
         let state = self.applied.read();
         let (round, attempt) = find_attempt(&state, round, id)
@@ -253,7 +273,7 @@ impl Coordinator {
             )));
         }
         // Loads are a heartbeat old, so the choice is among a random few rather than among all.
-        let is_small = Body::get_length(&round.to_context().parameters) <= SMALL_BODY_BYTES;
+        let is_small = has_small_bodies(round);
         let is_preferred =
             |endpoint: &Endpoint| is_small && endpoint.principal == self.node.principal;
         targets.sort_by_key(|target| !is_preferred(&target.endpoint));

@@ -13,6 +13,7 @@ mod operator_api;
 mod rejoin;
 mod stand_in;
 mod status;
+mod upload_grants;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -24,7 +25,10 @@ use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Router};
 use tokio::sync::watch;
 
-use self::{blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader, mask_sums::MaskSums};
+use self::{
+    blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader, mask_sums::MaskSums,
+    upload_grants::UploadGrants,
+};
 use crate::{
     NodeConfig,
     ingest::Ingest,
@@ -76,6 +80,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         keys,
         intake: Intake::default(),
+        upload_grants: UploadGrants::default(),
         mask_sums: MaskSums::default(),
         attestation: watch::Sender::new(None),
         audit_failures: watch::Sender::default(),
@@ -97,15 +102,18 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().endorse_statements());
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().watch_scheduling_delay());
+    tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(Router::new())));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {
         check_not_revoked(&applied.read().roster.exclusions, peer)
     });
-    tasks.spawn(
-        link.send_heartbeats(move || (Some(ingest.get_load()), coordinator.intake.is_overloaded())),
-    );
+    tasks.spawn(link.send_heartbeats(move || {
+        let mut load = ingest.get_load();
+        load.is_backlogged |= coordinator.upload_grants.is_backlogged();
+        (Some(load), coordinator.intake.is_overloaded())
+    }));
 
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
@@ -137,6 +145,7 @@ struct Coordinator {
     blobs: Arc<BlobStore>,
     keys: KeyRing,
     intake: Intake,
+    upload_grants: UploadGrants,
     mask_sums: MaskSums,
     /// The latest round that this coordinator has audited and stored, with its result.
     attestation: watch::Sender<Option<(u64, Attestation)>>,
