@@ -18,7 +18,8 @@ use crate::{Error, Session, observation::Request, session::is_revocation};
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
 /// Every so many consecutive polls go to all coordinators, in case the preferred one is stale.
-const BROADCAST_INTERVAL: u32 = 4;
+/// A correct coordinator notices that itself, and each broadcast may open connections, so they are rare.
+const BROADCAST_INTERVAL: u32 = 16;
 /// A pending answer counts after this time at the earliest, so that polling is never a busy loop.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(100);
 

@@ -86,7 +86,7 @@ pub(super) async fn handle_submit(
     peer: Peer,
     submit: Submit,
 ) -> Result<Progress, Status> {
-    let wait_end = get_wait_end(submit.wait_ms);
+    let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
     let (round, id) = (
         submit.header.statement.round,
         submit.header.statement.compute_id(),
@@ -104,6 +104,10 @@ pub(super) async fn handle_submit(
     let progress = timeout_at(wait_end, coordinator.wait_for_progress(round, id))
         .await
         .unwrap_or(Ok(Progress::Pending))?;
+    if is_long_poll && matches!(progress, Progress::Pending) {
+        // A coordinator that is cut off must send the bank to another one.
+        coordinator.replica.catch_up().await?;
+    }
     coordinator.node.monitor.metrics.record_progress(&progress);
     Ok(progress)
 }
