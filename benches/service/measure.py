@@ -2,7 +2,8 @@
 """Simulates workloads, and prints one line of figures for each round.
 
 p50, p99 and max are the receipt latencies of honest banks. rate is the receipts per second from
-the 10th to the 90th percentile of the receipt times. cpu is the service's, then the verifiers' part.
+the 10th to the 90th percentile of the receipt times. cpu is the service's, then the
+verifiers' part.
 """
 
 import argparse
@@ -37,7 +38,7 @@ def pin_verifiers(simulator_pid: int, cores: set[int]) -> None:
 
 
 def run_simulation(command: list[str | Path], verifier_core_count: int | None) -> None:
-    """Runs `command`. With `verifier_core_count`, the verifiers get that many cores of their own."""
+    """Runs `command`. The verifiers get `verifier_core_count` dedicated cores, if it is set."""
     cores = sorted(os.sched_getaffinity(0))
     verifier_cores = set(cores[: verifier_core_count or 0])
     other_cores = ",".join(str(core) for core in cores if core not in verifier_cores)
