@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, Subcommand};
 use proofgate_node::NodeConfig;
 
-use crate::{output::print_line, runtime::run_multi_threaded};
+use crate::{output::print_line, runtime::run_node};
 
 #[derive(Subcommand)]
 pub enum NodeCommand {
@@ -57,18 +57,16 @@ impl NodeCommand {
             Self::Coordinator {
                 options,
                 format: false,
-            } => run_multi_threaded(proofgate_node::run_coordinator(&options.config)),
-            Self::Ingest(options) => {
-                run_multi_threaded(proofgate_node::run_ingest(&options.config))
-            }
+            } => run_node(proofgate_node::run_coordinator(&options.config)),
+            Self::Ingest(options) => run_node(proofgate_node::run_ingest(&options.config)),
             Self::Verifier {
                 options,
                 stand_in: false,
-            } => run_multi_threaded(proofgate_node::run_verifier(&options.config)),
+            } => run_node(proofgate_node::run_verifier(&options.config)),
             Self::Verifier {
                 options,
                 stand_in: true,
-            } => run_multi_threaded(proofgate_node::run_stand_in(&options.config)),
+            } => run_node(proofgate_node::run_stand_in(&options.config)),
         }
     }
 }
