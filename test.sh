@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every test: the Rust workspace, then the Python package against the binary.
+# Tests the Rust workspace, then the Python package against the binary.
 set -euo pipefail
 cd "$(dirname "$0")"
 

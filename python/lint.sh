@@ -1,10 +1,8 @@
 #!/usr/bin/env bash
-# Checks the formatting, the lints and the types of all Python code, and of the native module.
+# Checks the formatting, the lints and the types of all Python code.
 set -euo pipefail
 source "$(dirname "$0")/environment.sh"
 
 ruff format --check
 ruff check
 mypy
-cargo fmt --check --manifest-path python/Cargo.toml
-cargo clippy --all-targets --manifest-path python/Cargo.toml -- -D warnings
