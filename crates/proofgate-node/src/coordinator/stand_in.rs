@@ -43,7 +43,11 @@ impl Coordinator {
             };
             tokio::select! {
                 () = is_unneeded => {}
-                result = run => self.node.monitor.raise_alarm("stand_in_exited", format!("the stand-in verifier ended: {result:?}")),
+                result = run => {
+                    let cause = result.map_or_else(|error| error.to_string(), |status| status.to_string());
+                    let message = format!("the stand-in verifier ended: {cause}");
+                    self.node.monitor.raise_alarm("stand_in_exited", message);
+                }
             }
             sleep(RESTART_DELAY).await;
         }

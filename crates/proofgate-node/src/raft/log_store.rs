@@ -115,7 +115,8 @@ impl LogStore {
         }
         if found.raft_id != expected.raft_id || found.write_count < expected.write_count {
             return Err(OpenError::Unusable(format!(
-                "it is at {found:?}, and the write counter is at {expected:?}"
+                "it has Raft id {} and {} writes; the write counter has Raft id {} and {} writes",
+                found.raft_id, found.write_count, expected.raft_id, expected.write_count
             )));
         }
         let file = RecordFile::open_at(&path, end_offset)?;

@@ -2,7 +2,10 @@
 
 mod applied;
 mod disk;
+mod forwarder;
+mod leadership;
 mod log_store;
+mod membership;
 mod network;
 mod record_file;
 mod replica;

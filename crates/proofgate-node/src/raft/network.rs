@@ -143,18 +143,12 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        Ok(
-            match self
-                .call(RaftAppend(self.create_envelope(), request))
-                .await?
-            {
-                AppendResponse::Matched(log_id) => Ok(log_id),
-                AppendResponse::Conflict(log_id) => {
-                    Err(AppendError::Conflict { log_id, hint: None })
-                }
-                AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-            },
-        )
+        let request = RaftAppend(self.create_envelope(), request);
+        Ok(match self.call(request).await? {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
     }
 
     async fn vote(

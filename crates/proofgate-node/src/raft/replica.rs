@@ -1,37 +1,27 @@
-//! One coordinator's replica of the log: proposals and linearizable reads from any coordinator,
-//! leadership, and the set of voters.
+//! One coordinator's replica of the log: its start, its routes and its background tasks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::bail;
 use futures::future::join_all;
-use openraft::{
-    ChangeMembers, Config, Instant as _, ReadPolicy, ServerState, SnapshotPolicy,
-    async_runtime::WatchReceiver,
-};
+use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use proofgate_core::{CoordinatorId, state::Command};
 use proofgate_proto::get_endpoint;
-use proofgate_transport::{Client, Endpoint, Router, Rpc, Status};
-use tokio::time::{sleep, timeout};
+use proofgate_transport::{Router, Status};
+use tokio::time::sleep;
 
 use super::{
-    AppliedState, CommandBatch, DiskOwner, Raft, Vote,
+    AppliedState, DiskOwner, Raft,
     disk::Disk,
+    forwarder::{Forwarder, commit_as_leader, get_read_index},
     network::{self, Network, SNAPSHOT_TIMEOUT, WriteCounts},
 };
 use crate::{
     batcher::Batcher,
-    node::{Node, run_blocking, to_retry},
+    node::{Node, run_blocking},
     rpc::{GetReadIndex, GetRecordedWriteCount, Join, Propose},
 };
 
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
-const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BATCH_COMMANDS: usize = 256;
 const CONCURRENT_BATCHES: usize = 3;
@@ -46,7 +36,7 @@ pub(crate) struct Replica {
     pub(super) counts: Arc<WriteCounts>,
     proposals: Batcher<Command, u64>,
     reads: Batcher<(), u64>,
-    membership_change: tokio::sync::Mutex<()>,
+    pub(super) membership_change: tokio::sync::Mutex<()>,
 }
 
 impl Replica {
@@ -145,57 +135,6 @@ impl Replica {
         self.counts.own.raft_id
     }
 
-    /// Returns the term, and the leader if one is known.
-    pub fn get_leadership(&self) -> (u64, Option<CoordinatorId>) {
-        let term = self.raft.metrics().borrow_watched().current_term;
-        (
-            term,
-            find_leader(&self.raft).map(|(_, endpoint)| CoordinatorId(endpoint.principal.id)),
-        )
-    }
-
-    /// Returns the disks that vote in every configuration in force, with their coordinators.
-    pub fn list_voters(&self) -> BTreeMap<u64, CoordinatorId> {
-        let membership = self
-            .raft
-            .server_metrics()
-            .borrow_watched()
-            .membership_config
-            .clone();
-        let configurations = membership.get_joint_config();
-        let voters = membership
-            .nodes()
-            .filter(|(raft_id, _)| configurations.iter().all(|voters| voters.contains(raft_id)));
-        voters
-            .map(|(&raft_id, owner)| (raft_id, owner.get_id()))
-            .collect()
-    }
-
-    /// Returns whether this coordinator leads and a majority has answered it recently.
-    pub fn has_quorum(&self) -> bool {
-        let last_acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
-        last_acknowledged.is_some_and(|instant| {
-            instant.into_inner().elapsed()
-                < Duration::from_millis(self.raft.config().election_timeout_max)
-        })
-    }
-
-    /// Waits until the vote with which this coordinator leads, if any, differs from `known`.
-    pub async fn wait_for_leadership(&self, known: Option<Vote>) -> Option<Vote> {
-        let mut metrics = self.raft.server_metrics();
-        loop {
-            let current = Some(metrics.borrow_watched().clone())
-                .filter(|metrics| metrics.state == ServerState::Leader)
-                .map(|metrics| metrics.vote);
-            if current != known {
-                return current;
-            }
-            if metrics.changed().await.is_err() {
-                return std::future::pending().await;
-            }
-        }
-    }
-
     /// Returns once this replica must stop.
     pub async fn wait_for_failure(self: Arc<Self>) -> anyhow::Result<()> {
         let mut metrics = self.raft.metrics();
@@ -231,85 +170,6 @@ impl Replica {
                 _ = self.raft.trigger().snapshot().await;
             }
         }
-    }
-
-    /// If this coordinator leads, passes leadership to the most up-to-date other voter.
-    pub async fn hand_over(&self) {
-        let (own_id, voters) = (self.get_raft_id(), self.list_voters());
-        let replication = self
-            .raft
-            .metrics()
-            .borrow_watched()
-            .replication
-            .clone()
-            .unwrap_or_default();
-        let successors = replication
-            .into_iter()
-            .filter(|(raft_id, _)| *raft_id != own_id && voters.contains_key(raft_id));
-        if let Some((successor, _)) = successors.max_by_key(|(_, matched)| *matched)
-            && self.raft.trigger().transfer_leader(successor).await.is_ok()
-        {
-            _ = self
-                .raft
-                .wait(Some(LEADER_TIMEOUT))
-                .current_leader(successor, "handing over leadership")
-                .await;
-        }
-    }
-
-    /// Adds the disk of `coordinator` as a learner. Once it has caught up, it takes the vote of
-    /// the coordinator's previous disk, or of the coordinator that it replaced.
-    async fn admit_disk(&self, coordinator: CoordinatorId, join: Join) -> Result<(), Status> {
-        let _exclusive = self.membership_change.lock().await;
-        self.catch_up().await?;
-        let committee = self.applied.read().committees.get_latest().clone();
-        let member = committee.find_member(coordinator).ok_or_else(|| {
-            to_retry(format!("coordinator {coordinator} is not in the committee"))
-        })?;
-        let membership = self
-            .raft
-            .server_metrics()
-            .borrow_watched()
-            .membership_config
-            .clone();
-        let is_superseded = |raft_id: &u64| {
-            let owner = membership.get_node(raft_id).map(DiskOwner::get_id);
-            *raft_id != join.raft_id
-                && owner.is_none_or(|owner| {
-                    owner == coordinator || committee.find_member(owner).is_none()
-                })
-        };
-        let stale_learners: BTreeSet<_> = membership
-            .membership()
-            .non_write_voter_ids()
-            .filter(is_superseded)
-            .collect();
-        let change = if !stale_learners.is_empty() {
-            ChangeMembers::RemoveNodes(stale_learners)
-        } else if membership.get_node(&join.raft_id).is_none() {
-            ChangeMembers::AddNodes([(join.raft_id, DiskOwner::new(member))].into())
-        } else if join.has_caught_up {
-            let voters = membership
-                .get_joint_config()
-                .last()
-                .into_iter()
-                .flatten()
-                .copied();
-            ChangeMembers::ReplaceAllVoters(
-                voters
-                    .filter(|raft_id| !is_superseded(raft_id))
-                    .chain([join.raft_id])
-                    .collect(),
-            )
-        } else {
-            return Ok(());
-        };
-        tracing::info!(%coordinator, ?change, "changing the Raft membership");
-        self.raft
-            .change_membership(change, false)
-            .await
-            .map(drop)
-            .map_err(to_retry)
     }
 }
 
@@ -367,81 +227,5 @@ fn create_config(election_timeout: Duration) -> Config {
         max_in_snapshot_log_to_keep: 256,
         backoff: Some("50ms 100ms 200ms 200ms".into()),
         ..Config::default()
-    }
-}
-
-async fn commit_as_leader(raft: Raft, commands: Vec<Command>) -> Result<u64, Status> {
-    let response = timeout(COMMIT_TIMEOUT, raft.client_write(CommandBatch(commands))).await;
-    Ok(response
-        .map_err(|_| to_retry("no majority stored the log entry in time"))?
-        .map_err(to_retry)?
-        .log_id
-        .index)
-}
-
-async fn get_read_index(raft: Raft) -> Result<u64, Status> {
-    let response = timeout(
-        COMMIT_TIMEOUT,
-        raft.ensure_linearizable(ReadPolicy::ReadIndex),
-    )
-    .await;
-    Ok(response
-        .map_err(|_| to_retry("no majority confirmed the leader in time"))?
-        .map_err(to_retry)?
-        .index())
-}
-
-fn find_leader(raft: &Raft) -> Option<(u64, Endpoint)> {
-    let metrics = raft.server_metrics();
-    let metrics = metrics.borrow_watched();
-    let leader = metrics.current_leader?;
-    Some((
-        leader,
-        metrics.membership_config.get_node(&leader)?.to_endpoint(),
-    ))
-}
-
-struct Forwarder {
-    raft: Raft,
-    client: Client,
-    applied: Arc<AppliedState>,
-}
-
-impl Forwarder {
-    /// Runs `request` on the leader, and waits until the log index that it returns is applied here.
-    async fn run_on_leader<R, F>(
-        self: Arc<Self>,
-        request: R,
-        run_locally: impl FnOnce(Raft, R) -> F,
-    ) -> Result<u64, Status>
-    where
-        R: Rpc<Response = u64>,
-        F: Future<Output = Result<u64, Status>>,
-    {
-        let leader = timeout(LEADER_TIMEOUT, self.wait_for_other_leader(None))
-            .await
-            .ok()
-            .flatten();
-        let (leader_id, endpoint) = leader.ok_or_else(|| to_retry("no leader is elected"))?;
-        let index = if leader_id == *self.raft.node_id() {
-            run_locally(self.raft.clone(), request).await?
-        } else {
-            tokio::select! {
-                result = self.client.call(&endpoint, request, COMMIT_TIMEOUT) => result?,
-                _ = self.wait_for_other_leader(Some(leader_id)) => return Err(to_retry("the leader changed")),
-            }
-        };
-        self.applied.wait_for_index(index).await.map(|()| index)
-    }
-
-    async fn wait_for_other_leader(&self, known: Option<u64>) -> Option<(u64, Endpoint)> {
-        let mut metrics = self.raft.server_metrics();
-        loop {
-            let leader = find_leader(&self.raft);
-            if leader.as_ref().map(|(raft_id, _)| *raft_id) != known {
-                return leader;
-            }
-            metrics.changed().await.ok()?;
-        }
     }
 }

@@ -206,9 +206,14 @@ pub(super) async fn handle_verdicts(
         let bank = verdict.get_submission().bank;
         let recorded = queue.record(node, verdict);
         if !recorded.dissenters.is_empty() {
+            let dissenters: Vec<_> = recorded
+                .dissenters
+                .iter()
+                .map(ToString::to_string)
+                .collect();
             let message = format!(
-                "on bank {bank} in round {number}, {node} disagrees with {:?}",
-                recorded.dissenters
+                "on bank {bank} in round {number}, {node} disagrees with {}",
+                dissenters.join(", ")
             );
             coordinator
                 .node

@@ -1,0 +1,107 @@
+//! Proposals and linearizable reads, which run on the leader whichever coordinator starts them.
+
+use std::{sync::Arc, time::Duration};
+
+use openraft::{
+    ReadPolicy,
+    async_runtime::WatchReceiver,
+    errors::{ClientWriteError, LinearizableReadError, RaftError},
+};
+use proofgate_core::state::Command;
+use proofgate_transport::{Client, Endpoint, Rpc, Status};
+use tokio::time::timeout;
+
+use super::{
+    AppliedState, CommandBatch, Raft, RaftTypes,
+    leadership::{LEADER_TIMEOUT, find_leader},
+};
+use crate::node::to_retry;
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const NOT_LEADER: &str = "this coordinator is not the leader";
+const NO_MAJORITY: &str = "no majority confirmed the leader in time";
+
+pub(super) struct Forwarder {
+    pub raft: Raft,
+    pub client: Client,
+    pub applied: Arc<AppliedState>,
+}
+
+impl Forwarder {
+    /// Runs `request` on the leader, and waits until the log index that it returns is applied here.
+    pub async fn run_on_leader<R, F>(
+        self: Arc<Self>,
+        request: R,
+        run_locally: impl FnOnce(Raft, R) -> F,
+    ) -> Result<u64, Status>
+    where
+        R: Rpc<Response = u64>,
+        F: Future<Output = Result<u64, Status>>,
+    {
+        let leader = timeout(LEADER_TIMEOUT, self.wait_for_other_leader(None))
+            .await
+            .ok()
+            .flatten();
+        let (leader_id, endpoint) = leader.ok_or_else(|| to_retry("no leader is elected"))?;
+        let index = if leader_id == *self.raft.node_id() {
+            run_locally(self.raft.clone(), request).await?
+        } else {
+            tokio::select! {
+                result = self.client.call(&endpoint, request, COMMIT_TIMEOUT) => result?,
+                _ = self.wait_for_other_leader(Some(leader_id)) => return Err(to_retry("the leader changed")),
+            }
+        };
+        self.applied.wait_for_index(index).await.map(|()| index)
+    }
+
+    async fn wait_for_other_leader(&self, known: Option<u64>) -> Option<(u64, Endpoint)> {
+        let mut metrics = self.raft.server_metrics();
+        loop {
+            let leader = find_leader(&self.raft);
+            if leader.as_ref().map(|(raft_id, _)| *raft_id) != known {
+                return leader;
+            }
+            metrics.changed().await.ok()?;
+        }
+    }
+}
+
+/// Commits `commands` as one entry, and returns its log index.
+pub(super) async fn commit_as_leader(raft: Raft, commands: Vec<Command>) -> Result<u64, Status> {
+    let response = timeout(COMMIT_TIMEOUT, raft.client_write(CommandBatch(commands)))
+        .await
+        .map_err(|_| to_retry("no majority stored the log entry in time"))?
+        .map_err(describe_write_error)?;
+    Ok(response.log_id.index)
+}
+
+/// Returns the log index that a linearizable read must wait for.
+pub(super) async fn get_read_index(raft: Raft) -> Result<u64, Status> {
+    let confirmation = raft.ensure_linearizable(ReadPolicy::ReadIndex);
+    let log_id = timeout(COMMIT_TIMEOUT, confirmation)
+        .await
+        .map_err(|_| to_retry(NO_MAJORITY))?
+        .map_err(describe_read_error)?;
+    Ok(log_id.index())
+}
+
+/// Banks and operators see this status, so it omits Raft ids and openraft's `Debug` output.
+pub(super) fn describe_write_error(
+    error: RaftError<RaftTypes, ClientWriteError<RaftTypes>>,
+) -> Status {
+    match error {
+        RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => to_retry(NOT_LEADER),
+        RaftError::APIError(ClientWriteError::LogEntryDiscarded(_)) => {
+            to_retry("the leader changed before it confirmed the log entry")
+        }
+        other => to_retry(other),
+    }
+}
+
+fn describe_read_error(error: RaftError<RaftTypes, LinearizableReadError<RaftTypes>>) -> Status {
+    match error {
+        RaftError::APIError(LinearizableReadError::ForwardToLeader(_)) => to_retry(NOT_LEADER),
+        RaftError::APIError(LinearizableReadError::QuorumNotEnough(_)) => to_retry(NO_MAJORITY),
+        RaftError::Fatal(cause) => to_retry(cause),
+    }
+}

@@ -1,0 +1,82 @@
+//! Which coordinator leads, and the transfer of leadership.
+
+use std::time::Duration;
+
+use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
+use proofgate_core::CoordinatorId;
+use proofgate_transport::Endpoint;
+
+use super::{Raft, Replica, Vote};
+
+pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Returns the term, and the leader if one is known.
+    pub fn get_leadership(&self) -> (u64, Option<CoordinatorId>) {
+        let term = self.raft.metrics().borrow_watched().current_term;
+        (
+            term,
+            find_leader(&self.raft).map(|(_, endpoint)| CoordinatorId(endpoint.principal.id)),
+        )
+    }
+
+    /// Returns whether this coordinator leads and a majority has answered it recently.
+    pub fn has_quorum(&self) -> bool {
+        let last_acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
+        last_acknowledged.is_some_and(|instant| {
+            instant.into_inner().elapsed()
+                < Duration::from_millis(self.raft.config().election_timeout_max)
+        })
+    }
+
+    /// Waits until the vote with which this coordinator leads, if any, differs from `known`.
+    pub async fn wait_for_leadership(&self, known: Option<Vote>) -> Option<Vote> {
+        let mut metrics = self.raft.server_metrics();
+        loop {
+            let current = Some(metrics.borrow_watched().clone())
+                .filter(|metrics| metrics.state == ServerState::Leader)
+                .map(|metrics| metrics.vote);
+            if current != known {
+                return current;
+            }
+            if metrics.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// If this coordinator leads, passes leadership to the most up-to-date other voter.
+    pub async fn hand_over(&self) {
+        let (own_id, voters) = (self.get_raft_id(), self.list_voters());
+        let replication = self
+            .raft
+            .metrics()
+            .borrow_watched()
+            .replication
+            .clone()
+            .unwrap_or_default();
+        let successors = replication
+            .into_iter()
+            .filter(|(raft_id, _)| *raft_id != own_id && voters.contains_key(raft_id));
+        if let Some((successor, _)) = successors.max_by_key(|(_, matched)| *matched)
+            && self.raft.trigger().transfer_leader(successor).await.is_ok()
+        {
+            _ = self
+                .raft
+                .wait(Some(LEADER_TIMEOUT))
+                .current_leader(successor, "handing over leadership")
+                .await;
+        }
+    }
+}
+
+/// Returns the Raft id and the endpoint of the leader, if one is known.
+pub(super) fn find_leader(raft: &Raft) -> Option<(u64, Endpoint)> {
+    let metrics = raft.server_metrics();
+    let metrics = metrics.borrow_watched();
+    let leader = metrics.current_leader?;
+    Some((
+        leader,
+        metrics.membership_config.get_node(&leader)?.to_endpoint(),
+    ))
+}
