@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofgate_core::{CoordinatorId, Digest, Role, state::Operation};
+use proofgate_core::{Digest, Role, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     operator::{Administration, GetAdministration, GetStatus, LoadModel, Operate},
@@ -13,7 +13,6 @@ use crate::{Error, OperatorConfig, Session, failover::Schedule};
 
 /// The time that [`Operator::get_status`] waits for a coordinator that is in contact with a majority.
 const READY_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const DIRECT_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A model is sent to a second coordinator only if the first is slower than this.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 2e6;
 
@@ -104,28 +103,6 @@ impl Operator {
             self.follow_committee().await?;
         }
         Ok(status)
-    }
-
-    /// Returns the view of `coordinator`, with one attempt.
-    pub async fn get_coordinator_status(
-        &self,
-        coordinator: CoordinatorId,
-    ) -> Result<ClusterStatus, Error> {
-        let committees = self.0.get_committees();
-        let member = committees.get_latest().find_member(coordinator);
-        let member = member.ok_or_else(|| {
-            Error::NotFound(format!("coordinator {coordinator} is not in the committee"))
-        })?;
-        let status = self
-            .0
-            .get_client()
-            .call(
-                &proofgate_proto::get_endpoint(member),
-                GetStatus,
-                DIRECT_STATUS_TIMEOUT,
-            )
-            .await;
-        status.map_err(|status| self.0.convert_rejection(&status))
     }
 
     /// Returns the settings, the roster and the record of operator actions.

@@ -342,14 +342,6 @@ impl Session {
         self.download_model(&sources, state.model).await
     }
 
-    /// Downloads the optimizer state after `round`, as [`Self::get_model_state`] selects it.
-    pub async fn get_optimizer_state(&self, round: Option<u64>) -> Result<OptimizerState, Error> {
-        let (state, sources) = self.get_model_state(round).await?;
-        Ok(OptimizerState::decode(
-            self.download(&sources, state.optimizer_state).await?,
-        )?)
-    }
-
     pub(crate) async fn download_model(
         &self,
         sources: &[Endpoint],
