@@ -66,7 +66,10 @@ impl fmt::Display for Operation {
                 "load model {} of dimension {dimension}",
                 state.model.hash
             ),
-            Self::Configure(settings) => write!(formatter, "configure {settings:?}"),
+            Self::Configure(settings) => match toml::Value::try_from(settings) {
+                Ok(table) => write!(formatter, "configure {table}"),
+                Err(error) => write!(formatter, "configure: {error}"),
+            },
             Self::Enroll(banks) => {
                 let ids = itertools::join(banks.iter().map(|(bank, _)| bank), ", ");
                 write!(formatter, "enroll {} banks: {ids}", banks.len())

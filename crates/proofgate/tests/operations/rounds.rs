@@ -71,6 +71,7 @@ async fn abort_pause_and_resume_take_effect_and_are_logged() {
         r#"abort round 1: "bad\ndata""#,
     ];
     assert_eq!(actions[..4], expected);
+    assert_contains(&log, r#"optimizer = "fedavg""#);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
