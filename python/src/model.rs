@@ -39,7 +39,7 @@ impl Model {
     }
 
     fn compute_hash(&self, py: Python<'_>) -> String {
-        py.detach(|| Digest(self.0.hash()).to_string())
+        py.detach(|| Digest(self.0.get_hash()).to_string())
     }
 
     fn to_bytes(&self) -> &[u8] {
@@ -59,6 +59,6 @@ impl Model {
                 PyByteArray::new(py, tensor.data),
             )
         };
-        self.0.tensors().into_iter().map(copy).collect()
+        self.0.get_tensors().into_iter().map(copy).collect()
     }
 }

@@ -26,7 +26,7 @@ pub fn create_system(statement: Statement) -> Result<Box<dyn System>> {
         model_hash: rand::random(),
         parameters,
         subset_keys: (0..SUBSET_COUNT)
-            .map(|_| SecretKey::generate().public_key())
+            .map(|_| SecretKey::generate().get_public_key())
             .collect(),
     })))
 }
@@ -52,8 +52,8 @@ impl System for Proofgate {
     fn verify_batch(&self, proofs: &[&[u8]]) -> Result<()> {
         let mut submissions = Vec::new();
         for bytes in proofs {
-            let (commitment, remainder) = bytes.split_at(self.0.parameters.commitment_len());
-            let (proof, masked_update) = remainder.split_at(self.0.parameters.proof_len());
+            let (commitment, remainder) = bytes.split_at(self.0.parameters.get_commitment_len());
+            let (proof, masked_update) = remainder.split_at(self.0.parameters.get_proof_len());
             let projection =
                 proofgate_proof::project(&self.0, BANK, commitment, proof, masked_update)?;
             submissions.push((commitment, proof, projection));
@@ -74,6 +74,6 @@ impl System for Proofgate {
     }
 
     fn get_payload_len(&self) -> usize {
-        self.0.parameters.masked_update_len()
+        self.0.parameters.get_masked_update_len()
     }
 }

@@ -68,7 +68,7 @@ impl Bank {
 
     /// Returns the bank's id.
     pub fn get_id(&self) -> BankId {
-        BankId(self.0.session.get_identity().principal().id)
+        BankId(self.0.session.get_identity().get_principal().id)
     }
 
     /// Returns the session, for reads, audits and observation.
@@ -361,7 +361,7 @@ impl Bank {
             &context,
             bank,
             &proven,
-            self.0.session.get_identity().signing_key(),
+            self.0.session.get_identity().get_signing_key(),
         );
         Ok(SavedSubmission {
             submission,

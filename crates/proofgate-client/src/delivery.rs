@@ -210,13 +210,17 @@ pub(crate) fn derive_state(
         model,
         state,
         &announcement.plan,
-        aggregate.values(),
+        aggregate.get_values(),
         participant_count,
     )
     .map_err(|error| error.to_string())?;
     for (name, derived, certified) in [
-        ("model", model.hash(), expected.model),
-        ("optimizer state", state.hash(), expected.optimizer_state),
+        ("model", model.get_hash(), expected.model),
+        (
+            "optimizer state",
+            state.get_hash(),
+            expected.optimizer_state,
+        ),
     ] {
         if Digest(derived) != certified.hash {
             return Err(format!(

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
-use proofgate_model::{Model, OptimizerState};
+use proofgate_model::Model;
 use proofgate_proto::{
     bank::{
         AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd,

@@ -63,7 +63,7 @@ impl Session {
         consortium: &Consortium,
         identity: Identity,
     ) -> Result<Self, Error> {
-        let principal = identity.principal();
+        let principal = identity.get_principal();
         let directory = config
             .state_directory
             .join(format!("{principal}-{:.16}", consortium.cluster_id));
@@ -144,7 +144,7 @@ impl Session {
     }
 
     pub(crate) fn require_role(self, expected: Role) -> Result<Self, Error> {
-        match self.0.identity.principal() {
+        match self.0.identity.get_principal() {
             found if found.role == expected => Ok(self),
             found => Err(Error::WrongRole { expected, found }),
         }
@@ -227,13 +227,13 @@ impl Session {
     }
 
     pub(crate) fn record_cause(&self, cause: String) {
-        tracing::debug!(client = %self.0.identity.principal(), cause, "retrying");
+        tracing::debug!(client = %self.0.identity.get_principal(), cause, "retrying");
         *self.0.last_cause.lock() = cause;
     }
 
     /// Converts a status that no retry can cure.
     pub(crate) fn convert_rejection(&self, status: &Status) -> Error {
-        let principal = self.0.identity.principal();
+        let principal = self.0.identity.get_principal();
         if principal.role == Role::Bank && is_revocation(status) {
             return Refusal::RevokedBank {
                 bank: BankId(principal.id),

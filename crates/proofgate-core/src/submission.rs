@@ -35,9 +35,9 @@ impl Statement for Commitment {
 
 pub(crate) fn get_limits(parameters: &Parameters) -> (u64, u16, u64) {
     (
-        parameters.dimension() as u64,
-        parameters.coordinate_bound(),
-        parameters.squared_norm_bound(),
+        parameters.get_dimension() as u64,
+        parameters.get_coordinate_bound(),
+        parameters.get_squared_norm_bound(),
     )
 }
 
@@ -84,7 +84,7 @@ impl Header {
             Body::get_proof_end(parameters),
             bytes.len() as u64,
         )?;
-        let (commitment, proof) = bytes.split_at(parameters.commitment_len());
+        let (commitment, proof) = bytes.split_at(parameters.get_commitment_len());
         Refusal::check_digest("commitment", self.commitment, Digest::compute(commitment))?;
         Refusal::check_digest("proof", self.proof, Digest::compute(proof))?;
         Ok((commitment, proof))
@@ -135,12 +135,12 @@ pub struct Body<'a> {
 impl Body<'_> {
     /// Returns the length of a body.
     pub fn get_length(parameters: &Parameters) -> usize {
-        Self::get_proof_end(parameters) + parameters.masked_update_len()
+        Self::get_proof_end(parameters) + parameters.get_masked_update_len()
     }
 
     /// Returns the length of the commitment and the proof together.
     pub fn get_proof_end(parameters: &Parameters) -> usize {
-        parameters.commitment_len() + parameters.proof_len()
+        parameters.get_commitment_len() + parameters.get_proof_len()
     }
 }
 

@@ -43,10 +43,10 @@ fn main() -> Result<(), ModelError> {
     let trained = Model::from_flat(&generate_values(1.0))?;
     report_duration("decode", || Model::decode(model.as_bytes().clone()))?;
     report_duration("decode and hash", || {
-        Ok(Model::decode(model.as_bytes().clone())?.hash())
+        Ok(Model::decode(model.as_bytes().clone())?.get_hash())
     })?;
     report_duration("compute_update", || {
-        model.compute_update(&trained.tensors())
+        model.compute_update(&trained.get_tensors())
     })?;
 
     let mut random_bytes = vec![0; DIMENSION * 2];

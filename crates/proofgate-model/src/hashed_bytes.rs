@@ -25,7 +25,7 @@ impl HashedBytes {
         &self.bytes
     }
 
-    pub fn hash(&self) -> [u8; 32] {
+    pub fn get_hash(&self) -> [u8; 32] {
         *self.hash.get_or_init(|| Sha256::digest(&self.bytes).into())
     }
 }

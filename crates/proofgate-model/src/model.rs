@@ -113,17 +113,17 @@ impl Model {
     }
 
     /// Returns the SHA-256 digest of [`Self::as_bytes`], computed once.
-    pub fn hash(&self) -> [u8; 32] {
-        self.canonical.hash()
+    pub fn get_hash(&self) -> [u8; 32] {
+        self.canonical.get_hash()
     }
 
     /// Returns the number of trained coordinates.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.layout.weights.len() / size_of::<f32>()
     }
 
     /// Returns all tensors, trained and excluded, sorted by name.
-    pub fn tensors(&self) -> Vec<TensorView<'_>> {
+    pub fn get_tensors(&self) -> Vec<TensorView<'_>> {
         self.layout
             .entries
             .iter()
@@ -157,7 +157,7 @@ impl Model {
     /// is where its training started. Otherwise every update would include the rounding error, and
     /// would revert all earlier updates that are smaller than one step of the dtype.
     pub fn compute_update(&self, trained: &[TensorView]) -> Result<Vec<f32>, ModelError> {
-        let mut update = Vec::with_capacity(self.dimension());
+        let mut update = Vec::with_capacity(self.get_dimension());
         for (entry, tensor) in self.layout.entries.iter().zip(self.match_tensors(trained)?) {
             if !entry.is_trained {
                 continue;
@@ -218,7 +218,7 @@ impl fmt::Debug for Model {
         formatter
             .debug_struct("Model")
             .field("tensor_count", &self.layout.entries.len())
-            .field("dimension", &self.dimension())
+            .field("dimension", &self.get_dimension())
             .finish_non_exhaustive()
     }
 }

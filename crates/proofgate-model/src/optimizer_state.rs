@@ -34,8 +34,8 @@ impl OptimizerState {
     }
 
     /// Returns the SHA-256 digest of [`Self::as_bytes`], computed once.
-    pub fn hash(&self) -> [u8; 32] {
-        self.0.hash()
+    pub fn get_hash(&self) -> [u8; 32] {
+        self.0.get_hash()
     }
 
     /// Returns true for the initial state, and for the state after a FedAvg step.

@@ -18,7 +18,7 @@ pub fn apply_aggregate(
     participant_count: u32,
 ) -> Result<(Model, OptimizerState), ModelError> {
     plan.validate()?;
-    plan.check_length("model", model.dimension())?;
+    plan.check_length("model", model.get_dimension())?;
     plan.check_length("sum", sum.len())?;
     check_sum(sum, participant_count, plan.coordinate_bound)?;
 

@@ -31,7 +31,7 @@ impl Node {
     pub fn load(config: NodeConfig, role: Role) -> anyhow::Result<Arc<Self>> {
         let consortium = load_consortium(&config.consortium)?;
         let identity = Identity::load(&config.identity_directory)?;
-        let principal = identity.principal();
+        let principal = identity.get_principal();
         ensure!(
             principal.role == role,
             "the certificate in {} is for {principal}; expected the role {}",

@@ -120,7 +120,7 @@ impl Verifier {
             };
             let (has_backlog, verifier) = (work.has_backlog, self.clone());
             let timeout = MIN_VERIFY_TIMEOUT
-                + VERIFY_TIMEOUT_PER_COORDINATE * work.context.parameters.dimension() as u32;
+                + VERIFY_TIMEOUT_PER_COORDINATE * work.context.parameters.get_dimension() as u32;
             let verify = async {
                 let report = tokio::select! {
                     report = run_blocking(move || verifier.verify_work(&work)) => report,
@@ -197,7 +197,7 @@ impl Verifier {
         holders: &[Principal],
         submissions: Vec<SubmissionId>,
     ) -> Result<Vec<Option<FetchedProof>>, Status> {
-        let byte_count = submissions.len() * context.parameters.masked_update_len();
+        let byte_count = submissions.len() * context.parameters.get_masked_update_len();
         let request = FetchProofs {
             round: context.round,
             submissions,

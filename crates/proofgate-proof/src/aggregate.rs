@@ -21,7 +21,7 @@ pub struct Aggregate {
 
 impl Aggregate {
     /// The sum of each coordinate.
-    pub fn values(&self) -> &[i32] {
+    pub fn get_values(&self) -> &[i32] {
         &self.values
     }
 
@@ -47,7 +47,7 @@ impl Aggregate {
 
     /// The inverse of [`Self::encode`]. It accepts no other encoding of the same aggregate.
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
-        let block_count = parameters.dimension().div_ceil(BLOCK_LEN);
+        let block_count = parameters.get_dimension().div_ceil(BLOCK_LEN);
         let packed_len: usize = bytes
             .iter()
             .skip(1)
@@ -58,13 +58,13 @@ impl Aggregate {
         let mut reader = Reader::new(
             "aggregate",
             bytes,
-            1 + block_count + 32 * parameters.row_count() + packed_len,
+            1 + block_count + 32 * parameters.get_row_count() + packed_len,
         )?;
         let widths = reader.read_bytes(block_count);
-        let row_blinders = reader.read_scalars(parameters.row_count())?;
-        let mut values = vec![0; parameters.dimension()];
+        let row_blinders = reader.read_scalars(parameters.get_row_count())?;
+        let mut values = vec![0; parameters.get_dimension()];
         for (block, (values, &width)) in values.chunks_mut(BLOCK_LEN).zip(widths).enumerate() {
-            if u32::from(width) > parameters.modulus.bit_len() {
+            if u32::from(width) > parameters.modulus.get_bit_len() {
                 return Err(SumError::NonCanonicalBlock { block });
             }
             let codes = bytemuck::cast_slice_mut(values);
@@ -101,9 +101,9 @@ pub fn unmask(
     masked_sum: &MaskedSum,
     mask_sums: &[MaskSum],
 ) -> Result<Aggregate, SumError> {
-    if mask_sums.len() != parameters.subset_count() {
+    if mask_sums.len() != parameters.get_subset_count() {
         return Err(SumError::SubsetCount {
-            expected: parameters.subset_count(),
+            expected: parameters.get_subset_count(),
             actual: mask_sums.len(),
         });
     }
@@ -114,7 +114,7 @@ pub fn unmask(
     }
     let modulus = parameters.modulus;
     let mut residues = masked_sum.residues.clone();
-    let mut row_blinders = vec![Scalar::default(); parameters.row_count()];
+    let mut row_blinders = vec![Scalar::default(); parameters.get_row_count()];
     for mask_sum in mask_sums {
         modulus.subtract_vector(&mut residues, &mask_sum.residues);
         add_elements(&mut row_blinders, &mask_sum.row_blinders);
@@ -140,7 +140,7 @@ pub fn audit(
         return Err(AuditError::ParameterMismatch);
     }
     let generators = Generators::get(parameters);
-    let weights = draw_weights(parameters.row_count());
+    let weights = draw_weights(parameters.get_row_count());
     let columns = combine_rows(
         &weights,
         aggregate.values.chunks(parameters.column_count),

@@ -75,7 +75,7 @@ pub fn run(
         round: 1,
         model_hash: rand::random(),
         parameters,
-        subset_keys: keys.iter().map(SecretKey::public_key).collect(),
+        subset_keys: keys.iter().map(SecretKey::get_public_key).collect(),
     };
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(threads)
@@ -135,10 +135,10 @@ pub fn run(
         distinct_proof_count,
         project_s,
         mask_claims_s,
-        upload_bytes: parameters.commitment_len()
-            + parameters.proof_len()
-            + parameters.masked_update_len(),
-        proof_bytes: parameters.proof_len(),
+        upload_bytes: parameters.get_commitment_len()
+            + parameters.get_proof_len()
+            + parameters.get_masked_update_len(),
+        proof_bytes: parameters.get_proof_len(),
         prover_peak_rss_bytes,
     })
 }

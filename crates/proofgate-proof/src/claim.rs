@@ -39,7 +39,7 @@ impl MaskClaim {
         proof: &Proof,
         challenges: &Challenges,
     ) -> Vec<Self> {
-        let point = &challenges.point[..context.parameters.row_rounds().end];
+        let point = &challenges.point[..context.parameters.get_row_rounds().end];
         let encoded: Vec<_> = [&challenges.delta, &challenges.sigma]
             .into_iter()
             .chain(point)
@@ -56,18 +56,18 @@ impl MaskClaim {
             opening_blinder: encode_scalar(&proof.response.opening_blinders[subset]),
             tag: proof.tags[subset],
         };
-        (0..context.parameters.subset_count())
+        (0..context.parameters.get_subset_count())
             .map(extract_claim)
             .collect()
     }
 
     /// The bank that made the proof.
-    pub fn bank(&self) -> u32 {
+    pub fn get_bank(&self) -> u32 {
         self.bank
     }
 
     /// The index of the subset whose key checks this claim.
-    pub fn subset(&self) -> usize {
+    pub fn get_subset(&self) -> usize {
         self.subset.into()
     }
 
@@ -99,13 +99,18 @@ impl MaskClaim {
     fn recompute(&self, context: &RoundContext, key: &SecretKey) -> Option<subtle::Choice> {
         let parameters = &context.parameters;
         // The context fixes both lengths, which makes the input of the MAC unambiguous.
-        if self.challenges.len() != 2 + parameters.row_rounds().end
-            || self.mask_projections.len() != parameters.modulus.link_test_count()
+        if self.challenges.len() != 2 + parameters.get_row_rounds().end
+            || self.mask_projections.len() != parameters.modulus.get_link_test_count()
         {
             return None;
         }
-        let seed =
-            MaskSeed::decapsulate(context, self.bank, self.subset(), &self.encapsulation, key)?;
+        let seed = MaskSeed::decapsulate(
+            context,
+            self.bank,
+            self.get_subset(),
+            &self.encapsulation,
+            key,
+        )?;
         // Without the tag, answers to altered claims would reveal projections of the mask.
         if !bool::from(self.compute_tag(context, &seed).ct_eq(&self.tag)) {
             return None;

@@ -17,7 +17,7 @@ use crate::stream::StreamKey;
 /// within the coordinate bound. An update over either bound fails with
 /// [`BoundsEquation`](crate::VerifyError::BoundsEquation).
 pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> ProvenUpdate {
-    let bound = i32::from(context.parameters.coordinate_bound());
+    let bound = i32::from(context.parameters.get_coordinate_bound());
     let clamped: Vec<_> = update
         .iter()
         .map(|value| (*value).clamp(-bound, bound) as i16)
@@ -61,7 +61,7 @@ fn prove_packed(
 ) -> ProvenUpdate {
     assert_eq!(
         update.len(),
-        context.parameters.dimension(),
+        context.parameters.get_dimension(),
         "the update must have the round's dimension"
     );
     prove_altered(
@@ -101,7 +101,7 @@ pub(crate) fn increment_row_blinder(prover: &mut Prover) {
 /// Adds each `(index, error)` to the masked update.
 pub(crate) fn add_to_masked_update(prover: &mut Prover, errors: &[(usize, i32)]) {
     let modulus = prover.context.parameters.modulus;
-    let mut residues = vec![0; prover.context.parameters.dimension()];
+    let mut residues = vec![0; prover.context.parameters.get_dimension()];
     modulus
         .unpack(&prover.masked_update, 0, &mut residues)
         .expect("the prover made the masked update");

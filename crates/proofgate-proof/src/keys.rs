@@ -44,7 +44,7 @@ impl SecretKey {
     }
 
     /// Returns the X25519 public key.
-    pub fn public_key(&self) -> [u8; 32] {
+    pub fn get_public_key(&self) -> [u8; 32] {
         self.public
     }
 

@@ -40,7 +40,7 @@ pub fn project(
     check_length(
         "masked update",
         masked_update,
-        parameters.masked_update_len(),
+        parameters.get_masked_update_len(),
     )?;
     if blake3::hash(masked_update) != commitment.masked_update_digest {
         return Err(VerifyError::Digest);
@@ -71,14 +71,14 @@ impl LinkTests {
             let mut columns = StreamKey::derive(link_seed, "link test", &[test as u8])
                 .generate_residues(
                     parameters.modulus,
-                    parameters.column_count + parameters.row_count(),
+                    parameters.column_count + parameters.get_row_count(),
                 );
             LinkTest {
                 rows: columns.split_off(parameters.column_count),
                 columns,
             }
         };
-        let tests = (0..parameters.modulus.link_test_count())
+        let tests = (0..parameters.modulus.get_link_test_count())
             .map(derive_test)
             .collect();
         Self {
@@ -104,8 +104,8 @@ impl LinkTests {
 
     /// Returns `sum_m betas[m] * r_m(point)`.
     pub fn evaluate(&self, betas: &[Scalar], point: &[Scalar]) -> Scalar {
-        let rows = Evaluator::new(&point[self.parameters.row_rounds()]);
-        let columns = Evaluator::new(&point[self.parameters.column_rounds()]);
+        let rows = Evaluator::new(&point[self.parameters.get_row_rounds()]);
+        let columns = Evaluator::new(&point[self.parameters.get_column_rounds()]);
 
         let evaluate_test = |test: &LinkTest| {
             rows.evaluate(&test.rows, compute_word_product)
@@ -128,8 +128,8 @@ impl LinkTests {
         let mut sums = vec![0; self.tests.len()];
         // Columns are the outer loop, so that their factors stay in the cache for all rows.
         for column in (0..self.parameters.column_count).step_by(CHUNK_LEN) {
-            for row in 0..self.parameters.row_count() {
-                let range = self.parameters.row_range(row);
+            for row in 0..self.parameters.get_row_count() {
+                let range = self.parameters.get_row_range(row);
                 let Some(remaining) = range.len().checked_sub(column) else {
                     break;
                 };

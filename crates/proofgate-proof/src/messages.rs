@@ -14,7 +14,7 @@ pub fn read_masked_update_digest(
     parameters: &Parameters,
     commitment: &[u8],
 ) -> Result<[u8; 32], VerifyError> {
-    check_length("commitment", commitment, parameters.commitment_len())?;
+    check_length("commitment", commitment, parameters.get_commitment_len())?;
     Ok(*commitment
         .last_chunk()
         .expect("a commitment ends with the digest"))
@@ -30,8 +30,8 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub fn encoded_len(parameters: &Parameters) -> usize {
-        1 + 32 * (parameters.row_count() + parameters.subset_count() + 1)
+    pub fn get_encoded_len(parameters: &Parameters) -> usize {
+        1 + 32 * (parameters.get_row_count() + parameters.get_subset_count() + 1)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -45,10 +45,10 @@ impl Commitment {
     }
 
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
-        let mut reader = Reader::new("commitment", bytes, Self::encoded_len(parameters))?;
+        let mut reader = Reader::new("commitment", bytes, Self::get_encoded_len(parameters))?;
         Ok(Self {
-            rows: reader.read_arrays(parameters.row_count()).to_vec(),
-            encapsulations: reader.read_arrays(parameters.subset_count()).to_vec(),
+            rows: reader.read_arrays(parameters.get_row_count()).to_vec(),
+            encapsulations: reader.read_arrays(parameters.get_subset_count()).to_vec(),
             masked_update_digest: reader.read_array(),
         })
     }
@@ -136,11 +136,11 @@ impl Header {
         parameters: &Parameters,
         proof: &'a [u8],
     ) -> Result<(Self, Reader<'a>), VerifyError> {
-        let mut reader = Reader::new("proof", proof, Proof::encoded_len(parameters))?;
+        let mut reader = Reader::new("proof", proof, Proof::get_encoded_len(parameters))?;
         let header = Self {
             nonce: reader.read_array(),
             planes: reader
-                .read_arrays(parameters.plane_commitment_count())
+                .read_arrays(parameters.get_plane_commitment_count())
                 .to_vec(),
             auxiliary: reader.read_array(),
         };
@@ -160,9 +160,9 @@ impl LinkMessage {
     }
 
     fn read(parameters: &Parameters, reader: &mut Reader) -> Result<Self, VerifyError> {
-        let test_count = parameters.modulus.link_test_count();
+        let test_count = parameters.modulus.get_link_test_count();
         let update_projections = reader.read_scalars(test_count)?;
-        let mask_projections: Vec<Vec<_>> = (0..parameters.subset_count())
+        let mask_projections: Vec<Vec<_>> = (0..parameters.get_subset_count())
             .map(|_| {
                 reader
                     .read_arrays(test_count)
@@ -227,16 +227,16 @@ impl Fold {
 }
 
 impl Proof {
-    pub fn encoded_len(parameters: &Parameters) -> usize {
-        let test_count = parameters.modulus.link_test_count();
-        let header_len = 32 * (parameters.plane_commitment_count() + 2);
-        let link_len = test_count * (32 + 4 * parameters.subset_count());
-        let sumcheck_len = 32 * (3 * parameters.sumcheck_round_count() + 2);
+    pub fn get_encoded_len(parameters: &Parameters) -> usize {
+        let test_count = parameters.modulus.get_link_test_count();
+        let header_len = 32 * (parameters.get_plane_commitment_count() + 2);
+        let link_len = test_count * (32 + 4 * parameters.get_subset_count());
+        let sumcheck_len = 32 * (3 * parameters.get_sumcheck_round_count() + 2);
         let announcement_len = 32 * 5;
         let auxiliary_len = AuxiliaryLayout::new(parameters).len;
-        let response_len = 32 * (auxiliary_len + 1 + parameters.subset_count());
-        let opening_len = 32 * (4 * parameters.fold_count + parameters.opening_len());
-        let tags_len = 32 * parameters.subset_count();
+        let response_len = 32 * (auxiliary_len + 1 + parameters.get_subset_count());
+        let opening_len = 32 * (4 * parameters.fold_count + parameters.get_opening_len());
+        let tags_len = 32 * parameters.get_subset_count();
         1 + header_len
             + link_len
             + sumcheck_len
@@ -268,7 +268,7 @@ impl Proof {
             header,
             link: LinkMessage::read(parameters, &mut reader)?,
             rounds: reader
-                .read_scalars(3 * parameters.sumcheck_round_count())?
+                .read_scalars(3 * parameters.get_sumcheck_round_count())?
                 .as_chunks()
                 .0
                 .to_vec(),
@@ -283,13 +283,13 @@ impl Proof {
             response: Response {
                 auxiliary: reader.read_scalars(AuxiliaryLayout::new(parameters).len)?,
                 auxiliary_blinder: reader.read_scalar()?,
-                opening_blinders: reader.read_scalars(parameters.subset_count())?,
+                opening_blinders: reader.read_scalars(parameters.get_subset_count())?,
             },
             folds: (0..parameters.fold_count)
                 .map(|_| Fold::read(&mut reader))
                 .collect::<Result<_, _>>()?,
-            opening: reader.read_integers(parameters.opening_len())?,
-            tags: reader.read_arrays(parameters.subset_count()).to_vec(),
+            opening: reader.read_integers(parameters.get_opening_len())?,
+            tags: reader.read_arrays(parameters.get_subset_count()).to_vec(),
         })
     }
 }

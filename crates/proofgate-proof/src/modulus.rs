@@ -42,13 +42,13 @@ impl Modulus {
         })
     }
 
-    pub fn bit_len(self) -> u32 {
+    pub fn get_bit_len(self) -> u32 {
         self.value.ilog2() + 1
     }
 
     /// The number of link tests. Each accepts an error with probability at most `2 / q`.
-    pub fn link_test_count(self) -> usize {
-        (LINK_SOUNDNESS_BITS + 1).div_ceil(self.bit_len() - 1) as usize
+    pub fn get_link_test_count(self) -> usize {
+        (LINK_SOUNDNESS_BITS + 1).div_ceil(self.get_bit_len() - 1) as usize
     }
 
     pub fn reduce(self, value: u128) -> u32 {
@@ -89,19 +89,19 @@ impl Modulus {
     }
 
     /// The byte length of `value_count` residues, zero-padded to whole blocks.
-    pub fn packed_len(self, value_count: usize) -> usize {
-        value_count.div_ceil(BLOCK_LEN) * self.block_byte_len()
+    pub fn get_packed_len(self, value_count: usize) -> usize {
+        value_count.div_ceil(BLOCK_LEN) * self.get_block_byte_len()
     }
 
-    fn block_byte_len(self) -> usize {
-        BLOCK_LEN / 8 * self.bit_len() as usize
+    fn get_block_byte_len(self) -> usize {
+        BLOCK_LEN / 8 * self.get_bit_len() as usize
     }
 
     pub fn pack(self, residues: &[u32]) -> Vec<u8> {
-        let mut packed = vec![0; self.packed_len(residues.len())];
-        let outputs = packed.chunks_mut(self.block_byte_len());
+        let mut packed = vec![0; self.get_packed_len(residues.len())];
+        let outputs = packed.chunks_mut(self.get_block_byte_len());
         for (block, output) in residues.chunks(BLOCK_LEN).zip(outputs) {
-            pack_block(block, self.bit_len() as u8, output);
+            pack_block(block, self.get_bit_len() as u8, output);
         }
         packed
     }
@@ -114,9 +114,9 @@ impl Modulus {
         start: usize,
         residues: &mut [u32],
     ) -> Result<(), VerifyError> {
-        let inputs = packed[self.packed_len(start)..].chunks(self.block_byte_len());
+        let inputs = packed[self.get_packed_len(start)..].chunks(self.get_block_byte_len());
         for (block, input) in residues.chunks_mut(BLOCK_LEN).zip(inputs) {
-            unpack_block(input, self.bit_len() as u8, block)?;
+            unpack_block(input, self.get_bit_len() as u8, block)?;
         }
         if find_maximum(residues) >= self.value {
             return Err(VerifyError::NonCanonicalResidue);

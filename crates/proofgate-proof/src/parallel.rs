@@ -19,7 +19,7 @@ impl Executor {
     pub const SEQUENTIAL: Self = Self { thread_count: 1 };
 
     pub fn new(parameters: &Parameters) -> Self {
-        let is_large = parameters.dimension() >= MIN_PARALLEL_DIMENSION;
+        let is_large = parameters.get_dimension() >= MIN_PARALLEL_DIMENSION;
         Self {
             thread_count: if is_large {
                 rayon::current_num_threads()

@@ -73,7 +73,7 @@ impl Parameters {
             modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
         };
         // Wider rows mean fewer points to verify and a longer opening to prove and send.
-        let bit_count = parameters.plane_count() * dimension;
+        let bit_count = parameters.get_plane_count() * dimension;
         let opening_len = (12 * bit_count)
             .isqrt()
             .min(dimension)
@@ -84,62 +84,62 @@ impl Parameters {
     }
 
     /// The number of coordinates of an update.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.dimension
     }
 
     /// The largest absolute value of a coordinate.
-    pub fn coordinate_bound(&self) -> u16 {
+    pub fn get_coordinate_bound(&self) -> u16 {
         self.coordinate_bound
     }
 
     /// The largest sum of the squared coordinates.
-    pub fn squared_norm_bound(&self) -> u64 {
+    pub fn get_squared_norm_bound(&self) -> u64 {
         self.squared_norm_bound
     }
 
     /// The number of coordinator subsets, each of which contributes one mask.
-    pub fn subset_count(&self) -> usize {
+    pub fn get_subset_count(&self) -> usize {
         self.subset_count
     }
 
     /// The exact byte length of a commitment.
-    pub fn commitment_len(&self) -> usize {
-        messages::Commitment::encoded_len(self)
+    pub fn get_commitment_len(&self) -> usize {
+        messages::Commitment::get_encoded_len(self)
     }
 
     /// The exact byte length of a proof.
-    pub fn proof_len(&self) -> usize {
-        messages::Proof::encoded_len(self)
+    pub fn get_proof_len(&self) -> usize {
+        messages::Proof::get_encoded_len(self)
     }
 
     /// The exact byte length of a masked update.
-    pub fn masked_update_len(&self) -> usize {
-        self.modulus.packed_len(self.dimension)
+    pub fn get_masked_update_len(&self) -> usize {
+        self.modulus.get_packed_len(self.dimension)
     }
 
-    pub(crate) fn row_count(&self) -> usize {
+    pub(crate) fn get_row_count(&self) -> usize {
         self.dimension.div_ceil(self.column_count)
     }
 
     /// The coordinate indices of `row`. Only the last row can be shorter than `column_count`.
-    pub(crate) fn row_range(&self, row: usize) -> Range<usize> {
+    pub(crate) fn get_row_range(&self, row: usize) -> Range<usize> {
         row * self.column_count..self.dimension.min((row + 1) * self.column_count)
     }
 
     /// The number of scalars of the opening in a proof.
-    pub(crate) fn opening_len(&self) -> usize {
+    pub(crate) fn get_opening_len(&self) -> usize {
         self.column_count >> self.fold_count
     }
 
     /// The bit length of `2 * coordinate_bound`.
-    pub(crate) fn plane_count(&self) -> usize {
+    pub(crate) fn get_plane_count(&self) -> usize {
         self.coordinate_bound.ilog2() as usize + 2
     }
 
     /// The weight of a bit plane. The subset sums of the weights are `0..=2 * coordinate_bound`.
-    pub(crate) fn plane_weight(&self, plane: usize) -> u16 {
-        if plane + 1 < self.plane_count() {
+    pub(crate) fn get_plane_weight(&self, plane: usize) -> u16 {
+        if plane + 1 < self.get_plane_count() {
             1 << plane
         } else {
             2 * self.coordinate_bound - ((1 << plane) - 1)
@@ -147,29 +147,29 @@ impl Parameters {
     }
 
     /// The number of plane commitments in a proof. Plane 0 is implied by the row commitments.
-    pub(crate) fn plane_commitment_count(&self) -> usize {
-        self.row_count() * (self.plane_count() - 1)
+    pub(crate) fn get_plane_commitment_count(&self) -> usize {
+        self.get_row_count() * (self.get_plane_count() - 1)
     }
 
     /// The sumcheck rounds that bind the plane index.
-    pub(crate) fn plane_rounds(&self) -> Range<usize> {
-        0..count_index_bits(self.plane_count())
+    pub(crate) fn get_plane_rounds(&self) -> Range<usize> {
+        0..count_index_bits(self.get_plane_count())
     }
 
     /// The sumcheck rounds that bind the row index.
-    pub(crate) fn row_rounds(&self) -> Range<usize> {
-        let start = self.plane_rounds().end;
-        start..start + count_index_bits(self.row_count())
+    pub(crate) fn get_row_rounds(&self) -> Range<usize> {
+        let start = self.get_plane_rounds().end;
+        start..start + count_index_bits(self.get_row_count())
     }
 
     /// The sumcheck rounds that bind the column index.
-    pub(crate) fn column_rounds(&self) -> Range<usize> {
-        let start = self.row_rounds().end;
+    pub(crate) fn get_column_rounds(&self) -> Range<usize> {
+        let start = self.get_row_rounds().end;
         start..start + count_index_bits(self.column_count)
     }
 
-    pub(crate) fn sumcheck_round_count(&self) -> usize {
-        self.column_rounds().end
+    pub(crate) fn get_sumcheck_round_count(&self) -> usize {
+        self.get_column_rounds().end
     }
 }
 

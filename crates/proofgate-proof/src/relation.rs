@@ -34,8 +34,8 @@ pub struct AuxiliaryLayout {
 impl AuxiliaryLayout {
     pub fn new(parameters: &Parameters) -> Self {
         let slack_bits = 0..63;
-        let link_pads = slack_bits.end..slack_bits.end + parameters.modulus.link_test_count();
-        let end = link_pads.end + 3 * parameters.sumcheck_round_count();
+        let link_pads = slack_bits.end..slack_bits.end + parameters.modulus.get_link_test_count();
+        let end = link_pads.end + 3 * parameters.get_sumcheck_round_count();
         // An entry without a generator would not be bound by the commitment.
         assert!(end + 3 <= AUXILIARY_GENERATOR_COUNT);
         Self {
@@ -121,13 +121,13 @@ impl<'a> Relation<'a> {
         let slack = vector[layout.slack_bits.clone()]
             .iter()
             .rfold(Scalar::ZERO, |sum, bit| sum.double() + bit);
-        let squared_norm = scale * Scalar::from(self.parameters.squared_norm_bound()) - slack;
+        let squared_norm = scale * Scalar::from(self.parameters.get_squared_norm_bound()) - slack;
         let projections = scale * compute_inner_product(betas, &self.proof.link.update_projections)
             - compute_inner_product(betas, &vector[layout.link_pads.clone()]);
         let pads = vector[layout.round_pads.clone()].as_chunks::<3>().0;
         let mut claim = Scalar::ZERO;
         for (round, message) in self.proof.rounds.iter().enumerate() {
-            if round == self.parameters.plane_rounds().end {
+            if round == self.parameters.get_plane_rounds().end {
                 claim += squared_norm * alpha + projections;
             }
             let [at_0, at_2, at_3] =
@@ -172,16 +172,18 @@ pub struct OpeningWeights {
 impl OpeningWeights {
     /// Computes the weights times `scale`. `point` has at least the plane and row challenges.
     pub fn new(parameters: &Parameters, point: &[Scalar], delta: Scalar, scale: Scalar) -> Self {
-        let planes = build_equality_table(&point[parameters.plane_rounds()]);
-        let mut rows = build_equality_table(&point[parameters.row_rounds()]);
-        rows.truncate(parameters.row_count());
+        let planes = build_equality_table(&point[parameters.get_plane_rounds()]);
+        let mut rows = build_equality_table(&point[parameters.get_row_rounds()]);
+        rows.truncate(parameters.get_row_count());
         rows.iter_mut().for_each(|row| *row *= scale);
-        let explicit_planes: Vec<_> = (1..parameters.plane_count())
-            .map(|plane| planes[plane] - planes[0] * Scalar::from(parameters.plane_weight(plane)))
+        let explicit_planes: Vec<_> = (1..parameters.get_plane_count())
+            .map(|plane| {
+                planes[plane] - planes[0] * Scalar::from(parameters.get_plane_weight(plane))
+            })
             .collect();
         Self {
             column_sum: planes[0]
-                * Scalar::from(parameters.coordinate_bound())
+                * Scalar::from(parameters.get_coordinate_bound())
                 * rows.iter().sum::<Scalar>(),
             planes: rows
                 .iter()

@@ -66,7 +66,7 @@ impl MaskSeed {
     pub fn derive_row_blinders(&self, parameters: &Parameters) -> SecretScalars {
         self.derive_key(Purpose::RowBlinders, &[])
             .open_stream()
-            .read_scalars(parameters.row_count())
+            .read_scalars(parameters.get_row_count())
     }
 
     /// The blinder shares `mu_j[A_{k,r}]` in the order of the proof, followed by `mu_j[S]`.
@@ -76,7 +76,7 @@ impl MaskSeed {
         nonce: &[u8; 32],
     ) -> SecretScalars {
         let mut stream = self.derive_key(Purpose::ProofBlinders, nonce).open_stream();
-        stream.read_scalars(parameters.plane_commitment_count() + 1)
+        stream.read_scalars(parameters.get_plane_commitment_count() + 1)
     }
 
     /// The pads `kappa_j[m]`.
@@ -87,7 +87,7 @@ impl MaskSeed {
     ) -> Zeroizing<Vec<u32>> {
         let key = self.derive_key(Purpose::LinkPads, nonce);
         Zeroizing::new(
-            key.generate_residues(parameters.modulus, parameters.modulus.link_test_count()),
+            key.generate_residues(parameters.modulus, parameters.modulus.get_link_test_count()),
         )
     }
 

@@ -72,7 +72,7 @@ impl ResidueStream {
         self.stream
             .0
             .write_keystream(bytemuck::cast_slice_mut(residues));
-        if truncate_words(residues, (1 << self.modulus.bit_len()) - 1) < self.modulus.value {
+        if truncate_words(residues, (1 << self.modulus.get_bit_len()) - 1) < self.modulus.value {
             return;
         }
         for (index, residue) in (start as u64..).zip(residues) {

@@ -28,7 +28,7 @@ impl MaskedSum {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
             parameters: *parameters,
-            residues: vec![0; parameters.dimension()],
+            residues: vec![0; parameters.get_dimension()],
         }
     }
 
@@ -64,7 +64,7 @@ impl MaskedSum {
 
     /// The inverse of [`Self::encode`].
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
-        let packed_len = parameters.masked_update_len();
+        let packed_len = parameters.get_masked_update_len();
         let packed = Reader::new("masked sum", bytes, 1 + packed_len)?.read_bytes(packed_len);
         let mut sum = Self::new(parameters);
         parameters.modulus.unpack(packed, 0, &mut sum.residues)?;
@@ -78,7 +78,11 @@ impl MaskedSum {
         operation: VectorOperation,
         inverse: VectorOperation,
     ) -> Result<(), SumError> {
-        check_length("masked update", packed, self.parameters.masked_update_len())?;
+        check_length(
+            "masked update",
+            packed,
+            self.parameters.get_masked_update_len(),
+        )?;
         let modulus = self.parameters.modulus;
         let mut apply_until_error = |operation: VectorOperation| {
             let mut buffer = [0; CHUNK_LEN];
@@ -105,8 +109,8 @@ impl MaskSum {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
             parameters: *parameters,
-            residues: vec![0; parameters.dimension()].into(),
-            row_blinders: vec![Scalar::default(); parameters.row_count()].into(),
+            residues: vec![0; parameters.get_dimension()].into(),
+            row_blinders: vec![Scalar::default(); parameters.get_row_count()].into(),
         }
     }
 
@@ -123,8 +127,8 @@ impl MaskSum {
         if self.parameters != *parameters {
             return Err(SumError::ParameterMismatch);
         }
-        if subset >= parameters.subset_count()
-            || context.subset_keys.get(subset) != Some(&key.public_key())
+        if subset >= parameters.get_subset_count()
+            || context.subset_keys.get(subset) != Some(&key.get_public_key())
         {
             return Err(SumError::SubsetKey { subset });
         }
@@ -166,14 +170,14 @@ impl MaskSum {
 
     /// The inverse of [`Self::encode`].
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
-        let packed_len = parameters.masked_update_len();
+        let packed_len = parameters.get_masked_update_len();
         let mut reader = Reader::new(
             "mask sum",
             bytes,
-            1 + 32 * parameters.row_count() + packed_len,
+            1 + 32 * parameters.get_row_count() + packed_len,
         )?;
         let mut sum = Self::new(parameters);
-        sum.row_blinders = reader.read_scalars(parameters.row_count())?.into();
+        sum.row_blinders = reader.read_scalars(parameters.get_row_count())?.into();
         parameters
             .modulus
             .unpack(reader.read_bytes(packed_len), 0, &mut sum.residues)?;
@@ -193,7 +197,7 @@ impl CommitmentSum {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
             parameters: *parameters,
-            rows: vec![RistrettoPoint::default(); parameters.row_count()],
+            rows: vec![RistrettoPoint::default(); parameters.get_row_count()],
         }
     }
 

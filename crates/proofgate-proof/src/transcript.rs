@@ -80,7 +80,7 @@ impl Transcript {
     /// Derives `tau`.
     pub fn absorb_link(&mut self, link: &LinkMessage) {
         let mut output = self.absorb(|message| link.write(message));
-        self.challenges.tau = output.read_scalars(self.parameters.sumcheck_round_count());
+        self.challenges.tau = output.read_scalars(self.parameters.get_sumcheck_round_count());
     }
 
     /// Derives and returns the round's challenge. The last plane round also derives `alpha` and
@@ -89,9 +89,10 @@ impl Transcript {
         let mut output = self.absorb(|message| write_scalars(message, round));
         let challenge = output.read_scalar();
         self.challenges.point.push(challenge);
-        if self.challenges.point.len() == self.parameters.plane_rounds().end {
+        if self.challenges.point.len() == self.parameters.get_plane_rounds().end {
             self.challenges.alpha = output.read_scalar();
-            self.challenges.betas = output.read_scalars(self.parameters.modulus.link_test_count());
+            self.challenges.betas =
+                output.read_scalars(self.parameters.modulus.get_link_test_count());
         }
         challenge
     }

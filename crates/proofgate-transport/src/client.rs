@@ -102,7 +102,7 @@ impl Client {
     }
 
     fn get_profile(&self) -> &'static Profile {
-        get_profile(self.identity.principal().role)
+        get_profile(self.identity.get_principal().role)
     }
 
     async fn run_call<T, Fut: Future<Output = Result<T, Status>>>(

@@ -46,7 +46,7 @@ pub(crate) async fn open_connection(
     proxy: Option<&str>,
     endpoint: &Endpoint,
 ) -> Result<Connection, BoxError> {
-    let profile = get_profile(identity.principal().role);
+    let profile = get_profile(identity.get_principal().role);
     let stream = configure_socket(dial_repeatedly(proxy, &endpoint.address).await?)?;
     let activity = stream.activity.clone();
     let dns_name = format_dns_name(endpoint.principal);

@@ -76,22 +76,22 @@ impl Identity {
     }
 
     /// Returns the principal that the certificate names.
-    pub fn principal(&self) -> Principal {
+    pub fn get_principal(&self) -> Principal {
         self.0.peer.principal
     }
 
     /// Returns the Ed25519 public key.
-    pub fn public_key(&self) -> PublicKey {
+    pub fn get_public_key(&self) -> PublicKey {
         self.0.peer.public_key
     }
 
     /// Returns the Ed25519 private key.
-    pub fn signing_key(&self) -> &SigningKey {
+    pub fn get_signing_key(&self) -> &SigningKey {
         &self.0.signing_key
     }
 
     /// Returns the expiry of the certificate that a new connection would use.
-    pub fn certificate_expiry(&self) -> SystemTime {
+    pub fn get_certificate_expiry(&self) -> SystemTime {
         self.refresh_credentials().expiry
     }
 
@@ -108,8 +108,8 @@ impl Identity {
         let files = CertificateFiles::read(&self.0.directory)?;
         let mut current = self.0.current.lock();
         if files != current.1 {
-            let credentials = files.build_credentials(self.signing_key())?;
-            PkiError::check_principal(self.principal(), credentials.peer.principal)?;
+            let credentials = files.build_credentials(self.get_signing_key())?;
+            PkiError::check_principal(self.get_principal(), credentials.peer.principal)?;
             *current = (credentials, files);
         }
         Ok(())

@@ -207,7 +207,7 @@ impl Server {
         path: &str,
     ) -> Result<(&Route, Option<OwnedSemaphorePermit>), Status> {
         let Some(route) = self.router.routes.get(path) else {
-            let server = self.identity.principal();
+            let server = self.identity.get_principal();
             return Err(Status::unimplemented(format!("{server} has no RPC {path}")));
         };
         let role = session.peer.principal.role;

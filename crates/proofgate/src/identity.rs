@@ -133,17 +133,17 @@ fn install_certificate(
 
 fn show_identity(directory: &Path) -> anyhow::Result<()> {
     let identity = Identity::load(directory)?;
-    let expiry = humantime::format_rfc3339_seconds(identity.certificate_expiry());
+    let expiry = humantime::format_rfc3339_seconds(identity.get_certificate_expiry());
     print_line(format_args!(
         "{}, key {}, expires {expiry}",
-        identity.principal(),
-        identity.public_key()
+        identity.get_principal(),
+        identity.get_public_key()
     ))
 }
 
 fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()> {
     let identity = Identity::load(directory)?;
-    let principal = identity.principal();
+    let principal = identity.get_principal();
     ensure!(
         principal.role == Role::Coordinator,
         "expected the identity of a coordinator, found {principal}"
@@ -159,7 +159,7 @@ fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()>
     let member = Member {
         id: CoordinatorId(principal.id),
         address,
-        signing_key: identity.public_key(),
+        signing_key: identity.get_public_key(),
         wrapping_key,
     };
     print_line(toml::to_string(&member)?.trim_end())

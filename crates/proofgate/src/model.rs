@@ -36,8 +36,8 @@ impl ModelCommand {
         write_file(&options.output, model.as_bytes())?;
         print_line(format_args!(
             "wrote model {} with {} trained parameters to {}",
-            Digest(model.hash()),
-            model.dimension(),
+            Digest(model.get_hash()),
+            model.get_dimension(),
             options.output.display()
         ))
     }

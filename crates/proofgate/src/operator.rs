@@ -186,10 +186,10 @@ impl LoadModelOptions {
         operator.load_model(&model, &optimizer_state).await?;
         print_line(format_args!(
             "done: load model {} with {} trained parameters",
-            Digest(model.hash()),
-            model.dimension()
+            Digest(model.get_hash()),
+            model.get_dimension()
         ))?;
-        let tensors = model.tensors();
+        let tensors = model.get_tensors();
         let mut excluded = tensors
             .iter()
             .filter(|tensor| !model.is_trained(&tensor.name));

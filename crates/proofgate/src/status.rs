@@ -30,7 +30,7 @@ pub struct StatusOptions {
 impl StatusOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.client.open_session()?;
-        if session.get_identity().principal().role == Role::Bank {
+        if session.get_identity().get_principal().role == Role::Bank {
             return self.print_round_info(&session.get_round().await?);
         }
         let status = Operator::from_session(session)?.get_status().await?;

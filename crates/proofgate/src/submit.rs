@@ -62,7 +62,7 @@ impl SubmitOptions {
             .with_context(|| self.trained.display().to_string())?;
 
         let bank = Bank::open(&self.client.load_config()?)?;
-        let round = join_round(&bank, Digest(base.hash())).await?;
+        let round = join_round(&bank, Digest(base.get_hash())).await?;
         let prepared = bank.prepare(&round, update).await?;
         let accepted = bank.send(&prepared).await?;
         let (number, stored_path) = (

@@ -142,7 +142,7 @@ async fn an_honest_round_passes_after_a_round_trip_through_a_file() {
     );
     assert_eq!(
         report.model_hash.0,
-        fixture.cluster.lock_service().model.hash()
+        fixture.cluster.lock_service().model.get_hash()
     );
 
     assert_error!(
@@ -430,7 +430,7 @@ async fn only_the_proofs_reveal_an_accepted_update_over_the_norm_bound() {
                 &context,
                 BANK,
                 &update,
-                session.get_identity().signing_key(),
+                session.get_identity().get_signing_key(),
             ),
             SendOptions::default(),
         )

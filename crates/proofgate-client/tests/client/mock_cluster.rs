@@ -76,7 +76,7 @@ impl Cluster {
                 signing_key,
                 wrapping_key: signing_key,
             });
-            signing_keys.insert(id, identity.signing_key().clone());
+            signing_keys.insert(id, identity.get_signing_key().clone());
             listeners.push((listener, identity));
         }
         let consortium = Consortium {

@@ -98,14 +98,14 @@ impl Service {
                 .map(|last| last.statement.compute_digest())
                 .unwrap_or_default(),
             base: self.store_state(),
-            plan: settings.resolve(self.model.dimension()).unwrap(),
+            plan: settings.resolve(self.model.get_dimension()).unwrap(),
             duration_ms: 1_000,
             bank_count: 10,
             min_participants: 1,
             subset_keys: self
                 .subset_keys
                 .iter()
-                .map(|key| PublicKey(key.public_key()))
+                .map(|key| PublicKey(key.get_public_key()))
                 .collect(),
         };
         self.announcements
@@ -163,7 +163,7 @@ impl Service {
             &self.model,
             &self.optimizer_state,
             plan,
-            aggregate.values(),
+            aggregate.get_values(),
             participant_count,
         )
         .unwrap();

@@ -75,7 +75,7 @@ impl ClusterState {
         }
         Refusal::check_length(
             "commitment",
-            parameters.commitment_len(),
+            parameters.get_commitment_len(),
             statement.bytes.len() as u64,
         )?;
         let received = Digest::compute(&statement.bytes);

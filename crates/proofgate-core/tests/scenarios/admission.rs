@@ -294,7 +294,7 @@ fn body_is_checked_part_by_part() {
     assert_eq!(open_body(&submission.body), None);
     for (index, expected) in [
         (0, "commitment"),
-        (parameters.commitment_len(), "proof"),
+        (parameters.get_commitment_len(), "proof"),
         (submission.body.len() - 1, "masked update"),
     ] {
         let mut body = submission.body.to_vec();

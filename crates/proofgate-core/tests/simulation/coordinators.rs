@@ -153,7 +153,7 @@ impl World {
     /// Removes the masks of the accepted set from the sealed sum.
     fn unmask_round(&self, round: &Round) -> Vec<i32> {
         let parameters = round.to_context().parameters;
-        let mut mask_sums = vec![MaskSum::new(&parameters); parameters.subset_count()];
+        let mut mask_sums = vec![MaskSum::new(&parameters); parameters.get_subset_count()];
         for attempt in round.ledger.list_accepted(0) {
             let masks = &self.find_request(attempt.id).proof.mask_sums;
             mask_sums
@@ -168,7 +168,7 @@ impl World {
         );
         aggregate
             .expect("exactly_once: the sealed sum is that of the accepted set")
-            .values()
+            .get_values()
             .to_vec()
     }
 

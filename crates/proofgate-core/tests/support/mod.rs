@@ -114,7 +114,7 @@ pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
         committee_version: state.committees.get_latest().version,
         round: state.get_next_round_number(),
         subset,
-        public_key: PublicKey(proofs::get_subset_key(subset as usize).public_key()),
+        public_key: PublicKey(proofs::get_subset_key(subset as usize).get_public_key()),
         wrapped_keys: Vec::new(),
     })
 }

@@ -105,9 +105,9 @@ impl Proof {
             sum.add(
                 context,
                 bank.0,
-                claim.subset(),
+                claim.get_subset(),
                 commitment,
-                get_subset_key(claim.subset()),
+                get_subset_key(claim.get_subset()),
             )
             .unwrap();
             sum
@@ -120,7 +120,7 @@ impl Proof {
             is_valid: matches!(kind, ProofKind::Valid(_)),
             mask_sums: claims.clone().map(sum_mask).collect(),
             claim_matches: claims
-                .map(|claim| claim.check(context, get_subset_key(claim.subset())))
+                .map(|claim| claim.check(context, get_subset_key(claim.get_subset())))
                 .collect(),
             projection,
             mask_claims,

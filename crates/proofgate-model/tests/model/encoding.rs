@@ -21,13 +21,13 @@ fn replace_text(model: &Model, old: &str, new: &str) -> Bytes {
 #[test]
 fn canonical_encoding_matches_frozen_vector() {
     let expected = "8d63d90f569548ad0d3ef8fd42f6bed8a5ef995885813a6ff32a861f2727ec0f";
-    assert_eq!(hex::encode(create_reference_model().hash()), expected);
+    assert_eq!(hex::encode(create_reference_model().get_hash()), expected);
 }
 
 #[test]
 fn import_ignores_tensor_order_and_metadata_of_the_file() {
     let model = create_reference_model();
-    let views = model.tensors().into_iter().map(|tensor| {
+    let views = model.get_tensors().into_iter().map(|tensor| {
         (
             tensor.name,
             safetensors::tensor::TensorView::new(tensor.dtype, tensor.shape, tensor.data).unwrap(),
@@ -35,9 +35,12 @@ fn import_ignores_tensor_order_and_metadata_of_the_file() {
     });
     let file =
         safetensors::serialize(views, Some([("format".into(), "pt".into())].into())).unwrap();
-    assert_eq!(read_safetensors(&file).unwrap(), model.tensors());
+    assert_eq!(read_safetensors(&file).unwrap(), model.get_tensors());
     assert_eq!(Model::import(&file, &["frozen".into()]).unwrap(), model);
-    assert_ne!(Model::import(&file, &[]).unwrap().hash(), model.hash());
+    assert_ne!(
+        Model::import(&file, &[]).unwrap().get_hash(),
+        model.get_hash()
+    );
     assert_error_contains(Model::decode(file.into()), "no proofgate.version");
 }
 
@@ -48,7 +51,7 @@ fn import_of_a_canonical_file_keeps_its_exclusions() {
     assert_eq!(
         Model::import(model.as_bytes(), &["fc.*".into()])
             .unwrap()
-            .dimension(),
+            .get_dimension(),
         1
     );
 }

@@ -39,8 +39,8 @@ fn optimizers_match_frozen_vectors() {
             5,
         );
         let (model, state) = apply_rounds(&create_reference_model(), &plan, &rounds);
-        assert_eq!(hex::encode(model.hash()), model_hash, "{optimizer}");
-        assert_eq!(hex::encode(state.hash()), state_hash, "{optimizer}");
+        assert_eq!(hex::encode(model.get_hash()), model_hash, "{optimizer}");
+        assert_eq!(hex::encode(state.get_hash()), state_hash, "{optimizer}");
     }
 }
 
@@ -130,8 +130,8 @@ fn any_arrival_order_gives_the_same_model_and_the_floating_point_mean() {
     assert_eq!(
         apply_rounds(&model, &plan, &[(&sum_updates(&quantized), 100)])
             .0
-            .hash(),
-        expected.hash()
+            .get_hash(),
+        expected.get_hash()
     );
     for (index, weight) in expected.to_flat().into_iter().enumerate() {
         let mean = updates.iter().map(|update| update[index]).sum::<f32>() / 100.0;

@@ -52,7 +52,7 @@ fn adaptive_optimizer_leaves_running_statistics_unchanged() {
     assert!(model.to_flat()[0] < 0.95);
     for tensor in &tensors[..statistics.len()] {
         assert!(!model.is_trained(&tensor.name));
-        assert!(model.tensors().contains(tensor));
+        assert!(model.get_tensors().contains(tensor));
     }
 }
 
@@ -84,7 +84,9 @@ fn scalar_empty_and_single_element_shapes_stay_distinct() {
         for tensors in &variants {
             let model = Model::from_tensors(tensors, &[]).unwrap();
             assert_eq!(
-                Model::decode(model.as_bytes().clone()).unwrap().tensors(),
+                Model::decode(model.as_bytes().clone())
+                    .unwrap()
+                    .get_tensors(),
                 tensors
             );
             for other in variants.iter().filter(|&other| other != tensors) {
@@ -222,6 +224,6 @@ fn excluded_tensor_can_be_non_finite() {
         create_vector("weight", &[1.0]),
     ];
     let model = Model::from_tensors(&tensors, &["*.mas?".into()]).unwrap();
-    assert_eq!(model.tensors(), tensors);
+    assert_eq!(model.get_tensors(), tensors);
     assert_eq!(model.compute_update(&tensors).unwrap(), [0.0]);
 }

@@ -20,7 +20,7 @@ impl Coordinator {
                 unsigned = self.applied.wait_for(|state| Some(self.list_signable(state)).filter(|unsigned| !unsigned.is_empty())) => unsigned,
                 _ = attestations.changed() => continue,
             };
-            let signing_key = self.node.identity.signing_key();
+            let signing_key = self.node.identity.get_signing_key();
             let signatures = unsigned
                 .into_iter()
                 .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))

@@ -175,7 +175,7 @@ impl Coordinator {
                     &model,
                     &optimizer_state,
                     &announcement.statement.plan,
-                    summed.values(),
+                    summed.get_values(),
                     participant_count,
                 )
             });

@@ -75,7 +75,7 @@ impl KeyRing {
     }
 
     pub fn get_wrapping_key(&self) -> PublicKey {
-        PublicKey(self.wrapping_key.public_key())
+        PublicKey(self.wrapping_key.get_public_key())
     }
 
     /// Drops the keys of a round that has ended.
@@ -114,7 +114,7 @@ fn generate_subset_key(
         committee_version: committee.version,
         round,
         subset,
-        public_key: PublicKey(key.public_key()),
+        public_key: PublicKey(key.get_public_key()),
         wrapped_keys,
     })
 }
@@ -237,7 +237,7 @@ impl Coordinator {
             Ok(request
                 .claims
                 .iter()
-                .map(|claim| claim.subset() == subset && claim.check(&keys.context, key))
+                .map(|claim| claim.get_subset() == subset && claim.check(&keys.context, key))
                 .collect())
         })
         .await

@@ -122,7 +122,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 
 /// Checks that the keys of this coordinator are those that the committee lists for it.
 fn check_member(node: &Node, keys: &KeyRing, member: &Member) -> anyhow::Result<()> {
-    let (signing_key, wrapping_key) = (node.identity.public_key(), keys.get_wrapping_key());
+    let (signing_key, wrapping_key) = (node.identity.get_public_key(), keys.get_wrapping_key());
     ensure!(
         member.signing_key == signing_key,
         "expected signing_key {}, found {signing_key}",

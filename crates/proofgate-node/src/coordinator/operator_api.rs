@@ -43,7 +43,7 @@ async fn load_model(
 ) -> Result<Result<(), String>, Status> {
     let (model, optimizer_state) = (request.model.clone(), request.optimizer_state.clone());
     let decode = move || {
-        let dimension = Model::decode(model)?.dimension();
+        let dimension = Model::decode(model)?.get_dimension();
         OptimizerState::decode(optimizer_state)?
             .check_dimension(dimension)
             .map(|()| dimension as u64)

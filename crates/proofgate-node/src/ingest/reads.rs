@@ -45,7 +45,7 @@ fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
     let (_, body) = bodies.read(id)?;
     let parameters = &bodies.context.parameters;
     let (head, masked_update) = body.split_at(Body::get_proof_end(parameters));
-    let (commitment, proof) = head.split_at(parameters.commitment_len());
+    let (commitment, proof) = head.split_at(parameters.get_commitment_len());
     let projection = project(&bodies.context, id.bank.0, commitment, proof, masked_update)
         .map_err(Refusal::from);
     Some(FetchedProof {

@@ -73,7 +73,7 @@ impl Monitor {
         alarms
             .iter()
             .map(|(kind, (_, message))| Alarm {
-                node: self.identity.principal(),
+                node: self.identity.get_principal(),
                 kind: (*kind).to_owned(),
                 message: message.clone(),
             })
@@ -88,7 +88,7 @@ impl Monitor {
     /// Raises an alarm while the node's certificate is about to expire.
     pub async fn watch_certificate_expiry(self: Arc<Self>) -> Infallible {
         loop {
-            let expiry = self.identity.certificate_expiry();
+            let expiry = self.identity.get_certificate_expiry();
             let validity = expiry.duration_since(SystemTime::now()).unwrap_or_default();
             if validity < EXPIRY_WARNING_PERIOD {
                 let message = format!(
@@ -111,7 +111,7 @@ impl Monitor {
             ),
         };
         NodeReport {
-            node: self.identity.principal(),
+            node: self.identity.get_principal(),
             is_ready,
             alarms,
             cluster,

@@ -21,7 +21,7 @@ impl Monitor {
         self.metrics.register(&mut registry);
         let expiry = self
             .identity
-            .certificate_expiry()
+            .get_certificate_expiry()
             .duration_since(SystemTime::UNIX_EPOCH)
             .unwrap_or_default();
         register_gauges(

@@ -75,7 +75,7 @@ impl Gram {
     pub fn from_update_rows(witness: &PackedWitness) -> Self {
         let triangle = witness
             .executor
-            .map(0..witness.parameters.row_count(), |row| {
+            .map(0..witness.parameters.get_row_count(), |row| {
                 let multiply = |other| {
                     multiply_coordinates(witness.get_update_row(row), witness.get_update_row(other))
                 };

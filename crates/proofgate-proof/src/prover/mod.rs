@@ -51,17 +51,17 @@ pub fn prove(
 }
 
 fn check_bounds(parameters: &Parameters, update: &[i16]) -> Result<(), ProveError> {
-    if update.len() != parameters.dimension() {
+    if update.len() != parameters.get_dimension() {
         return Err(ProveError::Dimension {
-            expected: parameters.dimension(),
+            expected: parameters.get_dimension(),
             actual: update.len(),
         });
     }
-    let bound = parameters.coordinate_bound();
+    let bound = parameters.get_coordinate_bound();
     if let Some(index) = update.iter().position(|value| value.unsigned_abs() > bound) {
         return Err(ProveError::CoordinateBound { index, bound });
     }
-    let bound = parameters.squared_norm_bound();
+    let bound = parameters.get_squared_norm_bound();
     if gram::multiply_coordinates(update, update).cast_unsigned() > bound {
         return Err(ProveError::NormBound { bound });
     }

@@ -42,7 +42,7 @@ pub fn fold_opening(
             [0, 1].map(|parity| opening.iter().skip(parity).step_by(2).copied().collect());
         let challenges = &transcript.challenges;
         let equality =
-            build_equality_table(&challenges.point[parameters.column_rounds()][level + 1..]);
+            build_equality_table(&challenges.point[parameters.get_column_rounds()][level + 1..]);
         // Folded generators are not materialized: each is a weighted run of column generators.
         let weights = build_generator_weights(&challenges.folds);
         let commit_cross_term = |parity: usize| {

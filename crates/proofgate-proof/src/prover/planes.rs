@@ -85,9 +85,9 @@ pub fn commit(
         ..
     } = *witness;
     let generators = HalfGenerators::get(parameters);
-    let plane_count = parameters.plane_count();
+    let plane_count = parameters.get_plane_count();
     // Bit vector `row * plane_count + plane` is one plane of one row.
-    let vector_count = parameters.row_count() * plane_count;
+    let vector_count = parameters.get_row_count() * plane_count;
     let count_additions = |group_len: &usize| {
         vector_count.div_ceil(*group_len) * (parameters.column_count + (1 << group_len))
     };
@@ -106,7 +106,7 @@ pub fn commit(
         .flat_map(|group| group.iter().map(|sum| &sum.0))
         .collect();
 
-    let offset = generators.sum * (2 * u64::from(parameters.coordinate_bound()));
+    let offset = generators.sum * (2 * u64::from(parameters.get_coordinate_bound()));
     let rows = executor.map(
         sums.chunks(plane_count).zip(row_blinders),
         |(planes, blinder)| {
@@ -115,7 +115,7 @@ pub fn commit(
                 .iter()
                 .rfold(Point::NEUTRAL, |sum, &plane| sum.double() + plane);
             blind_point(
-                lower_sum + top * u64::from(parameters.plane_weight(lower.len())) - offset,
+                lower_sum + top * u64::from(parameters.get_plane_weight(lower.len())) - offset,
                 blinder,
             )
         },
@@ -168,7 +168,7 @@ fn sum_bit_vectors(
 
 /// Returns, per column, the bits of at most 15 bit vectors.
 fn gather_bits(witness: &PackedWitness, vectors: Range<usize>) -> Zeroizing<Vec<u16>> {
-    let plane_count = witness.parameters.plane_count();
+    let plane_count = witness.parameters.get_plane_count();
     let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count]);
     let mut start = vectors.start;
     while start < vectors.end {

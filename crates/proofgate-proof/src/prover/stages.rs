@@ -87,7 +87,7 @@ impl<'a> Prover<'a> {
         witness: &'a dyn Witness,
         mut randomness: Stream,
     ) -> Result<Self, ProveError> {
-        let subset_count = context.parameters.subset_count();
+        let subset_count = context.parameters.get_subset_count();
         if context.subset_keys.len() != subset_count {
             return Err(ProveError::SubsetKeyCount {
                 expected: subset_count,
@@ -160,8 +160,8 @@ impl<'a> Prover<'a> {
     fn mask_update(&mut self) {
         let parameters = &self.context.parameters;
         let modulus = parameters.modulus;
-        let packed_rows = self.executor.map(0..parameters.row_count(), |row| {
-            let range = parameters.row_range(row);
+        let packed_rows = self.executor.map(0..parameters.get_row_count(), |row| {
+            let range = parameters.get_row_range(row);
             let mut residues = self.witness.reduce_coordinates(range.clone());
             let mut mask = Zeroizing::new(vec![0; range.len()]);
             for seed in &self.seeds {
@@ -175,9 +175,11 @@ impl<'a> Prover<'a> {
 
     fn commit_rows(&mut self) {
         let parameters = &self.context.parameters;
-        let mut row_blinders = Zeroizing::new(vec![Scalar::ZERO; parameters.row_count()]);
-        let mut proof_blinders =
-            Zeroizing::new(vec![Scalar::ZERO; parameters.plane_commitment_count() + 1]);
+        let mut row_blinders = Zeroizing::new(vec![Scalar::ZERO; parameters.get_row_count()]);
+        let mut proof_blinders = Zeroizing::new(vec![
+            Scalar::ZERO;
+            parameters.get_plane_commitment_count() + 1
+        ]);
         for seed in &self.seeds {
             add_elements(&mut row_blinders, &seed.derive_row_blinders(parameters));
             add_elements(
@@ -185,7 +187,7 @@ impl<'a> Prover<'a> {
                 &seed.derive_proof_blinders(parameters, &self.proof.header.nonce),
             );
         }
-        *self.opening_mask_blinder = proof_blinders[parameters.plane_commitment_count()];
+        *self.opening_mask_blinder = proof_blinders[parameters.get_plane_commitment_count()];
         [self.commitment.rows, self.proof.header.planes] =
             self.witness.commit([&row_blinders, &proof_blinders]);
         self.commitment.masked_update_digest = blake3::hash(&self.masked_update).into();
@@ -197,7 +199,7 @@ impl<'a> Prover<'a> {
         let layout = AuxiliaryLayout::new(parameters);
         self.auxiliary = self.randomness.read_scalars(layout.len + 1);
         let slack = parameters
-            .squared_norm_bound()
+            .get_squared_norm_bound()
             .wrapping_sub(self.witness.compute_squared_norm());
         for (bit, value) in self.auxiliary[layout.slack_bits].iter_mut().enumerate() {
             *value = Scalar::from(slack >> bit & 1);
@@ -288,7 +290,7 @@ impl<'a> Prover<'a> {
         self.auxiliary_mask = self.randomness.read_scalars(layout.len + 1);
         self.opening_mask = self.randomness.read_scalars(parameters.column_count);
         let challenges = &self.transcript.challenges;
-        let column_point = &challenges.point[parameters.column_rounds()];
+        let column_point = &challenges.point[parameters.get_column_rounds()];
         let relation = Relation::new(
             parameters,
             &self.proof,

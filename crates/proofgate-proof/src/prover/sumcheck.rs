@@ -73,19 +73,19 @@ impl<'a> Rounds<'a> {
 /// Runs the plane rounds. Returns, per row, the weighted sum of `b * (b - 1)` over its columns.
 pub fn prove_planes(witness: &PackedWitness, rounds: &mut Rounds) -> SecretScalars {
     let parameters = witness.parameters;
-    let plane_count = parameters.plane_count();
+    let plane_count = parameters.get_plane_count();
     let tau = &rounds.get_challenges().tau;
-    let column_weights: Vec<_> = build_equality_table(&tau[parameters.column_rounds()])
+    let column_weights: Vec<_> = build_equality_table(&tau[parameters.get_column_rounds()])
         .iter()
         .map(LazySum::new)
         .collect();
-    let row_grams = witness.executor.map(0..parameters.row_count(), |row| {
+    let row_grams = witness.executor.map(0..parameters.get_row_count(), |row| {
         Gram::from_bit_planes(witness.get_word_row(row), plane_count, &column_weights)
     });
     let mut gram = Gram(vec![vec![Scalar::ZERO; plane_count].into(); plane_count]);
     for (row_gram, weight) in row_grams
         .iter()
-        .zip(build_equality_table(&tau[parameters.row_rounds()]))
+        .zip(build_equality_table(&tau[parameters.get_row_rounds()]))
     {
         for (sums, terms) in gram.0.iter_mut().zip(&row_gram.0) {
             sums.iter_mut()
@@ -95,9 +95,9 @@ pub fn prove_planes(witness: &PackedWitness, rounds: &mut Rounds) -> SecretScala
     }
     // A bit equals its square, so the diagonal is also the weighted sum of each plane.
     let mut plane_sums = gram.get_diagonal();
-    for _ in parameters.plane_rounds() {
+    for _ in parameters.get_plane_rounds() {
         let mut bit_term = Quadratic::default();
-        let weights = rounds.build_pair_weights(parameters.plane_rounds().end);
+        let weights = rounds.build_pair_weights(parameters.get_plane_rounds().end);
         for (pair, weight) in weights
             .into_iter()
             .enumerate()
@@ -139,7 +139,7 @@ pub fn prove_rows(
         betas,
         ..
     } = rounds.get_challenges().clone();
-    let column_weights = build_equality_table(&tau[parameters.column_rounds()]);
+    let column_weights = build_equality_table(&tau[parameters.get_column_rounds()]);
     let mut bit_rows = BitRows::new(witness, &build_equality_table(&point));
     let mut gram = Gram::from_update_rows(witness);
     let mut link_sums = link_row_sums.to_vec();
@@ -149,7 +149,7 @@ pub fn prove_rows(
         .map(|test| test.rows.iter().copied().map(Scalar::from).collect())
         .collect();
 
-    for _ in parameters.row_rounds() {
+    for _ in parameters.get_row_rounds() {
         // The ends of each pair's quadratic are known, so only its leading coefficient takes a pass.
         let leading_coefficients = bit_rows.sum_squared_differences(&column_weights);
         let pair_errors: Vec<_> = (leading_coefficients.iter().enumerate())
@@ -161,7 +161,7 @@ pub fn prove_rows(
         let (mut bit_term, mut update_term) = (Quadratic::default(), Quadratic::default());
         for (pair, (error, weight)) in pair_errors
             .iter()
-            .zip(rounds.build_pair_weights(parameters.row_rounds().end))
+            .zip(rounds.build_pair_weights(parameters.get_row_rounds().end))
             .enumerate()
         {
             bit_term.add_scaled(error, weight);
@@ -191,7 +191,8 @@ pub fn prove_rows(
             bind_variable(values, challenge);
         }
     }
-    let row_weights = build_equality_table(&rounds.get_challenges().point[parameters.row_rounds()]);
+    let row_weights =
+        build_equality_table(&rounds.get_challenges().point[parameters.get_row_rounds()]);
     [
         bit_rows.into_last_row(),
         combine_rows(
@@ -215,7 +216,7 @@ pub fn prove_columns(
         betas,
         ..
     } = rounds.get_challenges();
-    let row_weights = build_equality_table(&point[parameters.row_rounds()]);
+    let row_weights = build_equality_table(&point[parameters.get_row_rounds()]);
     let test_weights: Vec<_> = (link_tests.tests.iter().zip(betas))
         .map(|(test, beta)| compute_word_product(&row_weights, &test.rows) * beta)
         .collect();
@@ -230,9 +231,9 @@ pub fn prove_columns(
         .zip(update.iter())
         .for_each(|(cofactor, value)| *cofactor += *alpha * value);
 
-    for _ in parameters.column_rounds() {
+    for _ in parameters.get_column_rounds() {
         let (mut bit_term, mut update_term) = (QuadraticSum::default(), QuadraticSum::default());
-        let weights = rounds.build_pair_weights(parameters.column_rounds().end);
+        let weights = rounds.build_pair_weights(parameters.get_column_rounds().end);
         for (pair, weight) in weights.into_iter().enumerate().take(bits.len().div_ceil(2)) {
             let line = get_pair(&bits, pair);
             bit_term.add_line_product(

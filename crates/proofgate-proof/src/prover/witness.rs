@@ -46,14 +46,14 @@ pub struct PackedWitness<'a> {
 
 impl<'a> PackedWitness<'a> {
     pub fn new(parameters: &'a Parameters, update: &'a [i16]) -> Self {
-        let top_plane = parameters.plane_count() - 1;
+        let top_plane = parameters.get_plane_count() - 1;
         let top_bit = 1 << top_plane;
-        let top_offset = top_bit - parameters.plane_weight(top_plane);
+        let top_offset = top_bit - parameters.get_plane_weight(top_plane);
         let decompose = |value: i16| {
-            let shifted = parameters.coordinate_bound().wrapping_add_signed(value);
+            let shifted = parameters.get_coordinate_bound().wrapping_add_signed(value);
             shifted.wrapping_add(if shifted >= top_bit { top_offset } else { 0 })
         };
-        let mut words = vec![decompose(0); parameters.row_count() * parameters.column_count];
+        let mut words = vec![decompose(0); parameters.get_row_count() * parameters.column_count];
         for (word, &value) in words.iter_mut().zip(update) {
             *word = decompose(value);
         }
@@ -70,7 +70,7 @@ impl<'a> PackedWitness<'a> {
     }
 
     pub fn get_update_row(&self, row: usize) -> &[i16] {
-        &self.update[self.parameters.row_range(row)]
+        &self.update[self.parameters.get_row_range(row)]
     }
 }
 

@@ -57,9 +57,9 @@ fn bit_planes_represent_exactly_the_coordinate_range() {
         let update: Vec<i16> = (-bound..=bound).collect();
         let parameters = Parameters::new(update.len(), bound as u16, 0, 1, 1).unwrap();
         let recompose = |word: u16| -> i32 {
-            let planes = (0..parameters.plane_count()).filter(|plane| word >> plane & 1 == 1);
+            let planes = (0..parameters.get_plane_count()).filter(|plane| word >> plane & 1 == 1);
             planes
-                .map(|plane| i32::from(parameters.plane_weight(plane)))
+                .map(|plane| i32::from(parameters.get_plane_weight(plane)))
                 .sum::<i32>()
                 - i32::from(bound)
         };
@@ -78,9 +78,11 @@ fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
     let mut largest_sum = 1;
     for bit_len in 16..=31 {
         let modulus = Modulus::select(largest_sum).unwrap();
-        assert_eq!(modulus.bit_len(), bit_len);
+        assert_eq!(modulus.get_bit_len(), bit_len);
         assert!((2..=modulus.value.isqrt()).all(|divisor| !modulus.value.is_multiple_of(divisor)));
-        assert!((f64::from(modulus.value) / 2.0).log2() * modulus.link_test_count() as f64 > 149.0);
+        assert!(
+            (f64::from(modulus.value) / 2.0).log2() * modulus.get_link_test_count() as f64 > 149.0
+        );
         assert_eq!(Modulus::select((modulus.value / 2).into()), Ok(modulus));
         largest_sum = u64::from(modulus.value / 2 + 1);
     }

@@ -31,14 +31,14 @@ impl DenseWitness {
     /// Plane 0 absorbs any excess over the coordinate bound. `update` may extend into the tail.
     pub fn new(parameters: &Parameters, update: &[i32]) -> Self {
         let mut update = update.to_vec();
-        update.resize(parameters.row_count() * parameters.column_count, 0);
+        update.resize(parameters.get_row_count() * parameters.column_count, 0);
         let decompose = |&value: &i32| {
-            let mut remainder = value + i32::from(parameters.coordinate_bound());
-            let mut digits = vec![Scalar::ZERO; parameters.plane_count()];
+            let mut remainder = value + i32::from(parameters.get_coordinate_bound());
+            let mut digits = vec![Scalar::ZERO; parameters.get_plane_count()];
             for plane in (1..digits.len()).rev() {
                 if remainder >= 1 << plane {
                     digits[plane] = Scalar::ONE;
-                    remainder -= i32::from(parameters.plane_weight(plane));
+                    remainder -= i32::from(parameters.get_plane_weight(plane));
                 }
             }
             digits[0] = remainder.into();
@@ -53,7 +53,7 @@ impl DenseWitness {
 
     /// Tabulates `get_value(row, column)` with the row in the low index bits, zero on padding.
     fn tabulate(&self, get_value: impl Fn(usize, usize) -> Scalar) -> Vec<Scalar> {
-        let row_count = self.parameters.row_count();
+        let row_count = self.parameters.get_row_count();
         let tabulate_column = |column| {
             let mut values: Vec<_> = (0..row_count).map(|row| get_value(row, column)).collect();
             values.resize(row_count.next_power_of_two(), Scalar::ZERO);
@@ -149,13 +149,13 @@ impl Witness for DenseWitness {
                     .unwrap_or_default()
             })
         };
-        let planes: Vec<_> = (0..self.parameters.plane_count().next_power_of_two())
+        let planes: Vec<_> = (0..self.parameters.get_plane_count().next_power_of_two())
             .map(tabulate_plane)
             .collect();
         let mut bits: Vec<_> = (0..planes[0].len())
             .flat_map(|index| planes.iter().map(move |plane| plane[index]))
             .collect();
-        for _ in self.parameters.plane_rounds() {
+        for _ in self.parameters.get_plane_rounds() {
             prove_round(rounds, [&mut equality, &mut bits], |[equality, bit]| {
                 equality * bit * (bit - Scalar::ONE)
             });
@@ -171,7 +171,7 @@ impl Witness for DenseWitness {
                 })
                 .sum()
         });
-        for _ in self.parameters.row_rounds() {
+        for _ in self.parameters.get_row_rounds() {
             prove_round(
                 rounds,
                 [&mut equality, &mut bits, &mut update, &mut link],

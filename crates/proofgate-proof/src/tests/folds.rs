@@ -89,7 +89,7 @@ fn false_evaluation_claim_is_rejected_wherever_the_error_is_moved() {
     ] {
         let outcome = check_altered(1, |stage, prover| {
             let get_column_point = |prover: &Prover| {
-                prover.transcript.challenges.point[prover.context.parameters.column_rounds()]
+                prover.transcript.challenges.point[prover.context.parameters.get_column_rounds()]
                     .to_vec()
             };
             match stage {

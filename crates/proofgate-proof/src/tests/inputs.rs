@@ -79,7 +79,7 @@ fn wrong_lengths_and_versions_are_malformed() {
 fn scalar_plus_the_group_order_is_malformed() {
     let (round, update) = create_submission();
     // From the end: three tags, the opening, then the opening blinders.
-    for index_from_end in [3, 3 + round.context.parameters.opening_len()] {
+    for index_from_end in [3, 3 + round.context.parameters.get_opening_len()] {
         let mut altered = update.clone();
         let bytes = altered
             .proof
@@ -132,7 +132,7 @@ fn every_message_changes_the_next_challenge() {
     for index in 0..3 * proof.rounds.len() {
         let altered = replay(&|_, proof| proof.rounds[index / 3][index % 3] += one);
         assert_ne!(altered.point[index / 3], original.point[index / 3]);
-        let precedes_alpha = parameters.plane_rounds().contains(&(index / 3));
+        let precedes_alpha = parameters.get_plane_rounds().contains(&(index / 3));
         assert_eq!(
             [
                 altered.alpha != original.alpha,
@@ -273,8 +273,8 @@ fn prover_refuses_invalid_input() {
 #[test]
 fn wrapped_key_opens_for_its_recipient_and_info_only() {
     let [key, recipient, other] = [(); 3].map(|()| SecretKey::generate());
-    let public_key = key.public_key();
-    let wrapped = key.wrap(&recipient.public_key(), b"info").unwrap();
+    let public_key = key.get_public_key();
+    let wrapped = key.wrap(&recipient.get_public_key(), b"info").unwrap();
     assert_eq!(
         recipient
             .unwrap_key(&wrapped, b"info", &public_key)
@@ -292,7 +292,7 @@ fn wrapped_key_opens_for_its_recipient_and_info_only() {
     );
     assert_eq!(
         recipient
-            .unwrap_key(&wrapped, b"info", &other.public_key())
+            .unwrap_key(&wrapped, b"info", &other.get_public_key())
             .err(),
         Some(KeyError::PublicKeyMismatch)
     );
@@ -306,7 +306,7 @@ fn wrapped_key_opens_for_its_recipient_and_info_only() {
     }
     assert_eq!(key.wrap(&[0; 32], b"info"), Err(KeyError::InvalidPublicKey));
     assert_eq!(
-        SecretKey::from_bytes(&key.to_bytes()).public_key(),
+        SecretKey::from_bytes(&key.to_bytes()).get_public_key(),
         public_key
     );
 }

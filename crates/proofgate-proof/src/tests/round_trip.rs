@@ -14,9 +14,12 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
         .map(|(bank, update)| prove(&round.context, bank, update).unwrap())
         .collect();
     for ((bank, update), result) in (0..).zip(&proven).zip(round.verify_all(&proven)) {
-        assert_eq!(update.commitment.len(), parameters.commitment_len());
-        assert_eq!(update.proof.len(), parameters.proof_len());
-        assert_eq!(update.masked_update.len(), parameters.masked_update_len());
+        assert_eq!(update.commitment.len(), parameters.get_commitment_len());
+        assert_eq!(update.proof.len(), parameters.get_proof_len());
+        assert_eq!(
+            update.masked_update.len(),
+            parameters.get_masked_update_len()
+        );
         assert_eq!(
             read_masked_update_digest(&parameters, &update.commitment),
             Ok(blake3::hash(&update.masked_update).into())
@@ -28,7 +31,7 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
         for (subset, claim) in result.unwrap().iter().enumerate() {
             let claim: MaskClaim =
                 postcard::from_bytes(&postcard::to_stdvec(claim).unwrap()).unwrap();
-            assert_eq!((claim.bank(), claim.subset()), (bank, subset));
+            assert_eq!((claim.get_bank(), claim.get_subset()), (bank, subset));
             assert!(
                 claim.check(&round.context, &round.keys[subset]),
                 "{parameters:?}"
@@ -42,10 +45,10 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
         .map(|sum| MaskSum::decode(&parameters, &sum.encode()).unwrap())
         .collect();
     let aggregate = unmask(&parameters, &masked_sum, &mask_sums).unwrap();
-    let expected: Vec<i32> = (0..parameters.dimension())
+    let expected: Vec<i32> = (0..parameters.get_dimension())
         .map(|index| updates.iter().map(|update| i32::from(update[index])).sum())
         .collect();
-    assert_eq!(aggregate.values(), expected);
+    assert_eq!(aggregate.get_values(), expected);
     assert_eq!(
         Aggregate::decode(&parameters, &aggregate.encode()).as_ref(),
         Ok(&aggregate)
@@ -160,7 +163,9 @@ fn benchmark_reports_the_sizes_of_its_parameters() {
     let report = bench::run(300, 127, 1).unwrap();
     assert_eq!(
         report.proof_bytes,
-        Parameters::new(300, 127, 0, 3000, 3).unwrap().proof_len()
+        Parameters::new(300, 127, 0, 3000, 3)
+            .unwrap()
+            .get_proof_len()
     );
     assert!(bench::run(0, 127, 1).is_err());
     assert!(bench::run(300, 127, 0).is_err());

@@ -24,7 +24,7 @@ const OVER_NORM: [(usize, i32); 3] = [(1, 100), (2, 100), (3, 2)];
 
 fn create_round() -> Round {
     let round = Round::new(Parameters::new(DIMENSION, BOUND as u16, NORM_BOUND, 100, 3).unwrap());
-    assert!(round.context.parameters.row_count() > 1);
+    assert!(round.context.parameters.get_row_count() > 1);
     round
 }
 
@@ -138,7 +138,7 @@ fn squared_norm_one_over_the_bound_is_rejected() {
 #[test]
 fn link_response_that_is_not_the_projection_is_rejected() {
     let modulus = create_round().context.parameters.modulus;
-    for test in 0..modulus.link_test_count() {
+    for test in 0..modulus.get_link_test_count() {
         let alter = run_after(Stage::ProveLink, |prover| {
             prover.proof.link.update_projections[test] += Scalar::from(modulus.value)
         });
@@ -258,7 +258,7 @@ fn private_row_blinder_fails_the_mask_claim() {
 #[test]
 fn wrong_mask_projection_fails_the_mask_claim() {
     let modulus = create_round().context.parameters.modulus;
-    for test in 0..modulus.link_test_count() {
+    for test in 0..modulus.get_link_test_count() {
         let subset = test % 3;
         let outcome = check_altered(&[], |stage, prover| match stage {
             Stage::SampleAuxiliary => prover.auxiliary[get_layout().link_pads][test] -= Scalar::ONE,
@@ -302,7 +302,7 @@ fn masked_update_of_another_update_fails_the_link() {
 fn masked_update_changed_within_the_kernel_of_the_link_is_rejected() {
     let alter = run_after(Stage::TagClaims, |prover| {
         let modulus = i128::from(prover.context.parameters.modulus.value);
-        let test_count = prover.context.parameters.modulus.link_test_count();
+        let test_count = prover.context.parameters.modulus.get_link_test_count();
         let create_unit_vector = |unit| {
             (0..=test_count)
                 .map(|index| (index, i32::from(index == unit)))
@@ -334,7 +334,7 @@ fn masked_update_changed_within_the_kernel_of_the_link_is_rejected() {
 fn link_pad_beyond_the_integer_range_is_rejected() {
     let modulus = create_round().context.parameters.modulus;
     let excess = Scalar::from(modulus.value)
-        * Scalar::from(2).pow([u64::from(RESPONSE_BITS + 1 - modulus.bit_len())]);
+        * Scalar::from(2).pow([u64::from(RESPONSE_BITS + 1 - modulus.get_bit_len())]);
     let alter = run_after(Stage::SampleAuxiliary, |prover| {
         prover.auxiliary[get_layout().link_pads][0] += excess
     });

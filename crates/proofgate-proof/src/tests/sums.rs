@@ -196,7 +196,7 @@ fn largest_sums_do_not_wrap() {
         assert_eq!(
             Aggregate::decode(&parameters, &aggregate.encode())
                 .unwrap()
-                .values(),
+                .get_values(),
             [expected, -expected]
         );
     }
@@ -210,8 +210,8 @@ fn aggregate_has_one_encoding() {
         pack_block(codes, width.min(32), &mut block);
         Aggregate::decode(&parameters, &[&[1, width][..], &[0; 32], &block].concat())
     };
-    assert_eq!(decode(3, &[5, 2]).unwrap().values(), [-3, 1]);
-    assert_eq!(decode(0, &[]).unwrap().values(), [0, 0]);
+    assert_eq!(decode(3, &[5, 2]).unwrap().get_values(), [-3, 1]);
+    assert_eq!(decode(0, &[]).unwrap().get_values(), [0, 0]);
     assert_eq!(
         decode(3, &[5, 2, 1]),
         Err(VerifyError::NonZeroPadding.into())
@@ -220,7 +220,10 @@ fn aggregate_has_one_encoding() {
         (4, 5),
         (33, 5),
         (255, 5),
-        (parameters.modulus.bit_len() as u8, parameters.modulus.value),
+        (
+            parameters.modulus.get_bit_len() as u8,
+            parameters.modulus.value,
+        ),
     ] {
         assert_eq!(
             decode(width, &[code]),

@@ -24,10 +24,10 @@ pub enum Outcome {
 
 impl Round {
     pub fn new(parameters: Parameters) -> Self {
-        let keys: Vec<_> = (0..parameters.subset_count())
+        let keys: Vec<_> = (0..parameters.get_subset_count())
             .map(|subset| SecretKey::from_bytes(&[subset as u8 + 1; 32]))
             .collect();
-        let subset_keys = keys.iter().map(SecretKey::public_key).collect();
+        let subset_keys = keys.iter().map(SecretKey::get_public_key).collect();
         Self {
             context: RoundContext {
                 cluster_id: [7; 32],

@@ -78,7 +78,7 @@ fn rejected_mask_word_is_replaced_without_shifting_the_stream() {
 fn public_key_matches_rfc_7748() {
     let secret =
         hex::decode("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a").unwrap();
-    let public_key = SecretKey::from_bytes(secret.as_array().unwrap()).public_key();
+    let public_key = SecretKey::from_bytes(secret.as_array().unwrap()).get_public_key();
     assert_eq!(
         hex::encode(public_key),
         "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a"

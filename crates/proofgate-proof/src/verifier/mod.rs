@@ -152,7 +152,7 @@ fn check_relation(
     let Challenges { delta, sigma, .. } = *challenges;
     let layout = AuxiliaryLayout::new(parameters);
     let link_tests = LinkTests::new(parameters, &challenges.link_seed);
-    let column_point = &challenges.point[parameters.column_rounds()];
+    let column_point = &challenges.point[parameters.get_column_rounds()];
     let relation = Relation::new(parameters, proof, challenges, &link_tests);
     if relation.evaluate(&response.auxiliary, sigma) + response.auxiliary[layout.relation_pad]
         != sigma * announcement.linear_term + announcement.constant_term

@@ -61,7 +61,7 @@ impl ClusterSpecification {
             self.bank_count
         );
         self.settings.validate().map_err(anyhow::Error::msg)?;
-        self.settings.training.resolve(self.model.dimension())?;
+        self.settings.training.resolve(self.model.get_dimension())?;
         let Topology {
             coordinators,
             ingest_nodes,

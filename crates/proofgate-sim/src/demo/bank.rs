@@ -69,7 +69,7 @@ impl DemoBank {
                 result => result.map(|_| None)?,
             },
         };
-        let model_hash = Digest(self.bank.await_round_end(&round).await?.model.hash());
+        let model_hash = Digest(self.bank.await_round_end(&round).await?.model.get_hash());
         let refusal = refusal.map(|refusal| refusal.get_reason().to_owned());
         Ok(BankResult {
             round: round.get_number(),

@@ -124,7 +124,7 @@ pub async fn run_demo(
          round  receipts  PR-AUC  model hash        same hash  refusals\n    0         -   {:.3}  {:.16}",
         transactions::FRAUD_RATE,
         classifier::compute_pr_auc(&parameters, &held_out),
-        Digest(specification.model.hash()),
+        Digest(specification.model.get_hash()),
     ))?;
     operator
         .operate(Operation::Resume {
@@ -162,7 +162,7 @@ async fn describe_round(
     held_out: &[Transaction],
 ) -> anyhow::Result<String> {
     let model = operator.get_session().get_model(Some(round)).await?;
-    let (model_hash, mut refusals) = (Digest(model.hash()), BTreeMap::<_, usize>::new());
+    let (model_hash, mut refusals) = (Digest(model.get_hash()), BTreeMap::<_, usize>::new());
     for result in results {
         ensure!(
             result.model_hash == model_hash,

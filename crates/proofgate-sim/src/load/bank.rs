@@ -102,7 +102,7 @@ impl SimulatedBank {
             let read = history::ModelRead {
                 round: round.get_number(),
                 bank: self.role.bank.0,
-                model_hash: Digest(model.hash()).to_string(),
+                model_hash: Digest(model.get_hash()).to_string(),
             };
             self.shard.recorder.record_event(EventKind::ModelRead(read));
             std::iter::from_fn(|| background.try_join_next()).try_for_each(|result| result?)?;

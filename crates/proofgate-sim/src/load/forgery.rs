@@ -47,7 +47,7 @@ pub(crate) fn sign_proof(bank: &Bank, context: &RoundContext, proven: &ProvenUpd
         context,
         bank.get_id(),
         proven,
-        bank.get_session().get_identity().signing_key(),
+        bank.get_session().get_identity().get_signing_key(),
     )
 }
 

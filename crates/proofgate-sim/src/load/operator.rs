@@ -66,7 +66,7 @@ impl RoundDriver {
             0 => directory.load_model()?,
             _ => session.get_model(None).await?,
         };
-        let (dimension, expected) = (model.dimension(), workload.round.dimension);
+        let (dimension, expected) = (model.get_dimension(), workload.round.dimension);
         ensure!(
             dimension == expected,
             "the cluster's model has dimension {dimension}, but round.dimension is {expected}"
@@ -166,7 +166,7 @@ impl RoundDriver {
                     .map(|participant| participant.header.statement.bank.0)
                     .collect(),
             );
-            certificate.aggregate_hash = Some(hash_aggregate(aggregate.values()));
+            certificate.aggregate_hash = Some(hash_aggregate(aggregate.get_values()));
             self.recorder
                 .record_event(EventKind::Certificate(certificate));
         }

@@ -40,7 +40,7 @@ impl Outgoing {
     pub fn sign_header(&self, bank: &Bank) -> Arc<BankSigned<Header>> {
         Arc::new(BankSigned::sign(
             self.get_header().clone(),
-            bank.get_session().get_identity().signing_key(),
+            bank.get_session().get_identity().get_signing_key(),
         ))
     }
 

@@ -71,7 +71,7 @@ impl Authority {
     }
 
     /// Returns the contents of `ca.crt`.
-    pub fn certificate_pem(&self) -> &str {
+    pub fn get_certificate_pem(&self) -> &str {
         &self.certificate_pem
     }
 
@@ -132,7 +132,7 @@ pub fn issue_identity(
     files::write_text(&directory.join(CERTIFICATE_FILE), &certificate)?;
     files::write_text(
         &directory.join(CA_CERTIFICATE_FILE),
-        authority.certificate_pem(),
+        authority.get_certificate_pem(),
     )?;
     Ok(PublicKey(key.verifying_key().to_bytes()))
 }

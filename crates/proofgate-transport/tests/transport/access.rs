@@ -18,7 +18,10 @@ async fn only_listed_roles_may_call() {
         let identity = consortium.issue_identity(Principal::new(role, 9));
         let client = Client::new(&identity, None);
         let peer = server.call(&client, GetPeer()).await.unwrap();
-        assert_eq!(peer, (identity.principal(), identity.public_key().0));
+        assert_eq!(
+            peer,
+            (identity.get_principal(), identity.get_public_key().0)
+        );
         match (role, server.call(&client, Administer()).await) {
             (Role::Operator, result) => result.unwrap(),
             (_, result) => assert_status(
@@ -61,7 +64,7 @@ async fn foreign_authority_is_refused_until_both_sides_trust_it() {
     let ((consortium, server), foreign) = (start_default_server(), Consortium::new());
     let client = foreign.create_client(BANK);
     let bundle = [&consortium, &foreign]
-        .map(|each| each.authority.certificate_pem())
+        .map(|each| each.authority.get_certificate_pem())
         .concat();
     assert_status(
         server.call(&client, GetPeer()).await,
@@ -127,7 +130,7 @@ async fn expired_certificates_are_refused_and_renewal_needs_no_restart() {
     server.state.is_gate_closed.send_replace(true);
     let result = server.call(&client, Store(0)).await;
     assert_status(result, Code::Unavailable, &["interrupted"]);
-    let expiry = identity.certificate_expiry();
+    let expiry = identity.get_certificate_expiry();
     wait_until(|| SystemTime::now() > expiry + Duration::from_secs(1)).await;
 
     assert_status(
@@ -143,7 +146,7 @@ async fn expired_certificates_are_refused_and_renewal_needs_no_restart() {
     );
     renew_certificate(&consortium, BANK, TIMEOUT);
     server.call(&client, GetPeer()).await.unwrap();
-    assert!(identity.certificate_expiry() > expiry);
+    assert!(identity.get_certificate_expiry() > expiry);
 }
 
 #[tokio::test]

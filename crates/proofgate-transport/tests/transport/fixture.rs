@@ -143,7 +143,7 @@ impl Consortium {
     /// Connects with the certificate of `principal`, or with none.
     pub async fn connect_raw(&self, server: &Server, principal: Option<Principal>) -> RawClient {
         let mut roots = rustls::RootCertStore::empty();
-        let pem = self.authority.certificate_pem().as_bytes();
+        let pem = self.authority.get_certificate_pem().as_bytes();
         roots
             .add(CertificateDer::from_pem_slice(pem).unwrap())
             .unwrap();
@@ -212,7 +212,7 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
         });
     let listener = bind(address).unwrap();
     let endpoint = Endpoint {
-        principal: identity.principal(),
+        principal: identity.get_principal(),
         address: listener.local_addr().unwrap().to_string(),
     };
     let task = tokio::spawn(serve(listener, identity, router, limits, authorizer));

@@ -43,13 +43,13 @@ fn request_becomes_an_identity_with_its_extra_names() {
     for (file, pem) in [
         (KEY_FILE, &*key),
         (CERTIFICATE_FILE, &certificate),
-        (CA_CERTIFICATE_FILE, authority.certificate_pem()),
+        (CA_CERTIFICATE_FILE, authority.get_certificate_pem()),
     ] {
         fs::write(directory.join(file), convert_to_windows(pem)).unwrap();
     }
     let identity = Identity::load(&directory).unwrap();
     assert_eq!(
-        identity.signing_key().verifying_key().to_bytes(),
+        identity.get_signing_key().verifying_key().to_bytes(),
         peer.public_key.0
     );
 
@@ -138,7 +138,7 @@ impl rcgen::SigningKey for WeakKey {
 fn unacceptable_keys_and_signatures_are_refused() {
     let params = CertificateParams::new([BANK_NAME.to_owned()]).unwrap();
     let weak_key = WeakKey(std::array::from_fn(|index| u8::from(index == 0)));
-    let wrong_key = WeakKey(Consortium::new().issue_identity(BANK).public_key().0);
+    let wrong_key = WeakKey(Consortium::new().issue_identity(BANK).get_public_key().0);
     for (request, cause) in [
         (params.serialize_request(&weak_key), "weak"),
         (params.serialize_request(&wrong_key), "signature"),

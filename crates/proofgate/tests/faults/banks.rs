@@ -100,7 +100,7 @@ async fn bank_that_restarts_during_its_upload_resumes_the_saved_submission() {
             bank.send_with_options(&prepared, SLOW_UPLOAD),
         )
         .await;
-        let signing_key = bank.get_session().get_identity().signing_key();
+        let signing_key = bank.get_session().get_identity().get_signing_key();
         saved.submission.header =
             Arc::new(BankSigned::sign(prepared.get_header().clone(), signing_key));
     }
@@ -140,7 +140,7 @@ fn change_round(cluster: &Cluster, proven: &Proven, round: u64) -> proofgate_cor
     let signing_key = cluster
         .get_session(proven.bank)
         .get_identity()
-        .signing_key();
+        .get_signing_key();
     let mut submission = proven.submission.clone();
     submission.header = Arc::new(BankSigned::sign(
         Header {

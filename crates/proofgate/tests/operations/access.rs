@@ -195,7 +195,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
         .clone();
     let (mut blob, signing_key) = (
         announcement.base.model,
-        bank.get_session().get_identity().signing_key(),
+        bank.get_session().get_identity().get_signing_key(),
     );
     for node in [COORDINATOR, INGEST] {
         let connection = connect_as(&cluster, BankId(1).into(), node).await;

@@ -36,7 +36,7 @@ fn the_public_files_of_version_1_verify() {
     assert_eq!(model.to_flat(), [0.0, 0.0, 0.0, 2.0]);
     assert_eq!(
         report["model_hash"],
-        proofgate_core::Digest(model.hash()).to_string()
+        proofgate_core::Digest(model.get_hash()).to_string()
     );
     let optimizer_state = std::fs::read(shell.directory.join("export/models/1.optimizer")).unwrap();
     assert!(

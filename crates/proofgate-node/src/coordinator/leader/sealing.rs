@@ -100,7 +100,7 @@ impl Leader {
             .map(|(_, submissions)| submissions.len() as u32)
             .sum();
         let requests = assignment.into_values().map(async |(holder, submissions)| {
-            let byte_count = submissions.len() * parameters.masked_update_len();
+            let byte_count = submissions.len() * parameters.get_masked_update_len();
             let timeout = MIN_SUM_TIMEOUT
                 + Duration::from_secs_f64(byte_count as f64 / MIN_SUM_RATE)
                 + elapsed;

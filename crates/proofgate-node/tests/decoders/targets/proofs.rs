@@ -23,7 +23,8 @@ fn is_accepted(commitment: &[u8], proof: &[u8], projection: &Projection) -> bool
         proof,
         projection,
     };
-    let is_match = |claim: &MaskClaim| claim.check(&PROOF.context, get_subset_key(claim.subset()));
+    let is_match =
+        |claim: &MaskClaim| claim.check(&PROOF.context, get_subset_key(claim.get_subset()));
     verify_batch(&PROOF.context, &[input])
         .remove(0)
         .is_ok_and(|verified| verified.into_mask_claims().iter().all(is_match))
@@ -37,8 +38,8 @@ pub fn check_body(edits: &[u8]) -> bool {
     let parameters = &context.parameters;
     let original = [&update.commitment[..], &update.proof, &update.masked_update].concat();
     let body = apply_edits(&original, edits);
-    let (commitment, rest) = body.split_at(body.len().min(parameters.commitment_len()));
-    let (proof, masked_update) = rest.split_at(rest.len().min(parameters.proof_len()));
+    let (commitment, rest) = body.split_at(body.len().min(parameters.get_commitment_len()));
+    let (proof, masked_update) = rest.split_at(rest.len().min(parameters.get_proof_len()));
     _ = read_masked_update_digest(parameters, commitment);
     _ = verify_bounds(context, 0, commitment, proof);
     _ = MaskedSum::new(parameters).add(masked_update);

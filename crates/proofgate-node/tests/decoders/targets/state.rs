@@ -122,8 +122,8 @@ pub fn check_model(input: &[u8]) -> bool {
         let imported = Model::import(&bytes, &[]);
         if let Ok(decoded) = Model::decode(bytes.into()) {
             assert_eq!(
-                imported.as_ref().unwrap().hash(),
-                decoded.hash(),
+                imported.as_ref().unwrap().get_hash(),
+                decoded.get_hash(),
                 "a model has one canonical encoding"
             );
         }

@@ -70,7 +70,7 @@ impl Cluster {
         assert_eq!(announcement.round, number);
         assert_eq!(
             announcement.base.model.hash.0,
-            self.expected_state.borrow().0.hash()
+            self.expected_state.borrow().0.get_hash()
         );
         let context = announcement.to_context().unwrap();
         Round {
@@ -125,7 +125,11 @@ impl Round<'_> {
         update: Vec<i16>,
         parts: std::rc::Rc<ProvenUpdate>,
     ) -> Proven {
-        let signing_key = self.cluster.get_session(bank).get_identity().signing_key();
+        let signing_key = self
+            .cluster
+            .get_session(bank)
+            .get_identity()
+            .get_signing_key();
         let submission = Submission::sign(&self.context, BankId(bank), &parts, signing_key);
         Proven {
             bank,
@@ -332,7 +336,7 @@ impl Round<'_> {
         );
         assert_eq!(
             certificate.state.optimizer_state.hash.0,
-            optimizer_state.hash()
+            optimizer_state.get_hash()
         );
         certificate
     }
