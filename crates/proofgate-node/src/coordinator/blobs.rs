@@ -233,11 +233,17 @@ impl Coordinator {
     pub(super) async fn restore_blobs(&self) -> Result<(), Status> {
         let (essential, retained) = {
             let state = self.applied.read();
-            let sealed_sum = state.round.as_ref().and_then(|round| round.masked_sum);
+            let round = state.round.as_ref();
+            let sealed_sum = round.and_then(|round| round.masked_sum);
+            // The log may already hold this coordinator's signature on a result that is not yet certified.
+            let next_model =
+                round.and_then(|round| Some(round.certificate.as_ref()?.statement.state));
             let essential: Vec<_> = state
                 .model
-                .iter()
-                .flat_map(|(model, _)| model.list_blobs())
+                .map(|(model, _)| model)
+                .into_iter()
+                .chain(next_model)
+                .flat_map(|model| model.list_blobs())
                 .chain(sealed_sum)
                 .collect();
             (essential, state.list_public_blobs().collect::<Vec<_>>())

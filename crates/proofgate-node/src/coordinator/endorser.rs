@@ -41,6 +41,7 @@ impl Coordinator {
     }
 
     /// A published model is signed only if this coordinator's own audit and server step gave the same result.
+    /// Its attestation in the log is no evidence: the disk that stored that result may have been lost.
     fn list_signable(&self, state: &ClusterState) -> Vec<(Subject, Digest)> {
         let mut unsigned = state.list_unsigned(self.id);
         if let Some(round) = &state.round
@@ -50,12 +51,11 @@ impl Coordinator {
                 .map(|certificate| &certificate.statement)
             && let RoundResult::Published(publication) = certificate.result
         {
-            let computed = self
+            let own = self
                 .attestation
                 .borrow()
                 .filter(|(number, _)| *number == certificate.round)
                 .map(|(_, attestation)| attestation);
-            let own = computed.or(round.attestations.get(&self.id).copied());
             let is_confirmed = own.is_some_and(|own| {
                 (own.state, own.publication) == (certificate.state, publication)
             });

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use proofgate_core::Principal;
+use proofgate_core::{Principal, state::Phase};
 use proofgate_proto::bank::GetOutcomes;
 
 use self::Damage::{RollBack, RollBackWithIdentity, Wipe};
@@ -201,4 +201,35 @@ async fn restored_leader_is_exposed_by_peers_that_answer_late() {
     assert_eq!(cluster.nodes.list_exits().len(), 1);
     round.expect_receipts(&honest).await;
     round.finish().await;
+}
+
+/// The log keeps a coordinator's attestation after its disk has lost the attested model.
+#[tokio::test]
+async fn wiped_attester_signs_no_certificate_without_the_model() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let [holder, wiped, without_model] = cluster.list_leader_first().await[..] else {
+        unreachable!("the default cluster has three coordinators");
+    };
+    cluster.arm_failpoint(without_model, "blob_write", "fail");
+    cluster.arm_failpoint(holder, "result_stored", "fail");
+    cluster.arm_failpoint(wiped, "result_attested", "fail");
+    cluster.release_clock();
+    cluster.wait_for_failpoint(wiped, "result_attested").await;
+    cluster.wait_for_failpoint(holder, "result_stored").await;
+
+    cluster.nodes.wipe_node(wiped).unwrap();
+    cluster.arm_failpoint(wiped, "blob_write", "fail");
+    cluster.start_nodes(&[wiped]);
+    cluster.disarm_failpoint(holder, "result_stored");
+    cluster.wait_for_failpoint(wiped, "blob_write").await;
+    assert_stalls(
+        "the certificate of a model that one disk holds",
+        cluster.get_session(1).await_certificate(1, None, None),
+    )
+    .await;
+    round.wait_for_phase(Phase::Published).await;
+    cluster.disarm_failpoint(wiped, "blob_write");
+    round.expect_publication().await;
 }
