@@ -1,13 +1,18 @@
 //! Cheats, deadlines and partitions around a change of leader.
 
-use std::{rc::Rc, time::Duration};
+use std::{
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use proofgate_client::SendOptions;
-use proofgate_core::state::Phase;
+use proofgate_core::state::{MAX_TICK_MS, Phase};
 use proofgate_proof::ProvenUpdate;
 use proofgate_proto::bank::{GetRound, Submit};
 
-use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, choose_coordinator, wait_for};
+use crate::support::{
+    ANY_NODE, Cluster, Setup, assert_stalls, choose_coordinator, wait_for, wait_until,
+};
 
 define_tests! {
     cheats_fail_when_the_leader_crashes_at_a_header: cheat_during_crash("header_logged");
@@ -78,9 +83,21 @@ async fn paused_leader_cannot_close_the_extended_round() {
     let honest = round.prove_honest();
     round.expect_receipts(&honest[..2]).await;
     cluster.arm_failpoint(ANY_NODE, "deadline", "pause once");
+    let mut last_unpaused_time = Instant::now();
     cluster.release_clock();
-    let pid = cluster.wait_for_failpoint(ANY_NODE, "deadline").await;
+    wait_until("the pause", async || {
+        let poll_time = Instant::now();
+        let is_paused = cluster.has_fired(ANY_NODE, "deadline");
+        if !is_paused {
+            last_unpaused_time = poll_time;
+        }
+        is_paused
+    })
+    .await;
     cluster.hold_clock();
+    // A new leader may tick until the clock is held, and once more. `remaining_ms` runs on for another tick.
+    let max_consumed_ms = last_unpaused_time.elapsed().as_millis() as u64 + 2 * MAX_TICK_MS;
+    let pid = cluster.wait_for_failpoint(ANY_NODE, "deadline").await;
     let old_leader = cluster
         .list_coordinators()
         .into_iter()
@@ -99,7 +116,8 @@ async fn paused_leader_cannot_close_the_extended_round() {
         .unwrap()
         .current
         .unwrap();
-    let has_time_to_retry = current.remaining_ms >= 2_000 || current.extension_ms == 8_000;
+    let has_time_to_retry =
+        current.remaining_ms + max_consumed_ms >= 4_000 || current.extension_ms == 8_000;
     assert!(
         current.phase == Phase::Open && current.extension_ms > 0 && has_time_to_retry,
         "{current:?}"
