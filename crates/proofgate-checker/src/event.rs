@@ -153,7 +153,7 @@ pub enum Behavior {
     StolenProof,
     /// Commits to one update and sends another.
     SwappedUpdate,
-    /// Flips one bit of a valid proof.
+    /// Flips one bit of a valid proof, outside the tags of its mask claims.
     CorruptProof,
     /// Sends several valid updates, each recorded as its own submission.
     Equivocate,

@@ -137,8 +137,7 @@ fn is_reason_true(
         "model_mismatch" => behavior == StaleModel,
         "replayed" => behavior == Replay,
         "update_mismatch" => behavior == SwappedUpdate,
-        // Only a key holder can check the tags of the mask claims, which are part of the proof.
-        "mask_mismatch" => matches!(behavior, WrongMask | CorruptProof),
+        "mask_mismatch" => behavior == WrongMask,
         "malformed" => behavior == CorruptProof,
         "invalid_proof" => {
             attempt.is_out_of_bounds

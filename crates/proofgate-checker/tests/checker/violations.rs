@@ -232,6 +232,7 @@ fn detects_a_false_reason_for_each_cheater() {
         (9, "commitment_conflict"),
         (10, "invalid_proof"),
         (11, "update_mismatch"),
+        (11, "mask_mismatch"),
         (11, "already_accepted"),
         (12, "wrong_round"),
         (12, "unverifiable"),

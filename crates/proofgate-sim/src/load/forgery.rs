@@ -5,6 +5,8 @@ use proofgate_client::Bank;
 use proofgate_core::Submission;
 use proofgate_proof::{ProvenUpdate, RoundContext, dishonest};
 
+const TAG_BYTES: usize = 32;
+
 /// Converts an update within the coordinate bound.
 pub(crate) fn narrow_update(update: &[i32]) -> Vec<i16> {
     update.iter().map(|&value| value as i16).collect()
@@ -33,7 +35,10 @@ pub(crate) fn forge_proof(
                 dishonest::prove_unchecked(context, bank, &opposite).masked_update;
         }
         Behavior::CorruptProof => {
-            let bit_index = rand::random_range(0..proven.proof.len() * 8);
+            // The proof ends with one tag per subset. Only key holders check those, and verifiers all the rest.
+            let verified_length =
+                proven.proof.len() - TAG_BYTES * context.parameters.subset_count();
+            let bit_index = rand::random_range(0..verified_length * 8);
             proven.proof[bit_index / 8] ^= 1 << (bit_index % 8);
         }
         _ => {}

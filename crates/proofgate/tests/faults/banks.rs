@@ -1,6 +1,6 @@
 //! Banks that crash, disconnect, repeat themselves or stay away.
 
-use std::{sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use proofgate_client::SendOptions;
 use proofgate_core::{AbortReason, BankId, BankSigned, Header};
@@ -214,4 +214,21 @@ async fn empty_round_is_aborted_and_changes_nothing() {
     cluster.hold_clock();
     cluster.run_round().await;
     cluster.assert_no_exits();
+}
+
+/// The proof ends with the tag of the last subset's mask claim, which no verifier can check.
+#[tokio::test]
+async fn flipped_bit_in_a_tag_is_a_mask_mismatch() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let mut parts = Rc::into_inner(round.prove_update(8, 0).parts).unwrap();
+    *parts.proof.last_mut().unwrap() ^= 1;
+    round
+        .expect_refusal(
+            &round.sign_parts(8, Vec::new(), parts.into()),
+            "mask_mismatch",
+        )
+        .await;
+    round.finish().await;
 }
