@@ -37,7 +37,7 @@ pub(crate) fn forge_proof(
         Behavior::CorruptProof => {
             // The proof ends with one tag per subset. Only key holders check those, and verifiers all the rest.
             let verified_length =
-                proven.proof.len() - TAG_BYTES * context.parameters.subset_count();
+                proven.proof.len() - TAG_BYTES * context.parameters.get_subset_count();
             let bit_index = rand::random_range(0..verified_length * 8);
             proven.proof[bit_index / 8] ^= 1 << (bit_index % 8);
         }
