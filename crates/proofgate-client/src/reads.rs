@@ -129,22 +129,14 @@ impl Session {
                     min_log_index: uploads.log_index,
                     committee_version: self.get_committees().get_latest().version,
                 };
-                match (
-                    self.call_coordinators(request, schedule, |end| {
-                        self.check_round_end(round, end)
-                    })
-                    .await?,
-                    outgoing,
-                ) {
-                    (
-                        RoundEnd::Certified {
-                            certificate,
-                            model,
-                            sources,
-                            ..
-                        },
-                        _,
-                    ) => {
+                let check = |end: &RoundEnd| self.check_round_end(round, end);
+                match self.call_coordinators(request, schedule, check).await? {
+                    RoundEnd::Certified {
+                        certificate,
+                        model,
+                        sources,
+                        ..
+                    } => {
                         self.advance_head(&certificate).await?;
                         return Ok(CertifiedRound {
                             certificate,
@@ -152,17 +144,17 @@ impl Session {
                             sources,
                         });
                     }
-                    (RoundEnd::NeedsBody(targets), Some(outgoing)) => {
+                    RoundEnd::NeedsBody(targets) if let Some(outgoing) = outgoing => {
                         self.supply_body(outgoing, &targets, Duration::ZERO, &mut uploads)
                             .await?
                     }
-                    (RoundEnd::NeedsBody(_), None) => {
+                    RoundEnd::NeedsBody(_) => {
                         self.record_cause(format!(
                             "round {round} needs a body that this client does not hold"
                         ));
                         tokio::time::sleep(compute_backoff(u32::MAX)).await;
                     }
-                    (RoundEnd::Pending, _) => {
+                    RoundEnd::Pending => {
                         pending_count += 1;
                         self.record_cause(format!("round {round} has not ended"));
                     }
@@ -263,9 +255,11 @@ impl Session {
                         previous_certificate,
                         ..
                     } = certificate.statement;
-                    if previous.map_or(round != next_round, |_| {
-                        !is_successor(round, previous_certificate, previous)
-                    }) {
+                    let is_in_sequence = match previous {
+                        None => round == next_round,
+                        Some(_) => is_successor(round, previous_certificate, previous),
+                    };
+                    if !is_in_sequence {
                         return Err(format!(
                             "the certificate of round {round} is out of sequence"
                         ));
@@ -274,14 +268,11 @@ impl Session {
                 }
                 Ok(())
             };
+            let request = ListCertificates {
+                first_round: next_round,
+            };
             let page = self
-                .call_coordinators(
-                    ListCertificates {
-                        first_round: next_round,
-                    },
-                    Schedule::BULK,
-                    check,
-                )
+                .call_coordinators(request, Schedule::BULK, check)
                 .await?;
             certificates.extend(page.into_iter().take(page_length));
         }

@@ -66,39 +66,9 @@ impl NodeConfig {
     /// Reads and checks the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        if !(Duration::from_millis(100)..=Duration::from_secs(60))
-            .contains(&config.election_timeout)
-        {
-            return Err(FileError::new(
-                path,
-                format!(
-                    "election_timeout is {:?}; expected 100ms to 60s",
-                    config.election_timeout
-                ),
-            ));
-        }
-        if !(64..=65_536).contains(&config.upload_memory_mib) {
-            return Err(FileError::new(
-                path,
-                format!(
-                    "upload_memory_mib is {}; expected 64 to 65536",
-                    config.upload_memory_mib
-                ),
-            ));
-        }
-        let limits = &config.bank_limits;
-        for (name, limit) in [
-            ("max_connections", limits.max_connections),
-            ("max_concurrent_requests", limits.max_concurrent_requests),
-            ("requests_per_second", limits.requests_per_second),
-        ] {
-            if limit == 0 {
-                return Err(FileError::new(
-                    path,
-                    format!("bank_limits.{name} is 0, which locks out every bank"),
-                ));
-            }
-        }
+        config
+            .validate()
+            .map_err(|cause| FileError::new(path, cause))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         for relative in [
             &mut config.consortium,
@@ -108,6 +78,33 @@ impl NodeConfig {
             *relative = base_directory.join(&relative);
         }
         Ok(config)
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let (timeout, memory_mib) = (self.election_timeout, self.upload_memory_mib);
+        if !(Duration::from_millis(100)..=Duration::from_secs(60)).contains(&timeout) {
+            return Err(format!(
+                "election_timeout is {timeout:?}; expected 100ms to 60s"
+            ));
+        }
+        if !(64..=65_536).contains(&memory_mib) {
+            return Err(format!(
+                "upload_memory_mib is {memory_mib}; expected 64 to 65536"
+            ));
+        }
+        let limits = &self.bank_limits;
+        for (name, limit) in [
+            ("max_connections", limits.max_connections),
+            ("max_concurrent_requests", limits.max_concurrent_requests),
+            ("requests_per_second", limits.requests_per_second),
+        ] {
+            if limit == 0 {
+                return Err(format!(
+                    "bank_limits.{name} is 0, which locks out every bank"
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn get_listen_address(&self) -> anyhow::Result<SocketAddr> {

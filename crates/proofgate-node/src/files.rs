@@ -6,6 +6,8 @@ use std::{
     path::Path,
 };
 
+const TEMPORARY_PREFIX: &str = ".partial-";
+
 /// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
 pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     let mut file = tempfile::Builder::new()
@@ -17,17 +19,13 @@ pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     sync_parent(path)
 }
 
-const TEMPORARY_PREFIX: &str = ".partial-";
-
 /// Creates `directory` durably, and removes what interrupted calls of [`write_durably`] left in it.
 pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
     sync_parent(directory)?;
-    let partial = list_file_names(directory)?
+    list_file_names(directory)?
         .into_iter()
-        .filter(|name| name.starts_with(TEMPORARY_PREFIX));
-    partial
-        .into_iter()
+        .filter(|name| name.starts_with(TEMPORARY_PREFIX))
         .try_for_each(|name| fs::remove_file(directory.join(name)))
 }
 

@@ -11,6 +11,7 @@ mod link;
 mod monitor;
 mod node;
 mod raft;
+mod recent_event;
 pub mod rpc;
 mod verifier;
 mod view;

@@ -63,12 +63,9 @@ async fn run_workers(node: Arc<Node>) -> anyhow::Result<()> {
     });
     tasks.spawn(link.send_heartbeats(|| (None, false)));
     tasks.spawn(verifier.clone().prepare_rounds());
-    for _ in 0..node
-        .config
-        .verifier_threads
-        .map_or_else(std::thread::available_parallelism, Ok)?
-        .get()
-    {
+    let configured_count = node.config.verifier_threads;
+    let thread_count = configured_count.map_or_else(std::thread::available_parallelism, Ok)?;
+    for _ in 0..thread_count.get() {
         tasks.spawn_fallible(verifier.clone().run_worker());
     }
     node.run_until_signal(&mut tasks).await
@@ -111,11 +108,10 @@ impl Verifier {
     async fn run_worker(self: Arc<Self>) -> anyhow::Result<Infallible> {
         let mut prefetched = None;
         loop {
-            let Some(work) = (if prefetched.is_some() {
-                prefetched.take()
-            } else {
-                self.fetch_work().await
-            }) else {
+            if prefetched.is_none() {
+                prefetched = self.fetch_work().await;
+            }
+            let Some(work) = prefetched.take() else {
                 continue;
             };
             let (has_backlog, verifier) = (work.has_backlog, self.clone());
@@ -153,16 +149,10 @@ impl Verifier {
     }
 
     async fn try_fetch_work(&self) -> Result<Option<Work>, Status> {
-        let Some(lease) = self
-            .link
-            .call_leader(
-                LeaseWork {
-                    incarnation: self.node.incarnation,
-                },
-                CALL_TIMEOUT,
-            )
-            .await?
-        else {
+        let request = LeaseWork {
+            incarnation: self.node.incarnation,
+        };
+        let Some(lease) = self.link.call_leader(request, CALL_TIMEOUT).await? else {
             return Ok(None);
         };
         let context = self.link.get_context(lease.round).await?;
@@ -213,13 +203,8 @@ impl Verifier {
                     .call(&holder.endpoint, request.clone(), CALL_TIMEOUT)
             })
             .collect();
-        Ok(call_hedged(
-            attempts,
-            1,
-            MIN_HEDGE_DELAY + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE),
-        )
-        .await?
-        .remove(0))
+        let delay = MIN_HEDGE_DELAY + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE);
+        Ok(call_hedged(attempts, 1, delay).await?.remove(0))
     }
 
     fn verify_work(&self, work: &Work) -> ReportVerdicts {
@@ -286,15 +271,13 @@ fn verify_isolating_panics(
     ids: &[SubmissionId],
     inputs: &[ProofInput],
 ) -> Vec<Verdict> {
-    match (
-        std::panic::catch_unwind(AssertUnwindSafe(|| {
-            for id in ids {
-                failpoint::trigger(format_args!("verify_bank_{}", id.bank));
-            }
-            verify_batch(context, inputs)
-        })),
-        ids,
-    ) {
+    let verify = || {
+        for id in ids {
+            failpoint::trigger(format_args!("verify_bank_{}", id.bank));
+        }
+        verify_batch(context, inputs)
+    };
+    match (std::panic::catch_unwind(AssertUnwindSafe(verify)), ids) {
         (Ok(results), _) => {
             let verdicts = ids.iter().zip(inputs).zip(results);
             verdicts

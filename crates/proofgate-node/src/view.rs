@@ -85,6 +85,11 @@ impl View {
             .find(|ingest| ingest.endpoint.principal == node)
     }
 
+    /// Moves the nodes that are up to the front, and otherwise keeps the order.
+    pub(crate) fn sort_live_first(&self, endpoints: &mut [Endpoint]) {
+        endpoints.sort_by_key(|endpoint| self.find_live_ingest(endpoint.principal).is_none());
+    }
+
     /// Lists the ingest roles among `holders` that are up, in the same order.
     pub(crate) fn list_live_holders<'a>(
         &'a self,

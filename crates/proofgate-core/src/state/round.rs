@@ -116,7 +116,9 @@ impl Round {
 
     pub(super) fn apply(&mut self, command: RoundCommand, changes: &mut Changes) {
         match (command, self.phase) {
-            (RoundCommand::Tick(tick), Phase::Open) if self.is_endorsed(&self.announcement) => self.clock.tick_before_deadline(tick),
+            (RoundCommand::Tick(tick), Phase::Open) if self.is_endorsed(&self.announcement) => {
+self.clock.tick_before_deadline(tick)
+}
             (RoundCommand::Tick(tick), Phase::Closed) => {
                 let has_window_ended = self.clock.tick_after_deadline(tick);
                 if has_window_ended {

@@ -123,11 +123,9 @@ async fn await_certificate(
     peer: Peer,
     request: AwaitCertificate,
 ) -> Result<RoundEnd, Status> {
-    let (wait_end, applied, bank) = (
-        get_wait_end(request.wait_ms),
-        &coordinator.applied,
-        BankId(peer.principal.id),
-    );
+    let wait_end = get_wait_end(request.wait_ms);
+    let applied = &coordinator.applied;
+    let bank = BankId(peer.principal.id);
     coordinator.check_member(&peer).await?;
     applied.wait_for_index(request.min_log_index).await?;
     let certificate = loop {
@@ -145,9 +143,11 @@ async fn await_certificate(
         if let Some(targets) = upload_targets.flatten() {
             return Ok(RoundEnd::NeedsBody(targets));
         }
+        let certified =
+            applied.wait_for_milestone(|milestone| milestone.certified >= request.round.max(1));
         tokio::select! {
             () = changed => {}
-            certified = timeout_at(wait_end, applied.wait_for_milestone(|milestone| milestone.certified >= request.round.max(1))) => {
+            certified = timeout_at(wait_end, certified) => {
                 if certified.is_err() || request.round == 0 {
                     // A coordinator that is cut off must send the bank to another one.
                     return coordinator.replica.catch_up().await.map(|()| RoundEnd::Pending);

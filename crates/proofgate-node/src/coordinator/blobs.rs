@@ -112,15 +112,13 @@ pub(super) async fn handle_read(
         // A peer gets only what is here, or two coordinators could wait for each other.
         match coordinator.blobs.cache.get(blob) {
             Some(bytes) => bytes,
-            None => coordinator.blobs.cache.insert(
-                blob,
+            None => {
+                let stored = coordinator.blobs.clone().read_file(blob).await;
                 coordinator
                     .blobs
-                    .clone()
-                    .read_file(blob)
-                    .await
-                    .ok_or_else(not_found)?,
-            ),
+                    .cache
+                    .insert(blob, stored.ok_or_else(not_found)?)
+            }
         }
     } else {
         coordinator.check_member(&peer).await?;
@@ -174,9 +172,7 @@ impl Coordinator {
         mut sources: Vec<Endpoint>,
     ) -> Result<Bytes, Status> {
         let load = async {
-            let link_state = self.link.get_state();
-            sources
-                .sort_by_key(|source| link_state.view.find_live_ingest(source.principal).is_none());
+            self.link.get_state().view.sort_live_first(&mut sources);
             match self.blobs.clone().read_file(blob).await {
                 Some(bytes) => Ok(bytes),
                 None => download_blob(&self.node.client, &sources, blob)
@@ -295,13 +291,9 @@ impl Coordinator {
             )
         };
         if certified > collected_at {
-            let (blobs, stored) = (
-                self.blobs.clone(),
-                file_names
-                    .iter()
-                    .filter_map(|name| name.parse().ok())
-                    .collect(),
-            );
+            let blobs = self.blobs.clone();
+            let hashes = file_names.iter().filter_map(|name| name.parse().ok());
+            let stored = hashes.collect();
             run_blocking(move || blobs.collect_garbage(stored, &referenced))
                 .await
                 .map_err(to_retry)?;

@@ -16,8 +16,12 @@ impl Coordinator {
     pub(super) async fn endorse_statements(self: Arc<Self>) -> Infallible {
         let mut attestations = self.attestation.subscribe();
         loop {
+            let signable = self.applied.wait_for(|state| {
+                let unsigned = self.list_signable(state);
+                (!unsigned.is_empty()).then_some(unsigned)
+            });
             let unsigned = tokio::select! {
-                unsigned = self.applied.wait_for(|state| Some(self.list_signable(state)).filter(|unsigned| !unsigned.is_empty())) => unsigned,
+                unsigned = signable => unsigned,
                 _ = attestations.changed() => continue,
             };
             let signing_key = self.node.identity.get_signing_key();
@@ -26,15 +30,11 @@ impl Coordinator {
                 .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
                 .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
                 .collect();
-            if self
-                .replica
-                .propose(Command::Endorse {
-                    coordinator: self.id,
-                    signatures,
-                })
-                .await
-                .is_err()
-            {
+            let command = Command::Endorse {
+                coordinator: self.id,
+                signatures,
+            };
+            if self.replica.propose(command).await.is_err() {
                 sleep(RETRY_DELAY).await;
             }
         }

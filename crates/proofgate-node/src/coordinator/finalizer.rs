@@ -169,7 +169,7 @@ impl Coordinator {
         let store_step = async {
             let (aggregate, (model, optimizer_state)) =
                 tokio::try_join!(self.unmask_aggregate(&seal), load_base)?;
-            let (aggregate, summed) = (aggregate.clone(), aggregate);
+            let summed = aggregate.clone();
             let step = run_blocking(move || {
                 apply_aggregate(
                     &model,

@@ -2,7 +2,6 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Body, Digest, Outcome, Principal, Refusal, Statement, SubmissionId,
     state::{Attempt, ClusterState, Command, Round},
@@ -12,14 +11,14 @@ use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Coordinator;
-use crate::{failpoint, node::to_retry, rpc::FlushHeaders};
+use crate::{failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders};
 
 /// A coordinator that takes this long to log a header, or to run a ready task, is overloaded.
 const SLOW_HEADER: Duration = Duration::from_millis(750);
 const SLOW_SCHEDULING: Duration = Duration::from_millis(250);
 const SCHEDULING_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An overload is reported for this long after its latest sign.
-const OVERLOAD_MEMORY: Duration = Duration::from_millis(400);
+const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
 const MAX_UPLOAD_TARGETS: usize = 4;
 /// A body up to this size goes to the coordinator that the bank is connected to, if that takes bodies.
 const SMALL_BODY_BYTES: usize = 256 * 1_024;
@@ -28,19 +27,17 @@ const SMALL_BODY_BYTES: usize = 256 * 1_024;
 pub(super) struct Intake {
     /// Held shared while a header is on its way to the log, so that taking it exclusively flushes them all.
     headers_in_flight: tokio::sync::RwLock<()>,
-    last_overload: Mutex<Option<Instant>>,
+    last_overload: RecentEvent,
 }
 
 impl Intake {
     pub fn is_overloaded(&self) -> bool {
-        self.last_overload
-            .lock()
-            .is_some_and(|instant| instant.elapsed() < OVERLOAD_MEMORY)
+        self.last_overload.is_within(OVERLOAD_WINDOW)
     }
 
     fn observe_delay(&self, start: Instant, limit: Duration) {
         if start.elapsed() > limit {
-            *self.last_overload.lock() = Some(Instant::now());
+            self.last_overload.record_occurrence();
         }
     }
 
@@ -87,10 +84,8 @@ pub(super) async fn handle_submit(
     submit: Submit,
 ) -> Result<Progress, Status> {
     let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
-    let (round, id) = (
-        submit.header.statement.round,
-        submit.header.statement.compute_id(),
-    );
+    let round = submit.header.statement.round;
+    let id = submit.header.statement.compute_id();
     coordinator
         .applied
         .wait_for_index(submit.min_log_index)
@@ -181,15 +176,11 @@ impl Coordinator {
             None => state.check_header(&header).map(|_| false),
         };
         failpoint::trigger("header_received");
-        let logged = self
-            .log_command(
-                is_logged,
-                Command::Submit {
-                    header: header.clone(),
-                    commitment,
-                },
-            )
-            .await?;
+        let command = Command::Submit {
+            header: header.clone(),
+            commitment,
+        };
+        let logged = self.log_command(is_logged, command).await?;
         failpoint::trigger("header_logged");
         self.intake.observe_delay(start, SLOW_HEADER);
         Ok(logged)

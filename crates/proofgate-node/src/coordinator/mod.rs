@@ -56,18 +56,16 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         .iter()
         .find(|member| member.id == id);
     if let Some(member) = founder {
-        check_member(&node, &keys, member).with_context(|| {
+        check_own_keys(&node, &keys, member).with_context(|| {
             format!(
                 "coordinator {id} differs from its entry in {}",
                 node.config.consortium.display()
             )
         })?;
     }
-    let (listener, link, mut tasks) = (
-        node.bind_listener()?,
-        Link::new(node.clone()),
-        Tasks::default(),
-    );
+    let listener = node.bind_listener()?;
+    let link = Link::new(node.clone());
+    let mut tasks = Tasks::default();
     // The leader takes a coordinator's address from the committee.
     let ingest = Ingest::start(&node, &link, None, &mut tasks)?;
     let replica = Replica::start(&node).await?;
@@ -121,7 +119,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 }
 
 /// Checks that the keys of this coordinator are those that the committee lists for it.
-fn check_member(node: &Node, keys: &KeyRing, member: &Member) -> anyhow::Result<()> {
+fn check_own_keys(node: &Node, keys: &KeyRing, member: &Member) -> anyhow::Result<()> {
     let (signing_key, wrapping_key) = (node.identity.get_public_key(), keys.get_wrapping_key());
     ensure!(
         member.signing_key == signing_key,
@@ -165,10 +163,9 @@ impl Coordinator {
             .route(self, mask_sums::handle_release)
             .route(self, blobs::handle_read)
             .route(self, blobs::handle_store);
-        leader::add_routes(
-            operator_api::add_routes(bank_api::add_routes(router, self), self),
-            self,
-        )
+        let router = bank_api::add_routes(router, self);
+        let router = operator_api::add_routes(router, self);
+        leader::add_routes(router, self)
     }
 
     /// Lists the other members of the latest committee.
@@ -188,13 +185,7 @@ impl Coordinator {
     fn order_members(&self, members: &[&Member], rotation: usize) -> Vec<Endpoint> {
         let mut endpoints: Vec<_> = members.iter().copied().map(get_endpoint).collect();
         endpoints.rotate_left(rotation % members.len());
-        let link_state = self.link.get_state();
-        endpoints.sort_by_key(|endpoint| {
-            link_state
-                .view
-                .find_live_ingest(endpoint.principal)
-                .is_none()
-        });
+        self.link.get_state().view.sort_live_first(&mut endpoints);
         endpoints
     }
 }

@@ -7,7 +7,10 @@ use proofgate_core::{
     state::{Command, Operation},
 };
 use proofgate_model::{Model, OptimizerState};
-use proofgate_proto::operator::{Administration, GetAdministration, GetStatus, LoadModel, Operate};
+use proofgate_proto::{
+    operator::{Administration, GetAdministration, GetStatus, LoadModel, Operate},
+    status::ClusterStatus,
+};
 use proofgate_transport::{Peer, Router, Status};
 
 use super::Coordinator;
@@ -18,7 +21,15 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route(coordinator, operate)
         .route(coordinator, load_model)
         .route(coordinator, get_administration)
-        .route(coordinator, |coordinator: Arc<Coordinator>, _, GetStatus| async move { Ok(coordinator.get_status()) })
+        .route(coordinator, get_status)
+}
+
+async fn get_status(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    _: GetStatus,
+) -> Result<ClusterStatus, Status> {
+    Ok(coordinator.get_status())
 }
 
 async fn operate(
@@ -105,7 +116,8 @@ impl Coordinator {
         let record = state
             .find_operation(id)
             .ok_or_else(|| to_retry("the action is not in the log"))?;
-        tracing::info!(%operator, action = record.description.chars().take(200).collect::<String>(), error = record.error, "operator action");
+        let action: String = record.description.chars().take(200).collect();
+        tracing::info!(%operator, action, error = record.error, "operator action");
         Ok(record.error.clone().map_or(Ok(()), Err))
     }
 

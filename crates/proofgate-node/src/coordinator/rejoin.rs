@@ -7,7 +7,7 @@ use proofgate_core::{Committee, Endorsed};
 use proofgate_transport::{Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::{Coordinator, check_member};
+use super::{Coordinator, check_own_keys};
 use crate::rpc::{GetCommitteeChanges, Join};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ impl Coordinator {
                     .get_latest()
                     .find_member(self.id)
             {
-                check_member(&self.node, &self.keys, member).with_context(|| {
+                check_own_keys(&self.node, &self.keys, member).with_context(|| {
                     format!(
                         "coordinator {} differs from its entry in the committee",
                         self.id
@@ -68,17 +68,11 @@ impl Coordinator {
                 })?;
             }
             let has_caught_up = has_log && self.restore_blobs().await.is_ok();
-            if let Err(status) = self
-                .link
-                .call_leader(
-                    Join {
-                        raft_id,
-                        has_caught_up,
-                    },
-                    JOIN_TIMEOUT,
-                )
-                .await
-            {
+            let join = Join {
+                raft_id,
+                has_caught_up,
+            };
+            if let Err(status) = self.link.call_leader(join, JOIN_TIMEOUT).await {
                 tracing::warn!(cause = status.message(), "cannot join yet");
             }
         }

@@ -24,13 +24,8 @@ impl Coordinator {
             let is_unneeded = async {
                 loop {
                     _ = states.wait_for(|state| !state.view.needs_stand_ins).await;
-                    if timeout(
-                        STOP_DELAY,
-                        states.wait_for(|state| state.view.needs_stand_ins),
-                    )
-                    .await
-                    .is_err()
-                    {
+                    let is_needed = states.wait_for(|state| state.view.needs_stand_ins);
+                    if timeout(STOP_DELAY, is_needed).await.is_err() {
                         return;
                     }
                 }

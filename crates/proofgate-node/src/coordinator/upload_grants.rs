@@ -13,6 +13,7 @@ use tokio::{
 };
 
 use super::Coordinator;
+use crate::recent_event::RecentEvent;
 
 const GRANT_COUNT: usize = 128;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
@@ -21,12 +22,12 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 const CONGESTED_UPLOAD_COUNT: u32 = 32;
 const CONGESTED_GRANT_DURATION: Duration = Duration::from_secs(1);
 /// A backlog is reported for this long after a sweep found banks waiting.
-const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
+const BACKLOG_WINDOW: Duration = Duration::from_secs(1);
 
 pub(super) struct UploadGrants {
     permits: Arc<Semaphore>,
     grants: Mutex<HashMap<BankId, (Instant, OwnedSemaphorePermit)>>,
-    last_backlog: Mutex<Option<Instant>>,
+    last_backlog: RecentEvent,
 }
 
 impl Default for UploadGrants {
@@ -34,7 +35,7 @@ impl Default for UploadGrants {
         Self {
             permits: Arc::new(Semaphore::new(GRANT_COUNT)),
             grants: Mutex::default(),
-            last_backlog: Mutex::default(),
+            last_backlog: RecentEvent::default(),
         }
     }
 }
@@ -58,9 +59,7 @@ impl UploadGrants {
 
     /// Returns whether banks wait for grants, which must pause the body window.
     pub fn is_backlogged(&self) -> bool {
-        self.last_backlog
-            .lock()
-            .is_some_and(|instant| instant.elapsed() < BACKLOG_MEMORY)
+        self.last_backlog.is_within(BACKLOG_WINDOW)
     }
 
     fn expire_grants(&self, is_congested: bool) {
@@ -68,7 +67,7 @@ impl UploadGrants {
             is_congested && granted_at.elapsed() < CONGESTED_GRANT_DURATION
         });
         if self.permits.available_permits() == 0 {
-            *self.last_backlog.lock() = Some(Instant::now());
+            self.last_backlog.record_occurrence();
         }
     }
 }

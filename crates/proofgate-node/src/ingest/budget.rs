@@ -17,6 +17,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use crate::recent_event::RecentEvent;
+
 /// After this long in the queue, the sender is told to try another node.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a stream gets before its rate counts.
@@ -24,9 +26,9 @@ const RATE_GRACE: Duration = Duration::from_secs(2);
 const RATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A backlog is reported for this long after the latest wait.
-const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
+const BACKLOG_WINDOW: Duration = Duration::from_secs(1);
 /// A node that gets no copies because it is slow is tried again after this long.
-const RECEIVE_TIME_MEMORY: Duration = Duration::from_secs(45);
+const RECEIVE_TIME_WINDOW: Duration = Duration::from_secs(45);
 
 pub(super) struct Budget {
     kibibytes: Arc<Semaphore>,
@@ -34,7 +36,7 @@ pub(super) struct Budget {
     /// The streams that wait for memory or hold it.
     stream_count: Arc<AtomicU32>,
     waiting_count: Arc<AtomicU32>,
-    last_delay: Mutex<Option<Instant>>,
+    last_delay: RecentEvent,
     receive_time: Mutex<Option<(Instant, Duration)>>,
 }
 
@@ -53,7 +55,7 @@ impl Budget {
             capacity_kib,
             stream_count: Arc::default(),
             waiting_count: Arc::default(),
-            last_delay: Mutex::default(),
+            last_delay: RecentEvent::default(),
             receive_time: Mutex::default(),
         }
     }
@@ -64,11 +66,7 @@ impl Budget {
 
     /// Returns whether the service is making uploads wait.
     pub fn is_backlogged(&self) -> bool {
-        self.waiting_count.load(Ordering::Relaxed) > 0
-            || self
-                .last_delay
-                .lock()
-                .is_some_and(|instant| instant.elapsed() < BACKLOG_MEMORY)
+        self.waiting_count.load(Ordering::Relaxed) > 0 || self.last_delay.is_within(BACKLOG_WINDOW)
     }
 
     /// Returns the moving average of the time to receive a body, unless it is out of date.
@@ -76,7 +74,7 @@ impl Budget {
         let recent = self
             .receive_time
             .lock()
-            .filter(|(updated_at, _)| updated_at.elapsed() < RECEIVE_TIME_MEMORY);
+            .filter(|(updated_at, _)| updated_at.elapsed() < RECEIVE_TIME_WINDOW);
         recent.map(|(_, mean)| mean.as_millis() as u32)
     }
 
@@ -87,7 +85,7 @@ impl Budget {
 
     /// Notes that the service has delayed an upload.
     pub fn record_delay(&self) {
-        *self.last_delay.lock() = Some(Instant::now());
+        self.last_delay.record_occurrence();
     }
 
     /// Reserves memory, then reads exactly `length` bytes from `chunks`.
@@ -100,11 +98,8 @@ impl Budget {
         let mut body = Vec::with_capacity(length);
         let (start, mut last_chunk) = (Instant::now(), Instant::now());
         loop {
-            match timeout(RATE_CHECK_INTERVAL, chunks.read_chunk())
-                .await
-                .ok()
-                .transpose()?
-            {
+            let read = timeout(RATE_CHECK_INTERVAL, chunks.read_chunk()).await;
+            match read.ok().transpose()? {
                 Some(Some(chunk)) if body.len() + chunk.len() <= length => {
                     body.extend_from_slice(&chunk);
                     last_chunk = Instant::now();

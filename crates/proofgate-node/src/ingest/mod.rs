@@ -48,17 +48,11 @@ const MAX_READERS: usize = 16;
 /// Runs a dedicated ingest node until SIGTERM or SIGINT.
 pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Ingest)?;
-    let (listener, link, mut tasks) = (
-        node.bind_listener()?,
-        Link::new(node.clone()),
-        Tasks::default(),
-    );
-    let ingest = Ingest::start(
-        &node,
-        &link,
-        Some(node.config.get_advertised_address()?),
-        &mut tasks,
-    )?;
+    let listener = node.bind_listener()?;
+    let link = Link::new(node.clone());
+    let mut tasks = Tasks::default();
+    let address = node.config.get_advertised_address()?;
+    let ingest = Ingest::start(&node, &link, Some(address), &mut tasks)?;
     let router = ingest
         .add_routes(Router::new())
         .route(&ingest, reads::handle_read_blob);

@@ -60,12 +60,11 @@ impl PartialSum {
             .extract_if(|id| !expected.contains(id))
             .collect();
         let is_cheaper = surplus.len() <= self.members.len();
-        if !(is_cheaper
-            && surplus.into_iter().all(|id| {
-                read_masked_update(bodies, id)
-                    .is_some_and(|update| self.sum.subtract(&update).is_ok())
-            }))
-        {
+        let subtract = |id| {
+            read_masked_update(bodies, id).is_some_and(|update| self.sum.subtract(&update).is_ok())
+        };
+        let is_corrected = is_cheaper && surplus.into_iter().all(subtract);
+        if !is_corrected {
             *self = Self::new(bodies);
         }
     }

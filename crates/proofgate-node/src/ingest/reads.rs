@@ -95,7 +95,11 @@ impl Ingest {
     /// Runs `read`, which holds one body in memory at a time, once a core is free.
     async fn read_bodies<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
         let permit = self.readers.clone().acquire_owned().await;
-        run_blocking(move || (read(), permit).0).await
+        run_blocking(move || {
+            let _permit = permit;
+            read()
+        })
+        .await
     }
 
     /// Returns `blob`. Its download goes on if the caller goes away, since other banks wait for it.

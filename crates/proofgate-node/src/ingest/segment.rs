@@ -77,14 +77,11 @@ impl Segment {
     }
 
     pub fn count_records(&self, bank: BankId) -> usize {
-        let ids = SubmissionId {
+        let [first, last] = [0, 0xff].map(|byte| SubmissionId {
             bank,
-            digest: Digest([0; 32]),
-        }..=SubmissionId {
-            bank,
-            digest: Digest([0xff; 32]),
-        };
-        self.slots.read().range(ids).count()
+            digest: Digest([byte; 32]),
+        });
+        self.slots.read().range(first..=last).count()
     }
 
     pub fn list_ids(&self) -> Vec<SubmissionId> {
@@ -125,14 +122,10 @@ impl Segment {
             .read_exact_at(&mut record, self.get_offset(slot))?;
         let header =
             decode_prefix(&record[..PREFIX_BYTES]).filter(|header| header.compute_id() == id);
-        Ok(header.map(|header| {
-            (
-                header,
-                record
-                    .freeze()
-                    .slice(PREFIX_BYTES..PREFIX_BYTES + self.payload_length),
-            )
-        }))
+        let payload = record
+            .freeze()
+            .slice(PREFIX_BYTES..PREFIX_BYTES + self.payload_length);
+        Ok(header.map(|header| (header, payload)))
     }
 
     /// Stops serving a corrupt record. Returns whether it was indexed.

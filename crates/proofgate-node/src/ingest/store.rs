@@ -6,7 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -22,13 +22,14 @@ use crate::{
     files::{list_file_names, prepare_directory},
     monitor::Monitor,
     node::{run_blocking, to_retry},
+    recent_event::RecentEvent,
 };
 
 const MAX_WRITE_BATCH: usize = 256;
 /// One batch is copied to the page cache while the previous one is synced.
 const CONCURRENT_WRITES: usize = 2;
 /// After a failed write, the node gets no new bodies for this long.
-const DISK_ERROR_MEMORY: Duration = Duration::from_secs(5);
+const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
 
 /// The bodies of one round.
 pub(super) struct RoundBodies {
@@ -109,7 +110,7 @@ pub(super) struct BodyStore {
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
     monitor: Arc<Monitor>,
-    last_disk_error: Mutex<Option<Instant>>,
+    last_disk_error: RecentEvent,
     _lock: File,
 }
 
@@ -126,7 +127,7 @@ impl BodyStore {
                 segments: Mutex::default(),
                 current: Default::default(),
                 monitor,
-                last_disk_error: Mutex::default(),
+                last_disk_error: RecentEvent::default(),
                 _lock: lock,
             };
             for name in list_file_names(&directory)?
@@ -258,13 +259,11 @@ impl BodyStore {
 
     /// Returns whether a write has failed recently, so that new bodies should go to other nodes.
     pub fn is_disk_failing(&self) -> bool {
-        self.last_disk_error
-            .lock()
-            .is_some_and(|instant| instant.elapsed() < DISK_ERROR_MEMORY)
+        self.last_disk_error.is_within(DISK_ERROR_WINDOW)
     }
 
     fn report_disk_error(&self, error: &io::Error) -> Status {
-        *self.last_disk_error.lock() = Some(Instant::now());
+        self.last_disk_error.record_occurrence();
         let message = format!("cannot write to the body store: {error}");
         self.monitor.raise_alarm("disk_error", message.clone());
         to_retry(message)

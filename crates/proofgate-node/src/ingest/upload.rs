@@ -138,12 +138,9 @@ impl Ingest {
 
     async fn report_mismatch(&self, header: &Header, refusal: Refusal) -> Status {
         let message = refusal.to_string();
+        let report = BodyReport::Mismatch(Box::new(refusal));
         match self
-            .report_body(
-                header.round,
-                header.compute_id(),
-                BodyReport::Mismatch(Box::new(refusal)),
-            )
+            .report_body(header.round, header.compute_id(), report)
             .await
         {
             Ok(_) => Status::invalid_argument(message),

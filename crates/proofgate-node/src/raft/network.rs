@@ -194,8 +194,12 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
         let request = RaftSnapshot(self.create_envelope(), vote, snapshot.meta);
+        let chunks = split_into_chunks(snapshot.snapshot);
+        let upload = self
+            .client
+            .upload(&self.endpoint, request, chunks, SNAPSHOT_TIMEOUT);
         tokio::select! {
-            result = self.client.upload(&self.endpoint, request, split_into_chunks(snapshot.snapshot), SNAPSHOT_TIMEOUT) => Ok(self.open_response(result)?),
+            result = upload => Ok(self.open_response(result)?),
             closed = cancel => Err(closed.into()),
         }
     }

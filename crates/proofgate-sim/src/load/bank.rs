@@ -113,7 +113,9 @@ impl SimulatedBank {
     /// Returns `None` if the round closed before the bank could read it.
     async fn join_round(&self, opened: &OpenedRound) -> anyhow::Result<Option<Round>> {
         tokio::select! {
-            round = self.bank.await_round(opened.get_number()) => Ok(Some(round?).filter(|round| round.get_number() == opened.get_number())),
+            round = self.bank.await_round(opened.get_number()) => {
+                Ok(Some(round?).filter(|round| round.get_number() == opened.get_number()))
+            }
             _ = self.shard.follower.wait_for_end(opened.index) => Ok(None),
         }
     }

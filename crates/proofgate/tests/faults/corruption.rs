@@ -151,13 +151,13 @@ async fn coordinator_with_a_corrupt_log_rejoins() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     let honest = round.submit_all().await;
-    let victim = cluster.wait_for_leader().await;
-    cluster.nodes.kill_node(victim);
-    let path = cluster.get_data_path(victim).join("raft/log");
+    let target = cluster.wait_for_leader().await;
+    cluster.nodes.kill_node(target);
+    let path = cluster.get_data_path(target).join("raft/log");
     assert!(corrupt_occurrences(&path, &honest[0].submission.header.statement.proof.0) > 0);
-    cluster.start_nodes(&[victim]);
-    cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
-    cluster.make_indispensable(&[victim]).await;
+    cluster.start_nodes(&[target]);
+    cluster.wait_for_alarm("disk_replaced", Some(target)).await;
+    cluster.make_indispensable(&[target]).await;
     round.finish().await;
     cluster.assert_no_exits();
 }
@@ -197,12 +197,12 @@ async fn coordinator_with_a_corrupt_snapshot_rejoins() {
     run_round_with_compaction(&cluster).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let victim = cluster.wait_for_leader().await;
-    cluster.nodes.kill_node(victim);
-    corrupt_file(&get_snapshot_path(&cluster, victim));
-    cluster.start_nodes(&[victim]);
-    cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
-    cluster.make_indispensable(&[victim]).await;
+    let target = cluster.wait_for_leader().await;
+    cluster.nodes.kill_node(target);
+    corrupt_file(&get_snapshot_path(&cluster, target));
+    cluster.start_nodes(&[target]);
+    cluster.wait_for_alarm("disk_replaced", Some(target)).await;
+    cluster.make_indispensable(&[target]).await;
     round.finish().await;
     cluster.assert_no_exits();
 }

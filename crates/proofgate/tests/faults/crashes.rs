@@ -4,13 +4,13 @@ use std::os::unix::process::ExitStatusExt;
 
 use proofgate_core::Role;
 
-use self::Victim::{Follower, Holder, Leader, LeaderOnly, Verifier};
+use self::Target::{Follower, Holder, Leader, LeaderOnly, Verifier};
 use crate::support::{ANY_NODE, Cluster, Setup, wait_for};
 
 const SIGKILL: i32 = 9;
 
 #[derive(PartialEq)]
-enum Victim {
+enum Target {
     Leader,
     /// The leader, at a step that no other node takes.
     LeaderOnly,
@@ -20,10 +20,10 @@ enum Victim {
     Verifier,
 }
 
-/// The round of the crash ends without the victim. The next round cannot end without it.
-async fn crash_at(victim: Victim, step: &str) {
-    let cluster = Cluster::start(Setup::new(3, if victim == Holder { 3 } else { 0 })).await;
-    let scope = match victim {
+/// The round of the crash ends without the target. The next round cannot end without it.
+async fn crash_at(target: Target, step: &str) {
+    let cluster = Cluster::start(Setup::new(3, if target == Holder { 3 } else { 0 })).await;
+    let scope = match target {
         Leader => cluster.wait_for_leader().await.to_string(),
         LeaderOnly => ANY_NODE.to_owned(),
         Follower => cluster.list_leader_first().await[1].to_string(),

@@ -68,29 +68,29 @@ fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> 
 /// have rejoined, `f` others die.
 async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
-    let mut victims = cluster.list_leader_first().await;
+    let mut targets = cluster.list_leader_first().await;
     // Only a leader records the write counts of followers, so it must outlive more than one rollback.
-    victims.rotate_left(usize::from(
+    targets.rotate_left(usize::from(
         damage == RollBackWithIdentity && coordinator_count > 3,
     ));
-    victims.truncate(coordinator_count as usize / 2);
-    let damages: Vec<_> = victims
+    targets.truncate(coordinator_count as usize / 2);
+    let damages: Vec<_> = targets
         .iter()
-        .map(|&victim| prepare_damage(&cluster, victim, damage))
+        .map(|&target| prepare_damage(&cluster, target, damage))
         .collect();
     cluster.run_round().await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     round.expect_receipts(&honest[..3]).await;
-    for &victim in &victims {
-        cluster.wait_until_caught_up(victim).await;
+    for &target in &targets {
+        cluster.wait_until_caught_up(target).await;
     }
     damages.into_iter().for_each(|apply_damage| apply_damage());
-    cluster.start_nodes(&victims);
-    for &victim in &victims {
-        cluster.wait_for_alarm("disk_replaced", Some(victim)).await;
+    cluster.start_nodes(&targets);
+    for &target in &targets {
+        cluster.wait_for_alarm("disk_replaced", Some(target)).await;
     }
-    cluster.make_indispensable(&victims).await;
+    cluster.make_indispensable(&targets).await;
     round.expect_receipts(&honest[3..]).await;
     round.finish().await;
 }
@@ -145,16 +145,16 @@ async fn rejoin_through_snapshot(coordinator_count: u32) {
     let round = cluster.open_round().await;
     round.expect_receipts(&round.prove_honest()[1..]).await;
     let coordinators = cluster.list_leader_first().await;
-    let (&victim, others) = coordinators.split_last().unwrap();
-    cluster.nodes.wipe_node(victim).unwrap();
-    cluster.start_nodes(&[victim]);
-    cluster.make_indispensable(&[victim]).await;
-    // A snapshot that the victim took itself would be of a later log index.
+    let (&target, others) = coordinators.split_last().unwrap();
+    cluster.nodes.wipe_node(target).unwrap();
+    cluster.start_nodes(&[target]);
+    cluster.make_indispensable(&[target]).await;
+    // A snapshot that the target took itself would be of a later log index.
     let read_snapshot = |node| fs::read(get_snapshot_path(&cluster, node)).unwrap();
     assert!(
         others
             .iter()
-            .any(|&other| read_snapshot(other) == read_snapshot(victim))
+            .any(|&other| read_snapshot(other) == read_snapshot(target))
     );
     round
         .expect_refusal(

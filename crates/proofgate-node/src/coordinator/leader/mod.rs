@@ -47,7 +47,7 @@ impl Coordinator {
         loop {
             let lead = async {
                 if vote.is_some() {
-                    self.clone().lead().await
+                    self.clone().run_leader().await
                 } else {
                     std::future::pending().await
                 }
@@ -60,7 +60,7 @@ impl Coordinator {
         }
     }
 
-    async fn lead(self: Arc<Self>) -> anyhow::Error {
+    async fn run_leader(self: Arc<Self>) -> anyhow::Error {
         while self.replica.catch_up().await.is_err() {
             sleep(RETRY_DELAY).await;
         }
@@ -97,13 +97,12 @@ impl Leader {
     /// Commits `command` of round `number`, and retries until it has or the round has ended.
     async fn commit_persistently(&self, number: u64, command: RoundCommand) {
         let coordinator = &self.coordinator;
-        while coordinator
-            .replica
-            .commit_as_leader(vec![Command::Round(number, command.clone())])
-            .await
-            .is_err()
-            && coordinator.applied.inspect_round(number, |_| ()).is_some()
-        {
+        let commit = || {
+            let commands = vec![Command::Round(number, command.clone())];
+            coordinator.replica.commit_as_leader(commands)
+        };
+        let is_in_progress = || coordinator.applied.inspect_round(number, |_| ()).is_some();
+        while commit().await.is_err() && is_in_progress() {
             sleep(RETRY_DELAY).await;
         }
     }

@@ -53,7 +53,10 @@ impl Leader {
                 unsealed = coordinator.applied.wait_for(find_unsealed) => unsealed,
                 _ = audit_failures.changed() => continue,
             };
-            recount = if number == latest_round { recount } else { 0 } + usize::from(needs_recount);
+            if number != latest_round {
+                recount = 0;
+            }
+            recount += usize::from(needs_recount);
             let (mut failed_nodes, start) = (BTreeSet::new(), Instant::now());
             while coordinator
                 .applied
@@ -191,11 +194,10 @@ fn assign_bodies(
                 ))
             })?
             .endpoint;
-        assignment
+        let (_, submissions) = assignment
             .entry(endpoint.principal)
-            .or_insert_with(|| (endpoint.clone(), Vec::new()))
-            .1
-            .push(attempt.id);
+            .or_insert_with(|| (endpoint.clone(), Vec::new()));
+        submissions.push(attempt.id);
     }
     Ok(assignment)
 }

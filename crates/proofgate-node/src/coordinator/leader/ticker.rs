@@ -42,13 +42,8 @@ impl Leader {
                     (round.phase == Phase::Open).then(|| round.clock.get_remaining_ms())
                 })
                 .flatten();
-            sleep_until(
-                last_tick
-                    + remaining_ms
-                        .map_or(TICK_INTERVAL, Duration::from_millis)
-                        .min(TICK_INTERVAL),
-            )
-            .await;
+            let remaining = remaining_ms.map_or(TICK_INTERVAL, Duration::from_millis);
+            sleep_until(last_tick + remaining.min(TICK_INTERVAL)).await;
             let elapsed_ms = last_tick.elapsed().as_millis() as u64;
             last_tick += Duration::from_millis(elapsed_ms);
             let is_deadline = remaining_ms.is_some_and(|remaining_ms| elapsed_ms >= remaining_ms);
@@ -81,14 +76,12 @@ impl Leader {
             // If the tick extends the round, the deadline that follows it is ignored.
             let commands = [tick]
                 .into_iter()
-                .chain(is_deadline.then_some(RoundCommand::Deadline));
+                .chain(is_deadline.then_some(RoundCommand::Deadline))
+                .map(|command| Command::Round(number, command))
+                .collect();
             if coordinator
                 .replica
-                .commit_as_leader(
-                    commands
-                        .map(|command| Command::Round(number, command))
-                        .collect(),
-                )
+                .commit_as_leader(commands)
                 .await
                 .is_err()
             {

@@ -16,7 +16,10 @@ use tokio::{
 };
 
 use super::{Coordinator, Leader};
-use crate::rpc::{Lease, LeaseWork, ReportVerdicts};
+use crate::{
+    recent_event::RecentEvent,
+    rpc::{Lease, LeaseWork, ReportVerdicts},
+};
 
 /// A call for a lease returns empty after this long, so that a verifier notices a dead leader.
 const LEASE_WAIT: Duration = Duration::from_millis(500);
@@ -29,7 +32,7 @@ const MAX_LEASE_BODY_BYTES: usize = 64 << 20;
 /// A verdict stays in memory until its submission is decided. It has under 2 KiB per subset.
 const MAX_VERDICT_BYTES: usize = 128 << 10;
 /// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
-const DISPUTE_MEMORY: Duration = Duration::from_secs(60);
+const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
 
 pub(super) struct Verification {
     started_at: Instant,
@@ -38,7 +41,7 @@ pub(super) struct Verification {
     work_added: Notify,
     /// Holds one agreement per pending submission at most, as the queue does.
     agreements: mpsc::UnboundedSender<(u64, Agreement)>,
-    last_dispute: Mutex<Option<Instant>>,
+    last_dispute: RecentEvent,
 }
 
 impl Verification {
@@ -51,16 +54,14 @@ impl Verification {
                 queue,
                 work_added: Notify::new(),
                 agreements,
-                last_dispute: Mutex::default(),
+                last_dispute: RecentEvent::default(),
             },
             receiver,
         )
     }
 
     pub fn has_unsettled_dispute(&self) -> bool {
-        self.last_dispute
-            .lock()
-            .is_some_and(|instant| instant.elapsed() < DISPUTE_MEMORY)
+        self.last_dispute.is_within(DISPUTE_WINDOW)
     }
 }
 
@@ -219,7 +220,7 @@ pub(super) async fn handle_verdicts(
                 .node
                 .monitor
                 .raise_alarm("verdict_disagreement", message);
-            *verification.last_dispute.lock() = Some(Instant::now());
+            verification.last_dispute.record_occurrence();
             verification.work_added.notify_waiters();
         }
         if let Some(agreement) = recorded.agreement {
