@@ -111,10 +111,9 @@ impl Bank {
             };
             let round = announcement.statement.round;
             // The time is not signed, so it is limited to what the announcement permits.
-            let deadline = Instant::now()
-                + Duration::from_millis(
-                    remaining_ms.min(announcement.statement.duration_ms.saturating_mul(2)),
-                );
+            let max_remaining_ms = announcement.statement.duration_ms.saturating_mul(2);
+            let deadline =
+                Instant::now() + Duration::from_millis(remaining_ms.min(max_remaining_ms));
             let has_submission = self.complete_submissions(round).await?.contains(&round);
             if has_submission || (phase == Phase::Open && is_on_roster) {
                 let certificate = info
@@ -206,12 +205,8 @@ impl Bank {
         prepared: &PreparedSubmission,
         options: SendOptions,
     ) -> Result<Accepted, Error> {
-        let result = match self
-            .0
-            .session
-            .send_outgoing(&prepared.outgoing, options)
-            .await?
-        {
+        let session = &self.0.session;
+        let result = match session.send_outgoing(&prepared.outgoing, options).await? {
             Outcome::Accepted(receipt) => {
                 let accepted = Accepted {
                     receipt: *receipt,
@@ -267,19 +262,12 @@ impl Bank {
         for round in rounds {
             let prepared = Box::pin(self.ensure_outcome(round)).await?;
             if self.0.session.get_ended_round() < round {
-                let deadline = self
-                    .0
-                    .history
-                    .lock()
-                    .joined
+                let joined = self.0.history.lock().joined;
+                let deadline = joined
                     .filter(|(joined, _)| *joined == round)
                     .map(|(_, deadline)| deadline);
-                Box::pin(self.0.session.await_end(
-                    round,
-                    deadline,
-                    prepared.as_ref().map(|prepared| &prepared.outgoing),
-                ))
-                .await?;
+                let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
+                Box::pin(self.0.session.await_end(round, deadline, outgoing)).await?;
             }
             self.0.session.save_chain().await?;
             self.access_store(move |store| store.remove_submission(round))

@@ -82,10 +82,7 @@ impl Session {
                 .map_err(|cause| FileError::new(&chain_file, cause))?;
             chain.head = head;
         }
-        let saved_position = (
-            chain.committees.get_latest().version,
-            chain.get_ended_round(),
-        );
+        let saved_position = get_position(&chain);
         Ok(Self(Arc::new(SessionState {
             client: Client::new(&identity, config.proxy.as_deref()),
             identity,
@@ -171,17 +168,8 @@ impl Session {
         let mut saved_position = self.0.saved_position.clone().lock_owned().await;
         let (position, record) = {
             let chain = self.0.chain.lock();
-            let position = (
-                chain.committees.get_latest().version,
-                chain.get_ended_round(),
-            );
-            (
-                position,
-                (
-                    chain.committees.get_changes_after(0).to_vec(),
-                    chain.head.clone(),
-                ),
-            )
+            let changes = chain.committees.get_changes_after(0).to_vec();
+            (get_position(&chain), (changes, chain.head.clone()))
         };
         if position == *saved_position {
             return Ok(());
@@ -268,6 +256,14 @@ impl Session {
                 })
             })
     }
+}
+
+/// Returns the committee version and the ended round of `chain`.
+fn get_position(chain: &Chain) -> (u32, u64) {
+    (
+        chain.committees.get_latest().version,
+        chain.get_ended_round(),
+    )
 }
 
 pub(crate) fn is_revocation(status: &Status) -> bool {

@@ -56,7 +56,7 @@ pub fn verify(
         receipt
             .verify(&committees)
             .map_err(AuditError::InvalidReceipt)?;
-        require(
+        check_condition(
             receipt.get_round() == round,
             AuditError::ReceiptOfOtherRound {
                 expected: round,
@@ -66,11 +66,11 @@ pub fn verify(
     }
     let verified_proof_count = match &certificate.result {
         RoundResult::Aborted(reason) => {
-            require(
+            check_condition(
                 certificate.state == announcement.base,
                 AuditError::AbortChangedModel { round },
             )?;
-            require(
+            check_condition(
                 receipt.is_none(),
                 AuditError::VoidReceipt {
                     round,
@@ -97,7 +97,7 @@ pub fn verify(
     })
 }
 
-fn require(condition: bool, error: AuditError) -> Result<(), AuditError> {
+fn check_condition(condition: bool, error: AuditError) -> Result<(), AuditError> {
     if condition { Ok(()) } else { Err(error) }
 }
 
@@ -117,7 +117,7 @@ fn verify_chain<'a>(
             .verify_certificate(certificate)
             .map_err(|cause| AuditError::InvalidCertificate { round, cause })?;
         let previous_round = last.map_or(0, |last| last.round);
-        require(
+        check_condition(
             is_successor(round, previous_certificate, last),
             AuditError::BrokenChain {
                 round,
@@ -131,11 +131,11 @@ fn verify_chain<'a>(
         .verify_announcement(&bundle.announcement)
         .map_err(AuditError::InvalidAnnouncement)?;
     let (round, announcement) = (certificate.round, &bundle.announcement.statement);
-    require(
+    check_condition(
         announcement.compute_digest() == certificate.announcement,
         AuditError::WrongAnnouncement { round },
     )?;
-    require(
+    check_condition(
         is_next_announcement(announcement, previous),
         AuditError::WrongBase { round },
     )?;
@@ -164,7 +164,7 @@ fn verify_publication(
         ),
     ] {
         let found = BlobRef::compute(bytes);
-        require(
+        check_condition(
             found == expected,
             AuditError::AlteredPart {
                 part,
@@ -186,7 +186,7 @@ fn verify_publication(
             .iter()
             .map(Participant::to_acceptance)
             .find(|listed| listed.bank == bank);
-        require(
+        check_condition(
             listed.ok_or(AuditError::UpdateOmitted { bank })? == *acceptance,
             AuditError::UpdateReplaced { bank },
         )?;
@@ -230,13 +230,13 @@ fn verify_participants(
     let (mut previous_bank, mut keys) = (None, BTreeSet::new());
     for Participant { commitment, header } in &participants.0 {
         let bank = header.statement.bank;
-        require(
+        check_condition(
             previous_bank.replace(bank) < Some(bank) && keys.insert(header.key),
             AuditError::DuplicateParticipant { bank },
         )?;
         let is_signed =
             commitment.key == header.key && commitment.verify().is_ok() && header.verify().is_ok();
-        require(is_signed, AuditError::InvalidParticipantSignature { bank })?;
+        check_condition(is_signed, AuditError::InvalidParticipantSignature { bank })?;
         let (commitment, header) = (&commitment.statement, &header.statement);
         let is_bound = (
             commitment.cluster_id,
@@ -251,25 +251,25 @@ fn verify_participants(
                     plan.squared_norm_bound,
                 )
             && (commitment.bank, Digest::compute(&commitment.bytes)) == (bank, header.commitment);
-        require(is_bound, AuditError::ForeignParticipant { bank })?;
+        check_condition(is_bound, AuditError::ForeignParticipant { bank })?;
     }
     let (listed, certified, required) = (
         participants.0.len(),
         publication.participant_count,
         announcement.min_participants,
     );
-    require(
+    check_condition(
         listed == certified as usize,
         AuditError::ParticipantCountMismatch { listed, certified },
     )?;
-    require(
+    check_condition(
         certified >= required,
         AuditError::TooFewParticipants {
             found: certified,
             required,
         },
     )?;
-    require(
+    check_condition(
         participants.compute_root() == publication.accepted_root,
         AuditError::AcceptedRootMismatch,
     )
@@ -300,7 +300,7 @@ fn verify_proofs(
     proofs: &[Bytes],
 ) -> Result<(), AuditError> {
     let (expected, found) = (participants.0.len(), proofs.len());
-    require(
+    check_condition(
         expected == found,
         AuditError::ProofCountMismatch { expected, found },
     )?;

@@ -11,7 +11,7 @@ use crate::{CoordinatorId, Digest, Endorsed, Statement};
 impl ClusterState {
     /// Lists the statements, with their digests, that lack a majority and `coordinator`'s signature.
     pub fn list_unsigned(&self, coordinator: CoordinatorId) -> Vec<(Subject, Digest)> {
-        fn describe<T: Statement>(
+        fn find_unsigned<T: Statement>(
             subject: Subject,
             endorsed: &Endorsed<T>,
             signer: CoordinatorId,
@@ -28,7 +28,7 @@ impl ClusterState {
             return unsigned;
         }
         if let Some(next) = &self.next_committee {
-            unsigned.extend(describe(
+            unsigned.extend(find_unsigned(
                 Subject::Committee(next.statement.version),
                 next,
                 coordinator,
@@ -37,14 +37,14 @@ impl ClusterState {
         }
         if let Some(round) = &self.round {
             let number = round.get_number();
-            unsigned.extend(describe(
+            unsigned.extend(find_unsigned(
                 Subject::Announcement(number),
                 &round.announcement,
                 coordinator,
                 majority,
             ));
             for batch in round.ledger.list_unsigned_batches() {
-                unsigned.extend(describe(
+                unsigned.extend(find_unsigned(
                     Subject::Batch(number, batch.statement.index),
                     batch,
                     coordinator,
@@ -52,7 +52,7 @@ impl ClusterState {
                 ));
             }
             if let Some(certificate) = &round.certificate {
-                unsigned.extend(describe(
+                unsigned.extend(find_unsigned(
                     Subject::Certificate(number),
                     certificate,
                     coordinator,

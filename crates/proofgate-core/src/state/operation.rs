@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReport, Changes, ClusterState, Enrollment, Roster, RoundCommand};
+use super::{BodyReport, Changes, ClusterState, Enrollment, Exclusions, Roster, RoundCommand};
 use crate::{
     AbortReason, BankId, CoordinatorId, Digest, Member, ModelState, Principal, PublicKey, Refusal,
     Role, RoundSettings, statements::derive_parameters,
@@ -117,12 +117,7 @@ impl ClusterState {
         operation: Operation,
         changes: &mut Changes,
     ) -> Result<(), String> {
-        if self
-            .roster
-            .exclusions
-            .revoked_principals
-            .contains(&operator)
-        {
+        if self.roster.is_revoked(operator) {
             return Err(format!("{operator} is revoked"));
         }
         match operation {
@@ -148,18 +143,8 @@ impl ClusterState {
             {
                 return Err(format!("{node} is not a node"));
             }
-            Operation::Drain(node) => {
-                _ = Arc::make_mut(&mut self.roster)
-                    .exclusions
-                    .drained_nodes
-                    .insert(node)
-            }
-            Operation::Undrain(node) => {
-                _ = Arc::make_mut(&mut self.roster)
-                    .exclusions
-                    .drained_nodes
-                    .remove(&node)
-            }
+            Operation::Drain(node) => _ = self.get_exclusions_mut().drained_nodes.insert(node),
+            Operation::Undrain(node) => _ = self.get_exclusions_mut().drained_nodes.remove(&node),
             Operation::ReplaceCoordinator { old, new } => self.replace_coordinator(old, new)?,
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
@@ -178,14 +163,20 @@ impl ClusterState {
             Operation::Abort {
                 round: number,
                 reason,
-            } => self
-                .round
-                .as_mut()
-                .filter(|round| round.get_number() == number && round.certificate.is_none())
-                .ok_or(format!("round {number} is not in progress"))?
-                .abort(AbortReason::Operator { operator, reason }, changes),
+            } => {
+                let round = self
+                    .round
+                    .as_mut()
+                    .filter(|round| round.get_number() == number && round.certificate.is_none())
+                    .ok_or(format!("round {number} is not in progress"))?;
+                round.abort(AbortReason::Operator { operator, reason }, changes);
+            }
         }
         Ok(())
+    }
+
+    fn get_exclusions_mut(&mut self) -> &mut Exclusions {
+        &mut Arc::make_mut(&mut self.roster).exclusions
     }
 
     fn get_dimension(&self) -> Option<u64> {
@@ -253,29 +244,10 @@ impl ClusterState {
     }
 
     fn revoke(&mut self, principal: Principal, changes: &mut Changes) -> Result<(), String> {
-        if principal.role == Role::Coordinator {
-            let next_committee = self
-                .next_committee
-                .as_ref()
-                .map(|next| &next.statement.members);
-            let mut committees = [&self.committees.get_latest().members]
-                .into_iter()
-                .chain(&self.next_members)
-                .chain(next_committee);
-            let is_left = |member: &&Member| {
-                member.id.0 != principal.id
-                    && !self
-                        .roster
-                        .exclusions
-                        .revoked_principals
-                        .contains(&member.id.into())
-            };
-            if committees.any(|members| members.iter().filter(is_left).count() <= members.len() / 2)
-            {
-                return Err(format!(
-                    "revoking {principal} would leave no majority of coordinators"
-                ));
-            }
+        if principal.role == Role::Coordinator && !self.has_majority_without(principal) {
+            return Err(format!(
+                "revoking {principal} would leave no majority of coordinators"
+            ));
         }
         let roster = Arc::make_mut(&mut self.roster);
         if principal.role == Role::Bank {
@@ -308,28 +280,36 @@ impl ClusterState {
         Ok(())
     }
 
+    /// Returns whether the latest committee and any pending one keep a majority without `leaver`.
+    fn has_majority_without(&self, leaver: Principal) -> bool {
+        let next_committee = self.next_committee.as_ref();
+        let mut committees = [&self.committees.get_latest().members]
+            .into_iter()
+            .chain(&self.next_members)
+            .chain(next_committee.map(|next| &next.statement.members));
+        let is_remaining = |member: &&Member| {
+            member.id.0 != leaver.id && !self.roster.is_revoked(member.id.into())
+        };
+        committees.all(|members| members.iter().filter(is_remaining).count() > members.len() / 2)
+    }
+
     fn replace_coordinator(&mut self, old: CoordinatorId, new: Member) -> Result<(), String> {
         if self.next_members.is_some() || self.next_committee.is_some() {
             return Err("another coordinator is being replaced".into());
         }
         let mut committee = self.committees.get_latest().clone();
-        if committee.find_member(new.id).is_some()
-            || self
-                .roster
-                .exclusions
-                .revoked_principals
-                .contains(&new.id.into())
-        {
+        if committee.find_member(new.id).is_some() || self.roster.is_revoked(new.id.into()) {
             return Err(format!(
                 "coordinator id {} was already used; choose a new one",
                 new.id
             ));
         }
-        *committee
+        let replaced = committee
             .members
             .iter_mut()
             .find(|member| member.id == old)
-            .ok_or(format!("coordinator {old} is not in the committee"))? = new;
+            .ok_or(format!("coordinator {old} is not in the committee"))?;
+        *replaced = new;
         committee.validate().map_err(|error| error.to_string())?;
         self.next_members = Some(committee.members);
         Ok(())

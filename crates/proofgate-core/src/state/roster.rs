@@ -43,6 +43,11 @@ impl Exclusions {
 }
 
 impl Roster {
+    /// Returns whether `principal`, a node or an operator, is revoked.
+    pub fn is_revoked(&self, principal: Principal) -> bool {
+        self.exclusions.revoked_principals.contains(&principal)
+    }
+
     /// Returns the enrollment of `bank` if its key is `key`.
     pub fn find_bank(&self, bank: BankId, key: PublicKey) -> Option<&Enrollment> {
         self.banks

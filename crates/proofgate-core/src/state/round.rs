@@ -117,32 +117,58 @@ impl Round {
     pub(super) fn apply(&mut self, command: RoundCommand, changes: &mut Changes) {
         match (command, self.phase) {
             (RoundCommand::Tick(tick), Phase::Open) if self.is_endorsed(&self.announcement) => {
-self.clock.tick_before_deadline(tick)
-}
+                self.clock.tick_before_deadline(tick)
+            }
             (RoundCommand::Tick(tick), Phase::Closed) => {
                 let has_window_ended = self.clock.tick_after_deadline(tick);
                 if has_window_ended {
                     self.end_body_window(changes);
                 }
             }
-            (RoundCommand::Deadline, Phase::Open) if self.clock.get_remaining_ms() == 0 => self.phase = Phase::Closed,
-            (RoundCommand::Body { node, submission, report }, Phase::Open | Phase::Closed | Phase::Sealed) => {
+            (RoundCommand::Deadline, Phase::Open) if self.clock.get_remaining_ms() == 0 => {
+                self.phase = Phase::Closed
+            }
+            (
+                RoundCommand::Body {
+                    node,
+                    submission,
+                    report,
+                },
+                Phase::Open | Phase::Closed | Phase::Sealed,
+            ) => {
                 let is_last_copy_lost = self.ledger.record_body(node, submission, report, changes);
                 if is_last_copy_lost {
                     self.clock.restart_body_window();
                 }
             }
             (RoundCommand::Decide(decisions), Phase::Open | Phase::Closed) => {
-                self.ledger.decide(&self.announcement.statement, self.settings.verdict_quorum, decisions, changes);
+                self.ledger.decide(
+                    &self.announcement.statement,
+                    self.settings.verdict_quorum,
+                    decisions,
+                    changes,
+                );
             }
-            (RoundCommand::Seal { participant_count, masked_sum }, Phase::Closed | Phase::Sealed)
-                // The accepted set only grows, so an equal count means an equal set.
-                if self.ledger.get_pending_count() == 0 && participant_count == self.ledger.get_accepted_count() =>
+            // The accepted set only grows, so an equal count means an equal set.
+            (
+                RoundCommand::Seal {
+                    participant_count,
+                    masked_sum,
+                },
+                Phase::Closed | Phase::Sealed,
+            ) if self.ledger.get_pending_count() == 0
+                && participant_count == self.ledger.get_accepted_count() =>
             {
                 self.phase = Phase::Sealed;
                 self.masked_sum = Some(masked_sum);
             }
-            (RoundCommand::Attest { coordinator, attestation }, Phase::Sealed) => self.attest(coordinator, *attestation),
+            (
+                RoundCommand::Attest {
+                    coordinator,
+                    attestation,
+                },
+                Phase::Sealed,
+            ) => self.attest(coordinator, *attestation),
             _ => {}
         }
     }
@@ -170,13 +196,9 @@ self.clock.tick_before_deadline(tick)
     }
 
     pub(super) fn abort(&mut self, reason: AbortReason, changes: &mut Changes) {
-        self.ledger.refuse_pending(
-            |_| true,
-            &Refusal::RoundAborted {
-                round: self.get_number(),
-            },
-            changes,
-        );
+        let round = self.get_number();
+        self.ledger
+            .refuse_pending(|_| true, &Refusal::RoundAborted { round }, changes);
         self.phase = Phase::Aborted;
         self.certify(
             self.announcement.statement.base,
@@ -205,13 +227,11 @@ self.clock.tick_before_deadline(tick)
             return;
         }
         self.attestations.insert(coordinator, attestation);
-        if self
+        let equal = self
             .attestations
             .values()
-            .filter(|&other| *other == attestation)
-            .count()
-            >= self.committee.get_majority()
-        {
+            .filter(|&other| *other == attestation);
+        if equal.count() >= self.committee.get_majority() {
             self.phase = Phase::Published;
             self.certify(
                 attestation.state,

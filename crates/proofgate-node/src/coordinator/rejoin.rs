@@ -28,14 +28,7 @@ impl Coordinator {
         let raft_id = self.replica.get_raft_id();
         loop {
             sleep(CHECK_INTERVAL).await;
-            if self
-                .applied
-                .read()
-                .roster
-                .exclusions
-                .revoked_principals
-                .contains(&self.node.principal)
-            {
+            if self.applied.read().roster.is_revoked(self.node.principal) {
                 self.replica.hand_over().await;
                 bail!("coordinator {} was revoked or replaced", self.id);
             }
