@@ -1,0 +1,23 @@
+# Journal
+
+One entry per design decision: the problem, the options that were tried, their figures and the failures. The figures are those of
+their time; [docs/](../docs) has the current ones.
+
+| Entry | Question |
+|---|---|
+| [proof-system.md](proof-system.md) | Which proof bounds an update and links it to the masked sum |
+| [proof-speed.md](proof-speed.md) | What each optimization of the prover and the verifier gained |
+| [masking-modulus.md](masking-modulus.md) | How few bits a masked coordinate needs |
+| [proof-review-protocol.md](proof-review-protocol.md) | What a model's review of the proof crate found |
+| [peer-benchmarks.md](peer-benchmarks.md) | How each other proof system was configured and measured |
+| [quantization.md](quantization.md) | How to round without bias and stay within exact bounds |
+| [training-experiment.md](training-experiment.md) | Which bound to train with, and how Python passes tensors |
+| [replicated-state.md](replicated-state.md) | What goes through the log, and what stays outside it |
+| [transport.md](transport.md) | How to serve thousands of connections and uploads in bounded memory |
+| [model-delivery.md](model-delivery.md) | How 3,000 banks get the next model |
+| [operations.md](operations.md) | What testing as an operator found |
+| [baseline.md](baseline.md) | The first working version, against which speed is measured |
+| [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
+| [history-checker.md](history-checker.md) | How to check the promises without the service's code |
+| [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
+| [fault-testing.md](fault-testing.md) | How to crash real processes at each step |
