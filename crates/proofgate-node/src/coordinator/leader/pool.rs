@@ -83,7 +83,9 @@ impl Pool {
                 text.truncate(text.floor_char_boundary(MAX_ALARM_TEXT_BYTES));
             }
         }
-        let kind = if heartbeat.ingest.is_some() && node.role != Role::Verifier {
+        // A verifier takes no uploads, so it must not be able to pause the body window.
+        heartbeat.ingest.take_if(|_| node.role == Role::Verifier);
+        let kind = if heartbeat.ingest.is_some() {
             Kind::Ingest
         } else {
             Kind::Verifier
@@ -98,6 +100,12 @@ impl Pool {
             .iter()
             .filter(|(_, (heard_at, _))| is_up(get_elapsed_ms(*heard_at)))
             .map(|((node, _), (_, heartbeat))| (*node, heartbeat))
+    }
+
+    fn is_any_backlogged(&self) -> bool {
+        self.list_recent()
+            .filter_map(|(_, heartbeat)| heartbeat.ingest.as_ref())
+            .any(|load| load.is_backlogged)
     }
 
     pub fn is_any_overloaded(&self) -> bool {
@@ -189,17 +197,45 @@ impl Leader {
         let view = self.build_view();
         if view.list_upload_targets().len() < view.get_copy_count() {
             UploadCondition::Unavailable
-        } else if view.has_newly_silent_ingest()
-            || self.pool.lock().list_recent().any(|(_, heartbeat)| {
-                heartbeat
-                    .ingest
-                    .as_ref()
-                    .is_some_and(|load| load.is_backlogged)
-            })
-        {
+        } else if view.has_newly_silent_ingest() || self.pool.lock().is_any_backlogged() {
             UploadCondition::Backlog
         } else {
             UploadCondition::Normal
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_ingest_role_reports_an_upload_backlog() {
+        for (role, expected) in [
+            (Role::Verifier, false),
+            (Role::Ingest, true),
+            (Role::Coordinator, true),
+        ] {
+            let mut pool = Pool {
+                started_at: Instant::now(),
+                nodes: BTreeMap::new(),
+            };
+            let load = IngestLoad {
+                address: None,
+                upload_count: 0,
+                is_backlogged: true,
+                is_disk_failing: false,
+                receive_ms: None,
+            };
+            let heartbeat = Heartbeat {
+                incarnation: 0,
+                ingest: Some(load),
+                is_overloaded: false,
+                alarms: Vec::new(),
+                exclusions_version: 0,
+            };
+            pool.record_heartbeat(Principal { role, id: 1 }, heartbeat);
+            assert_eq!(pool.is_any_backlogged(), expected, "{role:?}");
         }
     }
 }
