@@ -10,7 +10,8 @@ use futures::{
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use proofgate_core::Role;
+use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
@@ -32,12 +33,16 @@ pub struct Client {
     identity: Identity,
     proxy: Option<Arc<str>>,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
+    /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
+    node_runtime: Option<Handle>,
 }
 
 impl Client {
     /// Creates a client. `proxy` is the `host:port` of an HTTP CONNECT proxy.
     pub fn new(identity: &Identity, proxy: Option<&str>) -> Self {
+        let is_node = !matches!(identity.principal().role, Role::Bank | Role::Operator);
         Self {
+            node_runtime: Handle::try_current().ok().filter(|_| is_node),
             identity: identity.clone(),
             proxy: proxy.map(Arc::from),
             connections: Arc::default(),
@@ -154,8 +159,14 @@ impl Client {
             connection.map_ok(Arc::new).await.map_err(describe)
         };
         // The attempt completes even if every caller times out first.
-        let shared = attempt.boxed().shared();
-        tokio::spawn(shared.clone());
+        let runtime = self.node_runtime.clone().unwrap_or_else(Handle::current);
+        let task = runtime.spawn(attempt);
+        let shared = task
+            .unwrap_or_else(|error| Err(error.to_string()))
+            .boxed()
+            .shared();
+        // `peek` sees a result only after a poll.
+        runtime.spawn(shared.clone());
         connections.insert(endpoint.clone(), shared.clone());
         shared
     }

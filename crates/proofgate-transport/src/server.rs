@@ -10,6 +10,7 @@ use futures::future::OptionFuture;
 use proofgate_core::Role;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::{Builder, Handle, Runtime},
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
     time::{sleep, timeout},
@@ -47,6 +48,34 @@ struct Server {
     banks: BankTable,
     authorizer: Authorizer,
     handshakes_saturated: Notify,
+    /// The caller's runtime, which serves nodes and operators.
+    node_runtime: Handle,
+}
+
+/// The runtime of handshakes and banks. A runtime polls its tasks in order of arrival, so on the
+/// caller's, a burst of banks would delay Raft's heartbeats until the leader is lost.
+struct BankRuntime(Option<Runtime>);
+
+impl BankRuntime {
+    fn start() -> Self {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(Handle::current().metrics().num_workers())
+            .thread_name("bank-server")
+            .enable_all()
+            .build();
+        Self(Some(runtime.expect("cannot start the server's threads")))
+    }
+
+    fn get_handle(&self) -> &Handle {
+        self.0.as_ref().expect("taken on drop").handle()
+    }
+}
+
+impl Drop for BankRuntime {
+    fn drop(&mut self) {
+        // Dropping a runtime would block the caller's.
+        self.0.take().expect("taken once").shutdown_background();
+    }
 }
 
 struct Session {
@@ -71,11 +100,11 @@ pub async fn serve(
         banks: BankTable::new(limits),
         authorizer,
         handshakes_saturated: Notify::new(),
+        node_runtime: Handle::current(),
     });
     let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
-    let mut connections = JoinSet::new();
+    let bank_runtime = BankRuntime::start();
     loop {
-        while connections.try_join_next().is_some() {}
         let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
         let Ok(Ok(permit)) = permit else {
             server.handshakes_saturated.notify_waiters();
@@ -83,7 +112,9 @@ pub async fn serve(
         };
         match listener.accept().await {
             Ok((socket, address)) => {
-                connections.spawn(server.clone().serve_socket(socket, address, permit));
+                bank_runtime
+                    .get_handle()
+                    .spawn(server.clone().serve_socket(socket, address, permit));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -113,17 +144,27 @@ impl Server {
             () = expired => Err("the handshake timed out".into()),
         };
         drop(handshake_permit);
-        match session {
-            Ok(mut session) => {
-                let reason = self.serve_session(&mut session).await;
-                tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
-            }
-            Err(error) => tracing::debug!(%address, %error, "connection refused"),
-        }
+        let mut session = match session {
+            Ok(session) => session,
+            Err(error) => return tracing::debug!(%address, %error, "connection refused"),
+        };
+        let runtime = match session.bank {
+            Some(_) => Handle::current(),
+            None => self.node_runtime.clone(),
+        };
+        let serve = async move {
+            let reason = self.serve_session(&mut session).await;
+            tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
+        };
+        // The set cancels the session when the bank runtime ends.
+        let mut task = JoinSet::new();
+        task.spawn_on(serve, &runtime);
+        task.join_next().await;
     }
 
     async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
-        let stream = configure_socket(socket)?;
+        // This registers the socket with the current runtime.
+        let stream = configure_socket(TcpStream::from_std(socket.into_std()?)?)?;
         let activity = stream.activity.clone();
         let acceptor = TlsAcceptor::from(self.identity.refresh_credentials().server_config);
         let stream = acceptor.accept(stream).await?;
