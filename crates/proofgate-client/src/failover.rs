@@ -22,6 +22,9 @@ pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
 const BROADCAST_INTERVAL: u32 = 16;
 /// A pending answer counts after this time at the earliest, so that polling is never a busy loop.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(100);
+/// These retries take about a second. Later ones are up to 1 s apart, half of the default recovery window.
+const FAST_RETRY_COUNT: u32 = 8;
+const MAX_BACKOFF_FACTOR: u32 = 5;
 
 /// The timing of one call.
 #[derive(Clone, Copy)]
@@ -76,6 +79,13 @@ pub(crate) fn compute_backoff(failure_count: u32) -> Duration {
     Duration::from_millis(rand::random_range(limit_ms / 2..=limit_ms))
 }
 
+/// Returns the delay before a coordinator is called again. A failure that outlasts an election may
+/// be an overload, which fast retries of every bank would sustain, so the delay keeps growing.
+fn compute_coordinator_backoff(failure_count: u32) -> Duration {
+    let factor = failure_count.saturating_sub(FAST_RETRY_COUNT) + 1;
+    compute_backoff(failure_count) * factor.min(MAX_BACKOFF_FACTOR)
+}
+
 /// Returns whether repeating the call on the same node would fail in the same way.
 fn is_permanent(status: &Status) -> bool {
     use Code::*;
@@ -110,7 +120,7 @@ impl Session {
             let endpoint = &coordinators[position].1;
             async move {
                 if failure_count > 0 {
-                    sleep(compute_backoff(failure_count - 1)).await;
+                    sleep(compute_coordinator_backoff(failure_count - 1)).await;
                 }
                 (
                     position,

@@ -30,6 +30,11 @@ impl<T: Send + 'static, R: Clone + Send + 'static> Batcher<T, R> {
                 if receiver.recv_many(&mut requests, max_batch).await == 0 {
                     return;
                 }
+                // Hedges and retries of a backlog would otherwise all be processed.
+                requests.retain(|(_, responder)| !responder.is_closed());
+                if requests.is_empty() {
+                    continue;
+                }
                 let (items, responders): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
                 let batch = process(items);
                 tokio::spawn(async move {
@@ -44,7 +49,7 @@ impl<T: Send + 'static, R: Clone + Send + 'static> Batcher<T, R> {
         Self(sender)
     }
 
-    /// Queues `item`, and returns the result of its batch. The item is processed even if the caller goes away.
+    /// Queues `item`, and returns the result of its batch. If the caller goes away first, the item may be dropped.
     pub async fn submit(&self, item: T) -> Result<R, Status> {
         let (responder, response) = oneshot::channel();
         self.0
