@@ -4,9 +4,10 @@ use proofgate_checker::Behavior;
 use proofgate_client::{Bank, Error, Round, SendOptions};
 use proofgate_core::{Digest, Outcome};
 use proofgate_model::quantize;
+use proofgate_proof::{Parameters, prepare_prover};
 use serde::{Deserialize, Serialize};
 
-use super::{classifier, transactions};
+use super::{classifier, create_training_settings, transactions};
 use crate::load::forgery::{forge_proof, sign_proof};
 
 const TRANSACTION_COUNT: usize = 1_000;
@@ -45,14 +46,27 @@ pub(super) fn choose_cheat(bank: u32) -> Option<Behavior> {
 }
 
 impl DemoBank {
-    /// Generates the transactions of `bank`.
-    pub fn new(bank: Bank) -> Self {
+    /// Generates the transactions of `bank`, connects it and builds the prover's tables, which
+    /// together take too long for the first round on a small machine.
+    pub async fn open(bank: Bank) -> anyhow::Result<Self> {
         let id = bank.get_id().0;
-        Self {
+        bank.get_session().get_round().await?;
+        let dimension = classifier::create_parameters().len();
+        let plan = create_training_settings().resolve(dimension)?;
+        // The tables depend on neither the number of banks nor that of subsets.
+        let parameters = Parameters::new(
+            dimension,
+            plan.coordinate_bound,
+            plan.squared_norm_bound,
+            1,
+            3,
+        )?;
+        prepare_prover(&parameters);
+        Ok(Self {
             bank,
             transactions: transactions::generate_private(id, TRANSACTION_COUNT),
             cheat: choose_cheat(id),
-        }
+        })
     }
 
     /// Takes part in the next round.

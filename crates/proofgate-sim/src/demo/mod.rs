@@ -37,6 +37,15 @@ pub struct DemoOptions {
     pub round_duration: Duration,
 }
 
+fn create_training_settings() -> TrainingSettings {
+    TrainingSettings {
+        l2_bound: Some(1.0),
+        optimizer: OptimizerKind::FedAvgM,
+        momentum: Some(0.5),
+        ..TrainingSettings::default()
+    }
+}
+
 /// Runs the demo with `binary` as every node and bank, and passes each line of its output to `print_line`.
 pub async fn run_demo(
     binary: &Path,
@@ -64,16 +73,10 @@ pub async fn run_demo(
         topology.coordinators,
         topology.verifiers,
     ))?;
-    let training = TrainingSettings {
-        l2_bound: Some(1.0),
-        optimizer: OptimizerKind::FedAvgM,
-        momentum: Some(0.5),
-        ..TrainingSettings::default()
-    };
     let settings = RoundSettings {
         duration: round_duration,
         min_participants: (bank_count / 2).clamp(1, 10),
-        training,
+        training: create_training_settings(),
         ..RoundSettings::default()
     };
     let specification = ClusterSpecification {

@@ -13,7 +13,7 @@ mod recorder;
 use std::{num::NonZeroUsize, path::Path, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use proofgate_checker::EventKind;
 use proofgate_client::{Bank, ClientConfig, ModelDelivery, Session};
@@ -37,7 +37,7 @@ use crate::{
 
 /// The caller decides when to stop waiting, so a client's own timeouts must not end a call.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
-const CONCURRENT_RECHECK_COUNT: usize = 4;
+const CONCURRENT_READ_COUNT: usize = 4;
 
 /// One of several equal parts of the banks, written `index/count` with `index` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +193,16 @@ impl Shard {
         &self.state.follower
     }
 
+    /// Has each bank connect and create its state directory, as it would have in an earlier round.
+    pub async fn connect_banks(&self) -> anyhow::Result<()> {
+        let reads = futures::stream::iter(&self.banks)
+            .map(|bank| bank.bank.get_session().get_round().map_ok(drop));
+        Ok(reads
+            .buffer_unordered(CONCURRENT_READ_COUNT)
+            .try_collect()
+            .await?)
+    }
+
     /// Runs until every bank has its answers and the last model. Dropping the future stops the banks.
     pub async fn run_rounds(&self) -> anyhow::Result<()> {
         let run_bank = |bank: Arc<SimulatedBank>| async move {
@@ -216,7 +226,7 @@ impl Shard {
         let rechecks =
             futures::stream::iter(&self.banks).map(|bank| bank.recheck_outcomes(u64::MAX));
         rechecks
-            .buffer_unordered(CONCURRENT_RECHECK_COUNT)
+            .buffer_unordered(CONCURRENT_READ_COUNT)
             .try_collect()
             .await
     }

@@ -46,7 +46,7 @@ pub struct DemoBankOptions {
 impl DemoBankOptions {
     pub fn run(self) -> anyhow::Result<()> {
         run_single_threaded(async {
-            let bank = demo::DemoBank::new(Bank::open(&BankConfig::load(&self.config)?)?);
+            let bank = demo::DemoBank::open(Bank::open(&BankConfig::load(&self.config)?)?).await?;
             print_line(READY)?;
             loop {
                 print_line(serde_json::to_string(&bank.run_round().await?)?)?;

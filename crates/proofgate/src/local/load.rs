@@ -151,6 +151,7 @@ impl LoadOptions {
     }
 
     async fn run_supervised(&self, shard: &Shard) -> anyhow::Result<()> {
+        shard.connect_banks().await?;
         print_line(bank_process::READY)?;
         let rounds = async {
             shard.run_rounds().await?;
