@@ -40,7 +40,7 @@ pub struct Client {
 impl Client {
     /// Creates a client. `proxy` is the `host:port` of an HTTP CONNECT proxy.
     pub fn new(identity: &Identity, proxy: Option<&str>) -> Self {
-        let is_node = !matches!(identity.principal().role, Role::Bank | Role::Operator);
+        let is_node = !matches!(identity.get_principal().role, Role::Bank | Role::Operator);
         Self {
             node_runtime: Handle::try_current().ok().filter(|_| is_node),
             identity: identity.clone(),
