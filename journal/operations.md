@@ -17,6 +17,7 @@ A local test cluster hides most of that: one directory holds every key, and no p
 | The stand-in verifier wrote text into a JSON log | The deployment test parses every line | It repeats its coordinator's options |
 | The stand-in would not start once an upgrade had replaced the binary, which is when verifiers restart and it is needed | Reading the code; no test covers it | The path is resolved at start-up |
 | `bank_limits.max_connections = 0` started a node that no bank could use | The table of invalid configurations | Refused |
+| A bank was told `revoked_bank` when a coordinator was replaced: the leader denied that coordinator's read, and it passed the denial on | The replacement test failed once, at a load average of 300 | A node relays a denial as a request to retry, and a client believes only a revocation that names it |
 | The page was unreadable at 420 px | A screenshot | A CSS specificity error |
 
 ### Finding the cluster after its founders have left

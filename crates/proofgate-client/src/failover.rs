@@ -13,7 +13,7 @@ use proofgate_core::CoordinatorId;
 use proofgate_transport::{Code, Endpoint, Status};
 use tokio::time::{sleep, sleep_until};
 
-use crate::{Error, Session, observation::Request, session::is_revocation};
+use crate::{Error, Session, observation::Request};
 
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
@@ -159,7 +159,7 @@ impl Session {
                             continue;
                         }
                         rejection_count += 1;
-                        if is_revocation(&status) || rejection_count > coordinators.len() / 2 {
+                        if self.is_revocation(&status) || rejection_count > coordinators.len() / 2 {
                             return Err(self.convert_rejection(&status));
                         }
                     }

@@ -22,7 +22,6 @@ use crate::{
     chain::is_successor,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_computation,
-    session::is_revocation,
     submission::{Outgoing, UploadHistory},
 };
 
@@ -352,7 +351,7 @@ impl Session {
                 Err(status) => status,
             };
             let last_cause = format!("cannot download blob {}: {}", blob.hash, status.message());
-            if is_revocation(&status) || status.code() == Code::InvalidArgument {
+            if self.is_revocation(&status) || status.code() == Code::InvalidArgument {
                 return Err(self.convert_rejection(&status));
             } else if status.code() == Code::NotFound && failure_count >= MAX_NOT_FOUND_COUNT {
                 return Err(Error::NotFound(format!(

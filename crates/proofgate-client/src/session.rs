@@ -219,10 +219,17 @@ impl Session {
         *self.0.last_cause.lock() = cause;
     }
 
+    /// Returns whether `status` says that this client, and not a node, is revoked.
+    pub(crate) fn is_revocation(&self, status: &Status) -> bool {
+        let principal = self.0.identity.get_principal().to_string();
+        let has_word = |expected: &str| status.message().split(' ').any(|word| word == expected);
+        status.code() == Code::PermissionDenied && has_word(&principal) && has_word("revoked")
+    }
+
     /// Converts a status that no retry can cure.
     pub(crate) fn convert_rejection(&self, status: &Status) -> Error {
         let principal = self.0.identity.get_principal();
-        if principal.role == Role::Bank && is_revocation(status) {
+        if principal.role == Role::Bank && self.is_revocation(status) {
             return Refusal::RevokedBank {
                 bank: BankId(principal.id),
             }
@@ -264,8 +271,4 @@ fn get_position(chain: &Chain) -> (u32, u64) {
         chain.committees.get_latest().version,
         chain.get_ended_round(),
     )
-}
-
-pub(crate) fn is_revocation(status: &Status) -> bool {
-    status.code() == Code::PermissionDenied && status.message().contains("revoked")
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
 use proofgate_proto::load_consortium;
-use proofgate_transport::{Client, Identity, Peer, Router, Status};
+use proofgate_transport::{Client, Code, Identity, Peer, Router, Status};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -144,6 +144,15 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 /// Turns a failure of this node into the status that asks the caller to retry.
 pub(crate) fn to_retry(cause: impl Display) -> Status {
     Status::unavailable(format!("{cause:#}"))
+}
+
+/// Prepares another node's `status` for this node's caller. A denial concerns this node, which may
+/// have been revoked or replaced, so the caller must retry elsewhere.
+pub(crate) fn relay_status(status: Status) -> Status {
+    match status.code() {
+        Code::PermissionDenied => to_retry(status.message()),
+        _ => status,
+    }
 }
 
 pub(crate) fn check_not_revoked(exclusions: &Exclusions, peer: &Peer) -> Result<(), Status> {

@@ -71,7 +71,7 @@ impl MaskClaim {
         self.subset.into()
     }
 
-    /// Returns whether the claim holds. `key` must be the key of [`Self::subset`].
+    /// Returns whether the claim holds. `key` must be the key of [`Self::get_subset`].
     pub fn check(&self, context: &RoundContext, key: &SecretKey) -> bool {
         self.recompute(context, key).is_some_and(bool::from)
     }

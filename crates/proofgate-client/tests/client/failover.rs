@@ -186,6 +186,8 @@ async fn errors_name_their_cause() {
         ),
         "{error}"
     );
+    let error = get_error(Status::permission_denied("coordinator-3 is revoked")).await;
+    assert!(matches!(error, Error::Rejected { .. }), "{error}");
     let error = get_error(Status::permission_denied("bank-4 is not enrolled")).await;
     assert!(
         matches!(

@@ -25,7 +25,7 @@ use crate::{
     failpoint,
     files::{list_file_names, prepare_directory, write_durably},
     monitor::Monitor,
-    node::{run_blocking, to_retry},
+    node::{relay_status, run_blocking, to_retry},
     rpc::StoreBlob,
 };
 
@@ -203,7 +203,9 @@ impl Coordinator {
             .chain(remote)
             .collect();
         let majority = attempts.len() / 2 + 1;
-        call_hedged(attempts, majority, Duration::ZERO).await?;
+        call_hedged(attempts, majority, Duration::ZERO)
+            .await
+            .map_err(relay_status)?;
         Ok(blob)
     }
 

@@ -15,7 +15,7 @@ use super::{Ingest, store::RoundBodies};
 use crate::{
     blob_cache::slice_range,
     failpoint,
-    node::{run_blocking, to_retry},
+    node::{relay_status, run_blocking, to_retry},
     rpc::{FetchProofs, FetchedProof},
 };
 
@@ -113,6 +113,6 @@ impl Ingest {
             };
             self.blobs.get_or_load(blob, download).await
         });
-        load.await.map_err(to_retry)?
+        load.await.map_err(to_retry)?.map_err(relay_status)
     }
 }

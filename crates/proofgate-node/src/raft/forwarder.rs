@@ -15,7 +15,7 @@ use super::{
     AppliedState, CommandBatch, Raft, RaftTypes,
     leadership::{LEADER_TIMEOUT, find_leader},
 };
-use crate::node::to_retry;
+use crate::node::{relay_status, to_retry};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const NOT_LEADER: &str = "this coordinator is not the leader";
@@ -47,7 +47,7 @@ impl Forwarder {
             run_locally(self.raft.clone(), request).await?
         } else {
             tokio::select! {
-                result = self.client.call(&endpoint, request, COMMIT_TIMEOUT) => result?,
+                result = self.client.call(&endpoint, request, COMMIT_TIMEOUT) => result.map_err(relay_status)?,
                 _ = self.wait_for_other_leader(Some(leader_id)) => return Err(to_retry("the leader changed")),
             }
         };
