@@ -86,14 +86,16 @@ struct Session {
     activity: Arc<Activity>,
 }
 
-/// Serves `router` on `listener`. Never returns; dropping the future closes every connection.
-pub async fn serve(
+/// Serves `router` on `listener`. The future never completes, and dropping it closes every connection.
+///
+/// The call needs a Tokio runtime, and starts the threads that serve banks.
+pub fn serve(
     listener: TcpListener,
     identity: Identity,
     router: Router,
     limits: BankLimits,
     authorizer: Authorizer,
-) {
+) -> impl Future<Output = ()> {
     let server = Arc::new(Server {
         identity,
         router,
@@ -102,8 +104,11 @@ pub async fn serve(
         handshakes_saturated: Notify::new(),
         node_runtime: Handle::current(),
     });
+    accept_connections(listener, server, BankRuntime::start())
+}
+
+async fn accept_connections(listener: TcpListener, server: Arc<Server>, bank_runtime: BankRuntime) {
     let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
-    let bank_runtime = BankRuntime::start();
     loop {
         let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
         let Ok(Ok(permit)) = permit else {
