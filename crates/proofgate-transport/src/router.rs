@@ -6,6 +6,7 @@ use bytes::Buf;
 use futures::{FutureExt, future::BoxFuture};
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header};
+use parking_lot::Mutex;
 use proofgate_core::Role;
 use tonic::Status;
 
@@ -35,12 +36,19 @@ pub(crate) struct Route {
 #[derive(Default)]
 pub struct Router {
     pub(crate) routes: HashMap<&'static str, Route>,
+    pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
 
 impl Router {
     /// Creates a router without procedures.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Adds a `task` that runs on the threads that serve banks, and so shares their scheduling delay.
+    pub fn add_bank_task(mut self, task: impl Future + Send + 'static) -> Self {
+        self.bank_tasks.get_mut().push(task.map(drop).boxed());
+        self
     }
 
     /// Adds the `handler` of a procedure that [`Client::call`](crate::Client::call) invokes.

@@ -108,6 +108,9 @@ pub fn serve(
 }
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>, bank_runtime: BankRuntime) {
+    for task in server.router.bank_tasks.lock().drain(..) {
+        bank_runtime.get_handle().spawn(task);
+    }
     let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     loop {
         let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;

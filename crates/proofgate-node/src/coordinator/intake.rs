@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Coordinator;
 use crate::{failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders};
 
-/// A coordinator that takes this long to log a header, or to run a ready task, is overloaded.
+/// A coordinator that takes this long to log a header, or to run its scheduling probe again, is overloaded.
 const SLOW_HEADER: Duration = Duration::from_millis(750);
-const SLOW_SCHEDULING: Duration = Duration::from_millis(250);
+const SLOW_PROBE: Duration = Duration::from_millis(300);
 const SCHEDULING_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An overload is reported for this long after its latest sign.
 const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
@@ -28,11 +28,23 @@ pub(super) struct Intake {
     /// Held shared while a header is on its way to the log, so that taking it exclusively flushes them all.
     headers_in_flight: tokio::sync::RwLock<()>,
     last_overload: RecentEvent,
+    last_probe: RecentEvent,
 }
 
 impl Intake {
     pub fn is_overloaded(&self) -> bool {
-        self.last_overload.is_within(OVERLOAD_WINDOW)
+        // Ticks and heartbeats run on other threads, and go on while the probe is overdue.
+        self.last_overload.is_within(OVERLOAD_WINDOW) || !self.last_probe.is_within(SLOW_PROBE)
+    }
+
+    /// Runs among the banks' tasks, and detects that headers wait before any handler sees them.
+    pub async fn watch_scheduling_delay(&self) -> Infallible {
+        loop {
+            let start = Instant::now();
+            self.last_probe.record_occurrence();
+            sleep(SCHEDULING_PROBE_INTERVAL).await;
+            self.observe_delay(start, SLOW_PROBE);
+        }
     }
 
     fn observe_delay(&self, start: Instant, limit: Duration) {
@@ -137,16 +149,6 @@ fn check_signer<T: Statement>(
 }
 
 impl Coordinator {
-    /// Detects a saturated process, in which headers wait before any handler sees them.
-    pub(super) async fn watch_scheduling_delay(self: Arc<Self>) -> Infallible {
-        loop {
-            let start = Instant::now();
-            sleep(SCHEDULING_PROBE_INTERVAL).await;
-            self.intake
-                .observe_delay(start, SCHEDULING_PROBE_INTERVAL + SLOW_SCHEDULING);
-        }
-    }
-
     async fn log_header(
         &self,
         peer: &Peer,
@@ -280,5 +282,28 @@ impl Coordinator {
                 .map(|target| target.endpoint.clone())
                 .collect(),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn overdue_probe_is_an_overload_before_it_runs_again() {
+        let intake = Intake::default();
+        let mut probe = Box::pin(intake.watch_scheduling_delay());
+        let run_until_idle = async {
+            while intake.is_overloaded() {
+                _ = timeout(SCHEDULING_PROBE_INTERVAL, &mut probe).await;
+            }
+        };
+        timeout(Duration::from_secs(60), run_until_idle)
+            .await
+            .unwrap();
+        sleep(SLOW_PROBE).await;
+        assert!(intake.is_overloaded());
     }
 }

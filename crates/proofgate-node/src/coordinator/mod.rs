@@ -99,10 +99,12 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().finalize_rounds());
     tasks.spawn(coordinator.clone().endorse_statements());
     tasks.spawn(coordinator.clone().maintain_blobs());
-    tasks.spawn(coordinator.clone().watch_scheduling_delay());
     tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
-    let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(Router::new())));
+    let probed = coordinator.clone();
+    let router =
+        Router::new().add_bank_task(async move { probed.intake.watch_scheduling_delay().await });
+    let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {
         check_not_revoked(&applied.read().roster.exclusions, peer)

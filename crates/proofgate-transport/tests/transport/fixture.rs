@@ -41,6 +41,7 @@ macro_rules! define_rpc {
 
 define_rpc!(Echo(Bytes) -> Bytes, &Role::ALL, 9 << 20);
 define_rpc!(GetPeer() -> (Principal, [u8; 32]), &Role::ALL, 64);
+define_rpc!(GetRuntimeId() -> String, &Role::ALL, 64);
 define_rpc!(Administer() -> (), &[Role::Operator], 64);
 define_rpc!(Generate(usize) -> Bytes, &Role::ALL, 64);
 define_rpc!(Fail(Option<String>) -> (), &Role::ALL, 1 << 20);
@@ -56,6 +57,7 @@ pub struct State {
     pub started_count: AtomicUsize,
     pub upload_results: Mutex<Vec<Result<Digest, Code>>>,
     pub revoked: Mutex<Option<Principal>>,
+    pub bank_task_runtime: Mutex<Option<String>>,
 }
 
 impl State {
@@ -187,9 +189,16 @@ impl RawClient {
     }
 }
 
+fn get_runtime_id() -> String {
+    tokio::runtime::Handle::current().id().to_string()
+}
+
 pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits) -> Server {
     let state = Arc::new(State::default());
+    let task_state = state.clone();
     let router = Router::new()
+        .add_bank_task(async move { *task_state.bank_task_runtime.lock() = Some(get_runtime_id()) })
+        .route(&state, async |_, _, GetRuntimeId()| Ok(get_runtime_id()))
         .route(&state, async |_, _, Echo(bytes)| Ok(bytes))
         .route(&state, async |_, peer: Peer, GetPeer()| {
             Ok((peer.principal, peer.public_key.0))

@@ -134,3 +134,17 @@ async fn burst_past_the_stream_limit_is_refused_with_a_reason() {
         assert_status(result, Code::ResourceExhausted, &["exceeds the limit"]);
     }
 }
+
+#[tokio::test]
+async fn bank_task_shares_the_runtime_of_banks_and_not_of_nodes() {
+    let (consortium, server) = start_default_server();
+    wait_until(|| server.state.bank_task_runtime.lock().is_some()).await;
+    for (principal, is_shared) in [(BANK, true), (NODE, false)] {
+        let client = consortium.create_client(principal);
+        let runtime = server.call(&client, GetRuntimeId()).await.unwrap();
+        assert_eq!(
+            *server.state.bank_task_runtime.lock() == Some(runtime),
+            is_shared
+        );
+    }
+}
