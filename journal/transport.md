@@ -6,7 +6,7 @@ Up to 30,000 banks hold mostly idle connections, then thousands of them upload 8
 servers that must stay under 2 GB. Service nodes make thousands of concurrent calls on one connection,
 cancel many, and must notice a dead peer quickly.
 
-## Current figures
+## Figures
 
 `cargo bench -p proofgate-transport`: one client thread and one server thread in two processes, on
 loopback, on a 32-core AMD EPYC shared with other jobs. Each cell is the range of three runs.
