@@ -10,13 +10,13 @@ use proofgate_proto::{call_hedged, get_endpoint};
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{GetCommitteeChanges, Heartbeat, IngestLoad},
-    view::View,
+    view::{ABANDONED_AFTER_MS, View},
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -120,6 +120,19 @@ impl Link {
                 .ok()?
                 .clone(),
         )
+    }
+
+    /// Returns once no leader has answered for so long that a leader would have abandoned this node.
+    pub async fn wait_until_cut_off(&self) {
+        let start = Instant::now();
+        loop {
+            let received_at = self.get_state().received_at;
+            sleep_until(received_at.unwrap_or(start) + Duration::from_millis(ABANDONED_AFTER_MS))
+                .await;
+            if self.get_state().received_at == received_at {
+                return;
+            }
+        }
     }
 
     /// Returns the public inputs of `round` if it is in progress.

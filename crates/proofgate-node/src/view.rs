@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// A node that has been silent for this long gets no new work.
 const DOWN_AFTER_MS: u64 = 1_500;
 /// The bodies of a node that has been silent for this long are copied or uploaded again.
-const ABANDONED_AFTER_MS: u64 = 3_000;
+pub(crate) const ABANDONED_AFTER_MS: u64 = 3_000;
 /// A node that has been silent for this long may have left uploads unanswered.
 const SUSPECT_AFTER_MS: u64 = 500;
 /// A node is slow if a copy takes this many times the median to reach it, and at least the minimum.

@@ -187,6 +187,19 @@ async fn every_upload_target_goes_silent() {
     assert_faults_tolerated("verifiers = 3, ingest_nodes = 3", &faults).await;
 }
 
+/// A bank waits longer for the answer to a body of several chunks than for a small one.
+#[tokio::test]
+async fn every_target_of_large_uploads_is_cut_off() {
+    let workload = "seed = 3
+        cluster = { verifiers = 3, ingest_nodes = 4 }
+        round = { dimension = 400000, l2_bound = 2000000, duration_s = 15, min_participants = 1 }
+        banks = { count = 12 }
+        arrival = { burst_fraction = 1.0, burst_window_s = 1 }
+        fault = [{ at_s = -1, action = 'partition', target = 'ingest', count = 4 }]";
+    let rounds = simulate_successfully(workload).await;
+    assert_eq!(rounds[0]["honest_in_aggregate"], 12);
+}
+
 #[tokio::test]
 async fn receipts_survive_a_crash_of_all_seven_coordinators() {
     let fault =

@@ -29,7 +29,21 @@ pub(super) struct BankUploads {
     slot: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// A node that is cut off cannot copy or report a body, so it sends the bank to another node.
 pub(super) async fn handle_upload(
+    ingest: Arc<Ingest>,
+    peer: Peer,
+    upload: Upload,
+    chunks: ChunkReader,
+) -> Result<Uploaded, Status> {
+    tokio::select! {
+        biased;
+        () = ingest.link.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
+        result = receive_upload(ingest.clone(), peer, upload, chunks) => result,
+    }
+}
+
+async fn receive_upload(
     ingest: Arc<Ingest>,
     peer: Peer,
     upload: Upload,
