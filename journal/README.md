@@ -23,3 +23,4 @@ their time; [docs/](../docs) has the current ones.
 | [fault-testing.md](fault-testing.md) | How to crash real processes at each step |
 | [full-size.md](full-size.md) | What limits 3,000 banks with 2,000,000 parameters |
 | [machine-faults.md](machine-faults.md) | What faults on separate machines cost |
+| [promise-check.md](promise-check.md) | What an independent check of the promises found |
