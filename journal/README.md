@@ -21,6 +21,7 @@ their time; [docs/](../docs) has the current ones.
 | [history-checker.md](history-checker.md) | How to check the promises without the service's code |
 | [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
 | [fault-testing.md](fault-testing.md) | How to crash real processes at each step |
+| [random-faults.md](random-faults.md) | What random faults, unusual workloads and two cores found |
 | [full-size.md](full-size.md) | What limits 3,000 banks with 2,000,000 parameters |
 | [machine-faults.md](machine-faults.md) | What faults on separate machines cost |
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |

@@ -107,7 +107,7 @@ Each ran for 120 s on one core, with debug assertions, no sanitizer and a limit 
 
 - If every holder of a body disappears without reporting a loss and the bank does not upload again, the round stalls until the operator
   revokes those nodes or aborts it. That takes `f + 1` failures.
-- A proof that makes verifiers hang, rather than crash, is leased again indefinitely.
+- A proof that makes verifiers hang, rather than crash, was leased again indefinitely; [random-faults.md](random-faults.md) has the later fix.
 - `apply` does not verify coordinators' signatures; a coordinator checks its own key when it starts.
 - A key rotation keeps the headers that were logged under the old key. To stop a stolen key's pending submission, revoke the bank.
-- The duration parser still panics on the text of defect 8 in a TOML file, in the process that reads the file.
+- The duration parser still panicked on the text of defect 8 in a TOML file, which was fixed there too.
