@@ -82,3 +82,11 @@ first row also lacks the faster proofs and the fitted modulus.
 
 Sixteen banks, each alone behind 50 Mbit/s and 80 ms, took 2 to 4.8 s from sending to the receipt, where the bytes need 1.2 s. We did
 not find out how much of that is TCP's slow start and how much is hedged uploads sharing the link. The body window is 19 s.
+
+## The ten-minute rounds
+
+The three rounds in `docs/sizing.md` ran at 000ff08, and so did the two runs with slow banks. The five-coordinator, slow-node and
+scaling runs were at bb56df5, and the spike at 77300ee. The short rounds without faults and with three kills were at 1bbee09; they left
+out the two bank machines that had been slowest. An earlier round with the same kills about 1 s before the deadline, at bb56df5, had a
+turnaround of 9.1 s. The load generators ran with `MIMALLOC_PURGE_DELAY=-1`, so that 125 banks in one process did not fault their
+memory in again at each publication; we saw no clear gain from it.
