@@ -44,11 +44,11 @@ Each has 14 behaviors, each in 0.5% of the banks or in one, and one resend per t
 | H | 3, 4 | 40 x 400,000 | All ingest nodes paused; 2 cut off, 2 wiped, leader killed; a majority paused, all ingest nodes wiped |
 
 Both checkers passed every run, with every honest bank in the aggregate and no cheater. All workloads but H ran before the last fixes, and all after
-them. The machine was shared, with a load average of 40 to 580, so the times are not measurements of speed.
+them. The machine was shared, with a load average of 15 to 580, so the times are not measurements of speed.
 
 Two rounds were slow, and both were correct:
 
-- **C, 47 s from the deadline to the certificate**, at a load average near 400. Two later runs of that round took 13 and 19 s.
+- **C, 47 s from the deadline to the certificate**, at a load average near 400. Three later runs of that round took 13, 19 and, at a load average under 40, 3.8 s.
 - **H, 19 s without a leader** while all coordinators were up, over 13 terms. Pausing a majority 24 more times did not repeat it. The shared disk was
   saturated, and a vote needs two syncs on the candidate and two on the voter. With a delay of 50, 100, 150 and 250 ms added to each `fdatasync`, the
   election after a crash took 1, 1, 3 and 4 terms (one run each). So the likely cause is that the election timeout does not grow after a failed
