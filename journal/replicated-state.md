@@ -20,6 +20,6 @@ These were decided by reasoning before any code ran; the alternatives were not b
 | Holder incarnation | Per disk, or per process start | Per start. A rolled-back disk keeps its id, so a per-disk id would miss it. The price is that a restarted node rereads its bodies of the current round |
 | Ingest on coordinators | A configuration flag, or automatic | Automatic: coordinators take bodies only while the dedicated nodes have none to spare. The flag existed briefly, and made a cluster with two ingest nodes stall when one died |
 | A body that does not match its header | Refuse at once, or after two nodes saw it | Two nodes, so that one node with bad memory cannot refuse an honest bank |
-| redb commit | Two-phase, or one-phase | One-phase. Its silent fallback to the previous commit is exactly what the write counter detects, so a commit costs two syncs instead of three |
+| redb commit | Two-phase, or one-phase | One-phase. Its silent fallback to the previous commit is exactly what the write counter detects, so a commit costs two syncs instead of three. An append-only file later replaced redb: `service-speed.md` |
 | Body files | A file per body, an append log with checksums, or fixed-size slots | Slots. All bodies of a round have one length, so a torn record cannot hide the next, and the header's digests already are the checksum |
 | State machine storage | In redb, or in memory with snapshots | In memory: 3,000 banks take about 15 MB at full size |
