@@ -17,6 +17,7 @@ their time; [docs/](../docs) has the current ones.
 | [model-delivery.md](model-delivery.md) | How 3,000 banks get the next model |
 | [operations.md](operations.md) | What testing as an operator found |
 | [baseline.md](baseline.md) | The first working version, against which speed is measured |
+| [service-speed.md](service-speed.md) | What limits the burst and the accepted updates per second |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
 | [history-checker.md](history-checker.md) | How to check the promises without the service's code |
 | [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
