@@ -28,3 +28,10 @@ the replaced coordinator had rejoined.
 
 The worst round had a power loss of all three coordinators. An earlier run of eight rounds, on the baseline with five fixes, also kept
 every bank. These runs found no bug.
+
+## Fifty more, at twice the arrival rate
+
+After the last fixes (1bbee09), with the round cut to 20 s and the burst to 15 s, on 8-core machines. Every 13 s one coordinator was
+paused, killed or wiped for 4 s, so every round had a fault; a majority stayed up, and the checker excused nothing. All 50 rounds had
+2,940 of 2,940 honest banks and no cheater, with no violation. Turnaround had a median of 1.6 s and a maximum of 4.7 s, and the slowest
+receipt took 2.8 s. This run had no power loss and no partition.
