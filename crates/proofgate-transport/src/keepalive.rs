@@ -58,6 +58,10 @@ impl Activity {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.call_count.load(Relaxed) == 0
+    }
+
     /// Excludes the connection from new calls. The calls in progress continue.
     pub fn retire(&self) {
         self.is_retired.store(true, Relaxed);
@@ -73,7 +77,7 @@ impl Activity {
     pub async fn wait_until_dead(&self, mut ping_pong: h2::PingPong, policy: &KeepalivePolicy) {
         let mut silent_count = 0;
         while silent_count < policy.close_after {
-            if silent_count == 0 && !policy.while_idle && self.call_count.load(Relaxed) == 0 {
+            if silent_count == 0 && !policy.while_idle && self.is_idle() {
                 self.call_started.notified().await;
             }
             let read_count = self.read_count.load(Relaxed);

@@ -3,6 +3,7 @@
 //! A request type implements [`Rpc`]. A [`Router`] maps it to a handler, [`serve`] accepts
 //! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::encoding`].
 
+mod capacity;
 mod client;
 mod connector;
 mod identity;

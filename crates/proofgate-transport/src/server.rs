@@ -20,6 +20,7 @@ use tonic::Status;
 
 use crate::{
     BankLimits, Identity, Peer, Router,
+    capacity::ConnectionTable,
     connector::BoxError,
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
@@ -30,9 +31,8 @@ use crate::{
     wire::{MAX_HEADER_BYTES, Message, MessageReader},
 };
 
-const MAX_PENDING_HANDSHAKES: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout that applies while `MAX_PENDING_HANDSHAKES` are pending.
+/// The timeout that applies while `ConnectionTable::max_handshakes` are pending.
 const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause of a bank's connection after a refusal, which bounds the cost of a resend loop.
@@ -46,6 +46,7 @@ struct Server {
     identity: Identity,
     router: Router,
     banks: BankTable,
+    connections: ConnectionTable,
     authorizer: Authorizer,
     handshakes_saturated: Notify,
     /// The caller's runtime, which serves nodes and operators.
@@ -100,6 +101,7 @@ pub fn serve(
         identity,
         router,
         banks: BankTable::new(limits),
+        connections: ConnectionTable::new(),
         authorizer,
         handshakes_saturated: Notify::new(),
         node_runtime: Handle::current(),
@@ -111,7 +113,7 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>, bank_run
     for task in server.router.bank_tasks.lock().drain(..) {
         bank_runtime.get_handle().spawn(task);
     }
-    let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    let handshakes = Arc::new(Semaphore::new(server.connections.max_handshakes));
     loop {
         let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
         let Ok(Ok(permit)) = permit else {
@@ -151,7 +153,6 @@ impl Server {
             session = Box::pin(self.open_session(socket)) => session,
             () = expired => Err("the handshake timed out".into()),
         };
-        drop(handshake_permit);
         let mut session = match session {
             Ok(session) => session,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
@@ -161,6 +162,8 @@ impl Server {
             None => self.node_runtime.clone(),
         };
         let serve = async move {
+            // Until this task runs, the socket is not in the connection table.
+            drop(handshake_permit);
             let reason = self.serve_session(&mut session).await;
             tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
         };
@@ -209,6 +212,9 @@ impl Server {
     /// Serves requests, and returns the reason to close the connection.
     async fn serve_session(&self, session: &mut Session) -> BoxError {
         let displaced = OptionFuture::from(session.bank.as_ref().map(|bank| bank.add_connection()));
+        let add_entry = |_| self.connections.add_connection(session.activity.clone());
+        let mut entry = session.bank.as_ref().map(add_entry);
+        let evicted = OptionFuture::from(entry.as_mut().map(|entry| &mut entry.evicted));
         let validity = session.certificate_expiry.duration_since(SystemTime::now());
         let ping_pong = session.connection.ping_pong().expect("taken once");
         let keepalive = &get_profile(session.peer.principal.role).server_keepalive;
@@ -216,6 +222,7 @@ impl Server {
         tokio::select! {
             biased;
             Some(_) = displaced => "the bank exceeds max_connections".into(),
+            Some(_) = evicted => "the connections of banks reach the open file limit".into(),
             () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
             () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
             reason = self.accept_requests(session) => reason,

@@ -1,0 +1,84 @@
+//! The share of the open file limit that connections may use. The remainder is for the node's own
+//! files and for the connections of other nodes, so that banks cannot make a write or a peer fail.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use rlimit::Resource;
+use tokio::sync::oneshot;
+
+use crate::keepalive::Activity;
+
+/// Handshakes and the node each get this fraction of the limit, within `RESERVE_RANGE`.
+const RESERVE_DIVISOR: usize = 16;
+const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
+
+/// The open connections of all banks.
+pub(crate) struct ConnectionTable {
+    /// The number of sockets whose handshake may be in progress.
+    pub max_handshakes: usize,
+    max_connections: usize,
+    next_key: AtomicU64,
+    /// Dropping a sender closes its connection. The oldest is first.
+    connections: Mutex<BTreeMap<u64, (Arc<Activity>, oneshot::Sender<()>)>>,
+}
+
+/// The entry of one connection. It is removed on drop.
+pub(crate) struct TableEntry<'a> {
+    table: &'a ConnectionTable,
+    key: u64,
+    /// Completes when the connection must close to make room for a newer one.
+    pub evicted: oneshot::Receiver<()>,
+}
+
+impl ConnectionTable {
+    /// Divides the current soft limit on open files.
+    pub fn new() -> Self {
+        let file_limit = Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+        let file_limit = usize::try_from(file_limit).unwrap_or(usize::MAX);
+        let reserve =
+            (file_limit / RESERVE_DIVISOR).clamp(*RESERVE_RANGE.start(), *RESERVE_RANGE.end());
+        Self {
+            max_handshakes: reserve,
+            max_connections: file_limit.saturating_sub(2 * reserve).max(1),
+            next_key: AtomicU64::new(0),
+            connections: Mutex::default(),
+        }
+    }
+
+    /// Registers a connection. If the table is full, it evicts the oldest one without a call, or else the oldest.
+    pub fn add_connection(&self, activity: Arc<Activity>) -> TableEntry<'_> {
+        let (sender, evicted) = oneshot::channel();
+        let key = self.next_key.fetch_add(1, Relaxed);
+        let mut connections = self.connections.lock();
+        if connections.len() >= self.max_connections {
+            // The newest connections may only be waiting for their first call.
+            let mut candidates = connections
+                .iter()
+                .take(connections.len() - connections.len() / 8);
+            let idle = candidates.find(|(_, (other, _))| other.is_idle());
+            match idle.map(|(&idle_key, _)| idle_key) {
+                Some(idle_key) => drop(connections.remove(&idle_key)),
+                None => drop(connections.pop_first()),
+            }
+        }
+        connections.insert(key, (activity, sender));
+        TableEntry {
+            table: self,
+            key,
+            evicted,
+        }
+    }
+}
+
+impl Drop for TableEntry<'_> {
+    fn drop(&mut self) {
+        self.table.connections.lock().remove(&self.key);
+    }
+}
