@@ -12,6 +12,7 @@ class RoundTimes:
 
     deadline_s: float = 0.0
     honest_sends: dict[str, float] = field(default_factory=dict)
+    banks: dict[str, int] = field(default_factory=dict)
     receipts: dict[str, float] = field(default_factory=dict)
     model_reads: list[float] = field(default_factory=list)
 
@@ -33,6 +34,7 @@ def read_rounds(path: Path) -> dict[int, RoundTimes]:
                     rounds[event["round"]].deadline_s = event["deadline_s"]
                 case {"event": "submission", "behavior": "honest"}:
                     rounds[event["round"]].honest_sends[event["id"]] = event["scheduled_s"]
+                    rounds[event["round"]].banks[event["id"]] = event["bank"]
                 case {"event": "answer", "outcome": {"accepted": _}}:
                     receipts, time_s = rounds[event["round"]].receipts, event["time_s"]
                     receipts[event["id"]] = min(time_s, receipts.get(event["id"], time_s))

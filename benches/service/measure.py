@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from history import RoundTimes, read_rounds
+from stages import TRACE_ENVIRONMENT, list_durations, read_stage_times
 
 PINNING_INTERVAL_S = 1.0
 
@@ -64,24 +65,39 @@ def format_round(figures: dict[str, Any], usage: dict[str, Any], times: RoundTim
     )
 
 
+def format_stages(durations: dict[str, list[float]]) -> str:
+    return "; ".join(
+        f"{stage} {get_percentile(values, 50) * 1e3:.1f} {get_percentile(values, 99) * 1e3:.1f}"
+        for stage, values in durations.items()
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", type=Path, nargs="+")
     parser.add_argument("--binary", type=Path, default=Path("target/release/proofgate"))
     parser.add_argument("--verifier-cores", type=int, help="the cores that only verifiers use")
+    parser.add_argument("--stages", action="store_true", help="print each stage's p50 and p99")
     arguments = parser.parse_args()
+    if arguments.stages:
+        os.environ.update(TRACE_ENVIRONMENT)
     exit_code = 0
     for workload in arguments.workloads:
         with tempfile.TemporaryDirectory() as directory:
             report_path, history_path = Path(directory, "report"), Path(directory, "history")
             outputs: list[str | Path] = ["--report", report_path, "--history", history_path]
+            cluster_directory = Path(directory, "cluster")
+            outputs += ["--keep", cluster_directory]
             command = [arguments.binary.resolve(), "simulate", workload, *outputs]
             run_simulation(command, arguments.verifier_cores)
             report, rounds = json.loads(report_path.read_text()), read_rounds(history_path)
+            stage_times = read_stage_times(cluster_directory)
         for figures in report["rounds"]:
             number = figures["round"]
             line = format_round(figures, report["node_usage"][str(number)], rounds[number])
             print(f"{workload.stem} {number}: {line}", flush=True)
+            if stage_times:
+                print(" ", format_stages(list_durations(stage_times, number, rounds[number])))
         if problems := report["invalid_reasons"] + report["violations"]:
             print(f"{workload.stem} FAILED: {problems[0]}", flush=True)
             exit_code = 1

@@ -1,12 +1,12 @@
 //! The verified reads of banks and operators: rounds, certificates and blobs.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
+use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Role, Submission};
 use proofgate_model::Model;
 use proofgate_proto::{
     bank::{
@@ -85,6 +85,10 @@ impl Session {
                 self.0.chain.lock().check_round_info(info)
             })
             .await?;
+        let best_role = info.sources.first().map(|source| source.principal.role);
+        self.0
+            .has_dedicated_ingest
+            .store(best_role == Some(Role::Ingest), Relaxed);
         if let Some(certificate) = &info.latest_certificate {
             self.advance_head(certificate).await?;
         }

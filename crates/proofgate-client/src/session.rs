@@ -4,7 +4,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -40,6 +40,8 @@ pub(crate) struct SessionState {
     pub chain: Mutex<Chain>,
     /// The index, modulo the committee size, of the coordinator that answered last.
     pub preferred_index: AtomicUsize,
+    /// Whether the latest round information ranked an ingest node first, so coordinators take no bodies.
+    pub has_dedicated_ingest: AtomicBool,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
     directory: PathBuf,
@@ -89,6 +91,7 @@ impl Session {
             timeouts: config.timeouts,
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),
+            has_dedicated_ingest: AtomicBool::new(false),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
             directory,

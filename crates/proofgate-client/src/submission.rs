@@ -1,12 +1,16 @@
 //! Sends a submission until it has an outcome.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use proofgate_core::{
     BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Statement, Submission,
 };
-use proofgate_proto::bank::{Commit, GetOutcomes, Progress, Submit};
+use proofgate_proto::bank::{Commit, GetOutcomes, MAX_ATTACHED_BODY_BYTES, Progress, Submit};
 use proofgate_transport::Endpoint;
 
 use crate::{
@@ -17,6 +21,9 @@ use crate::{
 
 /// While all targets of an upload are stalled, the coordinators are asked for others this often.
 const TARGET_UPDATE_DELAY: Duration = Duration::from_millis(500);
+
+/// A call with an attached body waits this long for the outcome, which delays its hedge by as much.
+const ATTACHED_BODY_WAIT: Duration = Duration::from_millis(100);
 
 /// Deviations from the ordinary way to send a submission, for tests and simulations.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +58,19 @@ impl BodySource {
         match self {
             Self::Memory(body) => Ok(body),
             Self::File(path) => Ok(run_blocking(move || storage::read_body(&path)).await?),
+        }
+    }
+}
+
+impl Outgoing {
+    /// Returns the request that asks for the progress of a header in the log.
+    fn to_poll(&self, min_log_index: u64, schedule: Schedule) -> Submit {
+        Submit {
+            header: self.header.clone(),
+            commitment: None,
+            min_log_index,
+            wait_ms: schedule.get_wait_ms(),
+            is_body_attached: false,
         }
     }
 }
@@ -94,7 +114,7 @@ impl Session {
         submission: &Submission,
         options: SendOptions,
     ) -> Result<Progress, Error> {
-        self.log_header(&submission.into(), options).await
+        self.log_header(&submission.into(), None, options).await
     }
 
     /// Logs `commitment` without a header. A refusal is [`Error::Refused`].
@@ -136,7 +156,8 @@ impl Session {
         options: SendOptions,
     ) -> Result<Outcome, Error> {
         let send = async {
-            let mut progress = self.log_header(outgoing, options).await?;
+            let attached_body = self.select_attached_body(outgoing, options);
+            let mut progress = self.log_header(outgoing, attached_body, options).await?;
             let (mut uploads, mut pending_count) = (UploadHistory::default(), 0);
             loop {
                 match progress {
@@ -162,7 +183,7 @@ impl Session {
                 }
                 let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
                 progress = self
-                    .call_submit(outgoing, None, uploads.log_index, schedule)
+                    .poll_progress(outgoing, uploads.log_index, schedule)
                     .await?;
             }
         };
@@ -185,10 +206,7 @@ impl Session {
         let body = outgoing.body.clone().load_bytes().await?;
         let list_targets = || async {
             tokio::time::sleep(TARGET_UPDATE_DELAY).await;
-            match self
-                .call_submit(outgoing, None, 0, Schedule::IMMEDIATE)
-                .await
-            {
+            match self.poll_progress(outgoing, 0, Schedule::IMMEDIATE).await {
                 Ok(Progress::NeedsBody(targets)) => targets,
                 _ => Vec::new(),
             }
@@ -203,40 +221,66 @@ impl Session {
         Ok(())
     }
 
+    /// Returns the body if it should go to a coordinator together with its header.
+    fn select_attached_body(&self, outgoing: &Outgoing, options: SendOptions) -> Option<Bytes> {
+        let BodySource::Memory(body) = &outgoing.body else {
+            return None;
+        };
+        let is_attachable = body.len() <= MAX_ATTACHED_BODY_BYTES
+            && !self.0.has_dedicated_ingest.load(Relaxed)
+            && options.upload_duration.is_zero()
+            && !options.disconnect_after_upload;
+        is_attachable.then(|| body.clone())
+    }
+
     async fn log_header(
         &self,
         outgoing: &Outgoing,
+        attached_body: Option<Bytes>,
         options: SendOptions,
     ) -> Result<Progress, Error> {
-        let commitment = (!options.omit_commitment).then(|| outgoing.commitment.clone());
         let schedule = Schedule {
             first_coordinator: options.first_coordinator,
+            wait: attached_body
+                .as_ref()
+                .map_or(Duration::ZERO, |_| ATTACHED_BODY_WAIT),
             ..Schedule::IMMEDIATE
         };
-        self.call_submit(outgoing, commitment, 0, schedule).await
+        let request = Submit {
+            commitment: (!options.omit_commitment).then(|| outgoing.commitment.clone()),
+            ..outgoing.to_poll(0, schedule)
+        };
+        let attachment = attached_body.map(|body| {
+            let request = Submit {
+                is_body_attached: true,
+                ..request.clone()
+            };
+            (request, body)
+        });
+        let check = |progress: &Progress| self.check_progress(outgoing, progress);
+        self.call_with_attachment(request, attachment, schedule, check)
+            .await
     }
 
-    async fn call_submit(
+    async fn poll_progress(
         &self,
         outgoing: &Outgoing,
-        commitment: Option<Arc<BankSigned<Commitment>>>,
         min_log_index: u64,
         schedule: Schedule,
     ) -> Result<Progress, Error> {
-        let request = Submit {
-            header: outgoing.header.clone(),
-            commitment,
-            min_log_index,
-            wait_ms: schedule.get_wait_ms(),
-        };
-        let check = |progress: &Progress| match progress {
+        let check = |progress: &Progress| self.check_progress(outgoing, progress);
+        self.call_coordinators(outgoing.to_poll(min_log_index, schedule), schedule, check)
+            .await
+    }
+
+    fn check_progress(&self, outgoing: &Outgoing, progress: &Progress) -> Result<(), String> {
+        match progress {
             Progress::Decided(outcome) => self
                 .0
                 .chain
                 .lock()
                 .check_outcome(&outgoing.header.statement, outcome),
             _ => Ok(()),
-        };
-        self.call_coordinators(request, schedule, check).await
+        }
     }
 }

@@ -13,6 +13,7 @@ mod node;
 mod raft;
 mod recent_event;
 pub mod rpc;
+mod stage;
 mod verifier;
 mod view;
 

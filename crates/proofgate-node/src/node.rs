@@ -15,6 +15,9 @@ use tokio::{
 
 use crate::{NodeConfig, monitor::Monitor};
 
+/// Hashing this much takes about 50 µs.
+const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
+
 pub(crate) struct Node {
     pub config: NodeConfig,
     pub consortium: Consortium,
@@ -138,6 +141,18 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop the caller.
         Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Runs CPU-bound `work` on `byte_count` bytes. Little of it costs less than two thread switches, and runs in place.
+pub(crate) async fn run_computation<T: Send + 'static>(
+    byte_count: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if byte_count <= MAX_INLINE_WORK_BYTES {
+        work()
+    } else {
+        run_blocking(work).await
     }
 }
 

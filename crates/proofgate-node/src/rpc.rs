@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ed25519_dalek::Signature;
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -10,7 +11,7 @@ use openraft::raft::{
 use proofgate_core::{
     BankSigned, BlobRef, Committee, Endorsed, Header, Principal, Refusal, SubmissionId,
     decision::Verdict,
-    state::{BodyReport, Command, Exclusions, Holder},
+    state::{BodyReport, Command, Exclusions, Holder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
@@ -39,6 +40,7 @@ define_rpcs! { "Node":
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     CheckMaskClaims -> Vec<bool>, [Coordinator], 4 * MIB, MIB;
+    SignReceipts -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     ReleaseMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -202,6 +204,13 @@ pub struct CheckMaskClaims {
     pub subset: u32,
     /// The claims.
     pub claims: Vec<MaskClaim>,
+}
+
+/// Asks a coordinator to sign the batches of acceptances that lack a majority in its own log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SignReceipts {
+    /// The coordinator first applies the log up to this index.
+    pub min_log_index: u64,
 }
 
 /// Asks a holder of a subset key for the sum of the masks of the set sealed in its own log.

@@ -20,6 +20,7 @@ use crate::{
     link::Link,
     node::{Node, Tasks, run_blocking},
     rpc::{FetchProofs, FetchedProof, LeaseWork, ReportVerdicts},
+    stage::trace_stage,
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -156,6 +157,11 @@ impl Verifier {
             return Ok(None);
         };
         let context = self.link.get_context(lease.round).await?;
+        let banks = lease
+            .submissions
+            .iter()
+            .map(|(header, _)| header.statement.bank);
+        trace_stage("leased", lease.round, banks);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (header, holders) in lease.submissions {
             groups.entry(holders).or_default().push(header);
@@ -217,6 +223,8 @@ impl Verifier {
             // On Linux this lowers only the calling thread, so the stand-in's heartbeats stay on time.
             _ = rustix::process::setpriority_process(None, STAND_IN_NICENESS);
         }
+        let banks = work.proofs.iter().map(|(header, _)| header.statement.bank);
+        trace_stage("fetched", work.context.round, banks.clone());
         let mut report = ReportVerdicts {
             round: work.context.round,
             verdicts: Vec::new(),
@@ -254,6 +262,7 @@ impl Verifier {
         report
             .verdicts
             .extend(verify_isolating_panics(&work.context, &ids, &inputs));
+        trace_stage("verified", report.round, banks);
         report
     }
 }

@@ -21,6 +21,8 @@ pub const MAX_WAIT_MS: u32 = 30_000;
 pub const MAX_RANGE_BYTES: usize = MIB;
 /// The largest model that comes with its certificate.
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
+/// The largest body that a coordinator takes with a [`Submit`].
+pub const MAX_ATTACHED_BODY_BYTES: usize = 120 * 1_024;
 /// The most certificates that [`ListCertificates`] returns.
 pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
 const MAX_COMMITMENT_MESSAGE_BYTES: usize = 128 * 1_024;
@@ -92,6 +94,9 @@ pub struct Submit {
     pub min_log_index: u64,
     /// The longest to wait before answering [`Progress::Pending`].
     pub wait_ms: u32,
+    /// Whether the body follows in chunks, which saves an [`Upload`] and a log entry. A coordinator
+    /// may ignore them, and the header never waits long for them.
+    pub is_body_attached: bool,
 }
 
 /// The progress of a submission. Unless it is refused, its header is in the log and on time.

@@ -178,7 +178,7 @@ impl Ledger {
     }
 
     /// Lists the batches that a majority has not yet signed.
-    pub(super) fn list_unsigned_batches(&self) -> impl Iterator<Item = &Endorsed<AcceptanceBatch>> {
+    pub fn list_unsigned_batches(&self) -> impl Iterator<Item = &Endorsed<AcceptanceBatch>> {
         self.unsigned_batches
             .iter()
             .map(|&index| &self.batches[index as usize].endorsed)

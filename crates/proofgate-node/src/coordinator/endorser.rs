@@ -1,16 +1,18 @@
-//! Signs the statements that this coordinator has applied.
+//! Signs the statements that this coordinator has applied. It proposes those signatures itself,
+//! except on receipts, which are so frequent that the leader collects them into one entry.
 
 use std::{convert::Infallible, sync::Arc};
 
-use ed25519_dalek::Signer;
+use ed25519_dalek::{Signature, Signer};
 use proofgate_core::{
     Digest, RoundResult,
     state::{ClusterState, Command, Subject},
 };
+use proofgate_transport::Status;
 use tokio::time::sleep;
 
 use super::{Coordinator, RETRY_DELAY};
-use crate::failpoint;
+use crate::{failpoint, rpc::SignReceipts};
 
 impl Coordinator {
     pub(super) async fn endorse_statements(self: Arc<Self>) -> Infallible {
@@ -24,26 +26,40 @@ impl Coordinator {
                 unsigned = signable => unsigned,
                 _ = attestations.changed() => continue,
             };
-            let signing_key = self.node.identity.get_signing_key();
-            let signatures = unsigned
-                .into_iter()
-                .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
-                .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
-                .collect();
             let command = Command::Endorse {
                 coordinator: self.id,
-                signatures,
+                signatures: self.sign_digests(unsigned),
             };
-            if self.replica.propose(command).await.is_err() {
+            if self.replica.propose([command]).await.is_err() {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    pub(super) async fn sign_receipts(
+        &self,
+        SignReceipts { min_log_index }: SignReceipts,
+    ) -> Result<Vec<(Subject, Signature)>, Status> {
+        self.applied.wait_for_index(min_log_index).await?;
+        let mut unsigned = self.applied.read().list_unsigned(self.id);
+        unsigned.retain(|(subject, _)| matches!(subject, Subject::Batch(..)));
+        Ok(self.sign_digests(unsigned))
+    }
+
+    fn sign_digests(&self, digests: Vec<(Subject, Digest)>) -> Vec<(Subject, Signature)> {
+        let signing_key = self.node.identity.get_signing_key();
+        digests
+            .into_iter()
+            .inspect(|(subject, _)| _ = failpoint::trigger(get_failpoint_name(*subject)))
+            .map(|(subject, digest)| (subject, signing_key.sign(&digest.0)))
+            .collect()
     }
 
     /// A published model is signed only if this coordinator's own audit and server step gave the same result.
     /// Its attestation in the log is no evidence: the disk that stored that result may have been lost.
     fn list_signable(&self, state: &ClusterState) -> Vec<(Subject, Digest)> {
         let mut unsigned = state.list_unsigned(self.id);
+        unsigned.retain(|(subject, _)| !matches!(subject, Subject::Batch(..)));
         if let Some(round) = &state.round
             && let Some(certificate) = round
                 .certificate

@@ -138,7 +138,7 @@ impl Coordinator {
             },
         );
         while self.applied.inspect_round(number, |round| round.phase) == Some(Phase::Sealed)
-            && self.replica.propose(command.clone()).await.is_err()
+            && self.replica.propose([command.clone()]).await.is_err()
         {
             sleep(RETRY_DELAY).await;
         }

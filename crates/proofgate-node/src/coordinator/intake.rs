@@ -7,11 +7,13 @@ use proofgate_core::{
     state::{Attempt, ClusterState, Command, Round},
 };
 use proofgate_proto::bank::{Commit, MAX_WAIT_MS, Progress, Submit};
-use proofgate_transport::{Endpoint, Peer, Status};
+use proofgate_transport::{ChunkReader, Endpoint, Peer, Status};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Coordinator;
-use crate::{failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders};
+use super::{Coordinator, attachment::Attachment};
+use crate::{
+    failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders, stage::trace_stage,
+};
 
 /// A coordinator that takes this long to log a header, or to run its scheduling probe again, is overloaded.
 const SLOW_HEADER: Duration = Duration::from_millis(750);
@@ -86,7 +88,7 @@ pub(super) async fn handle_commit(
             == Some(digest))
     };
     coordinator
-        .log_command(is_logged, Command::Commit(commitment.clone()))
+        .log_commands(is_logged, vec![Command::Commit(commitment.clone())])
         .await
 }
 
@@ -94,6 +96,7 @@ pub(super) async fn handle_submit(
     coordinator: Arc<Coordinator>,
     peer: Peer,
     submit: Submit,
+    chunks: ChunkReader,
 ) -> Result<Progress, Status> {
     let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
     let round = submit.header.statement.round;
@@ -104,16 +107,25 @@ pub(super) async fn handle_submit(
         .await?;
     let is_known = Principal::from(id.bank) == peer.principal
         && find_attempt(&coordinator.applied.read(), round, id).is_some();
-    if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
-        coordinator.node.monitor.metrics.record_refusal(&refusal);
-        return Ok(Progress::Decided(Outcome::Refused(refusal)));
+    if !is_known {
+        match coordinator.log_header(&peer, submit, id, chunks).await? {
+            Ok(Some(attachment)) => attachment.finish(&coordinator).await,
+            Ok(None) => {}
+            Err(refusal) => {
+                coordinator.node.monitor.metrics.record_refusal(&refusal);
+                return Ok(Progress::Decided(Outcome::Refused(refusal)));
+            }
+        }
     }
     let progress = timeout_at(wait_end, coordinator.wait_for_progress(round, id))
         .await
         .unwrap_or(Ok(Progress::Pending))?;
-    if is_long_poll && matches!(progress, Progress::Pending) {
+    if is_known && is_long_poll && matches!(progress, Progress::Pending) {
         // A coordinator that is cut off must send the bank to another one.
         coordinator.replica.catch_up().await?;
+    }
+    if matches!(progress, Progress::Decided(_)) {
+        trace_stage("answered", round, [id.bank]);
     }
     coordinator.node.monitor.metrics.record_progress(&progress);
     Ok(progress)
@@ -149,17 +161,23 @@ fn check_signer<T: Statement>(
 }
 
 impl Coordinator {
+    /// Logs the header, and returns the attached body if it is being stored.
     async fn log_header(
-        &self,
+        self: &Arc<Self>,
         peer: &Peer,
         Submit {
-            header, commitment, ..
+            header,
+            commitment,
+            is_body_attached,
+            ..
         }: Submit,
         id: SubmissionId,
-    ) -> Result<Result<(), Refusal>, Status> {
+        chunks: ChunkReader,
+    ) -> Result<Result<Option<Attachment>, Refusal>, Status> {
         let (_in_flight, start) = (self.intake.headers_in_flight.read().await, Instant::now());
         let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
+        trace_stage("received", round, [id.bank]);
         let checked = check_signer(&header, id.bank, peer).and_then(|()| match &commitment {
             Some(commitment) if commitment.statement.round != round => {
                 Err(Refusal::from_malformed(format!(
@@ -170,30 +188,36 @@ impl Coordinator {
             Some(commitment) => check_signer(commitment, commitment.statement.bank, peer),
             None => Ok(()),
         });
-        if checked.is_err() {
-            return Ok(checked);
+        if let Err(refusal) = checked {
+            return Ok(Err(refusal));
         }
         let is_logged = |state: &ClusterState| match find_attempt(state, round, id) {
             Some(_) => Ok(true),
             None => state.check_header(&header).map(|_| false),
         };
         failpoint::trigger("header_received");
-        let command = Command::Submit {
+        let mut commands = vec![Command::Submit {
             header: header.clone(),
             commitment,
-        };
-        let logged = self.log_command(is_logged, command).await?;
+        }];
+        let mut attachment = is_body_attached
+            .then(|| Attachment::start(self, &header, id, chunks))
+            .flatten();
+        if let Some(attachment) = &mut attachment {
+            commands.extend(attachment.wait_for_early_report().await);
+        }
+        let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
         self.intake.observe_delay(start, SLOW_HEADER);
-        Ok(logged)
+        Ok(logged.map(|()| attachment))
     }
 
-    /// Proposes `command` unless `is_logged` finds it in the state or refuses it. A refusal is
+    /// Proposes `commands` unless `is_logged` finds the first in the state or refuses it. A refusal is
     /// returned only from a state that is at least as recent as the request.
-    async fn log_command(
+    async fn log_commands(
         &self,
         is_logged: impl Fn(&ClusterState) -> Result<bool, Refusal>,
-        command: Command,
+        commands: Vec<Command>,
     ) -> Result<Result<(), Refusal>, Status> {
         let check = || is_logged(&self.applied.read());
         if check().is_err() {
@@ -203,7 +227,7 @@ impl Coordinator {
             }
         }
         if check() != Ok(true) {
-            self.replica.propose(command).await?;
+            self.replica.propose(commands).await?;
         }
         match check() {
             Ok(true) => Ok(Ok(())),

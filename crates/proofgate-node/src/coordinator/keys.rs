@@ -18,7 +18,7 @@ use super::{Coordinator, RETRY_DELAY};
 use crate::{
     failpoint,
     files::write_durably,
-    node::{run_blocking, to_retry},
+    node::{run_computation, to_retry},
     rpc::CheckMaskClaims,
 };
 
@@ -26,6 +26,8 @@ const FILE_NAME: &str = "wrapping.key";
 const FILE_PREFIX: &str = "proofgate-wrapping-key-v1 ";
 /// A subset's first member generates its key; the others do if it is still missing after this long.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
+/// A decapsulation takes about as long as processing this many bytes.
+const DECAPSULATION_BYTES: usize = 48 << 10;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Generates a coordinator's wrapping key unless it exists, and returns its public key.
@@ -157,7 +159,7 @@ impl Coordinator {
                 && !self.applied.read().next_subset_keys.contains_key(&subset)
             {
                 match generate_subset_key(committee, round, subset, members) {
-                    Ok(key) => offers.push(self.replica.propose(Command::OfferSubsetKey(key))),
+                    Ok(key) => offers.push(self.replica.propose([Command::OfferSubsetKey(key)])),
                     Err(error) => self.node.monitor.raise_alarm(
                         "subset_key",
                         format!("cannot encrypt the key of subset {subset}: {error}"),
@@ -226,7 +228,8 @@ impl Coordinator {
         .await;
         failpoint::trigger("claims_requested");
         let (keys, subset) = (self.get_round_keys(request.round)?, request.subset as usize);
-        run_blocking(move || {
+        let claim_bytes = DECAPSULATION_BYTES + keys.context.parameters.get_masked_update_len();
+        run_computation(request.claims.len() * claim_bytes, move || {
             let key = keys
                 .keys
                 .get(subset)

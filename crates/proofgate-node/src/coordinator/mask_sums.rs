@@ -162,7 +162,7 @@ impl Coordinator {
                     && ledger.get_accepted_count() >= round.settings.min_participants;
                 (is_sealed || !accepted.is_empty()).then_some((accepted, is_sealed, round.phase))
             };
-            let (accepted, is_sealed, phase) = self.applied.wait_for(find_new).await;
+            let (accepted, is_sealed, phase) = self.applied.wait_for_ledger(find_new).await;
             summed_count += accepted.len();
             sums = add_commitments(sums, &keys, accepted.into()).await?;
             if is_sealed {

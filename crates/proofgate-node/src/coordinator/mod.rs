@@ -1,6 +1,7 @@
 //! The coordinator. Each of its tasks reads the applied state, does what is missing and proposes a
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
+mod attachment;
 mod bank_api;
 mod blobs;
 mod endorser;
@@ -75,6 +76,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         link: link.clone(),
         applied: replica.applied.clone(),
         replica: replica.clone(),
+        ingest: ingest.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         keys,
         intake: Intake::default(),
@@ -142,6 +144,7 @@ struct Coordinator {
     link: Arc<Link>,
     replica: Arc<Replica>,
     applied: Arc<AppliedState>,
+    ingest: Arc<Ingest>,
     blobs: Arc<BlobStore>,
     keys: KeyRing,
     intake: Intake,
@@ -159,9 +162,12 @@ impl Coordinator {
         let router = router
             .route(self, rejoin::handle_committee_changes)
             .route(self, intake::handle_commit)
-            .route(self, intake::handle_submit)
+            .route_upload(self, intake::handle_submit)
             .route(self, intake::handle_flush)
             .route(self, keys::handle_claims)
+            .route(self, |coordinator: Arc<Self>, _, request| async move {
+                coordinator.sign_receipts(request).await
+            })
             .route(self, mask_sums::handle_release)
             .route(self, blobs::handle_read)
             .route(self, blobs::handle_store);

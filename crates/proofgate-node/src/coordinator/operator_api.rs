@@ -105,12 +105,12 @@ impl Coordinator {
             .unwrap_or_default()
             .as_secs();
         self.replica
-            .propose(Command::Operate {
+            .propose([Command::Operate {
                 id,
                 operator,
                 unix_time_s,
                 operation: Box::new(operation),
-            })
+            }])
             .await?;
         let state = self.applied.read();
         let record = state

@@ -5,6 +5,7 @@
 
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::BankId;
 use tokio::{
@@ -53,6 +54,11 @@ impl UploadGrants {
         }
     }
 
+    /// Returns whether `bank` has a grant, which it gets only if no other bank is waiting.
+    pub fn try_acquire_grant(&self, bank: BankId) -> bool {
+        self.acquire_grant(bank).now_or_never().is_some()
+    }
+
     pub fn release_grant(&self, bank: BankId) {
         self.grants.lock().remove(&bank);
     }
@@ -89,17 +95,12 @@ impl Coordinator {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[test]
     fn grants_are_limited_and_each_bank_has_one() {
         let grants = UploadGrants::default();
-        let try_acquire = |id: usize| {
-            let grant = grants.acquire_grant(BankId(id as u32));
-            grant.now_or_never().is_some()
-        };
+        let try_acquire = |id: usize| grants.try_acquire_grant(BankId(id as u32));
         assert!((0..2 * GRANT_COUNT).all(|_| try_acquire(0)));
         grants.expire_grants(true);
         assert!(!grants.is_backlogged());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
     BankId,
-    state::{Changes, ClusterState, MAX_TICK_MS, Round},
+    state::{Changes, ClusterState, Command, MAX_TICK_MS, Phase, Round, RoundCommand, Subject},
 };
 use proofgate_transport::Status;
 use tokio::{
@@ -27,6 +27,8 @@ pub(crate) struct Milestone {
 pub(crate) struct AppliedState {
     state: RwLock<ClusterState>,
     index: watch::Sender<u64>,
+    /// Changes with every entry but those that only process the submissions of an open round.
+    structure: watch::Sender<()>,
     milestone: watch::Sender<Milestone>,
     bank_shards: Box<[Notify]>,
     /// When the round clock last started or changed.
@@ -39,6 +41,7 @@ impl AppliedState {
             milestone: watch::Sender::new(get_milestone(&state)),
             state: RwLock::new(state),
             index: watch::Sender::new(index),
+            structure: watch::Sender::new(()),
             bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
             clock_changed_at: Mutex::new(Instant::now()),
         }
@@ -71,14 +74,28 @@ impl AppliedState {
             .saturating_sub(since_tick_ms.min(MAX_TICK_MS))
     }
 
+    /// Waits until `find` returns a value. While a round is open, `find` must not depend on its
+    /// ledger or its clock: their changes do not wake it.
+    pub async fn wait_for<T>(&self, find: impl FnMut(&ClusterState) -> Option<T>) -> T {
+        self.find_after_changes(self.structure.subscribe(), find)
+            .await
+    }
+
     /// Waits until `find` returns a value. It runs after every applied entry.
-    pub async fn wait_for<T>(&self, mut find: impl FnMut(&ClusterState) -> Option<T>) -> T {
-        let mut indexes = self.index.subscribe();
+    pub async fn wait_for_ledger<T>(&self, find: impl FnMut(&ClusterState) -> Option<T>) -> T {
+        self.find_after_changes(self.index.subscribe(), find).await
+    }
+
+    async fn find_after_changes<T, C>(
+        &self,
+        mut changes: watch::Receiver<C>,
+        mut find: impl FnMut(&ClusterState) -> Option<T>,
+    ) -> T {
         loop {
             if let Some(found) = find(&self.read()) {
                 return found;
             }
-            indexes.changed().await.expect("self holds the sender");
+            changes.changed().await.expect("self holds the sender");
         }
     }
 
@@ -111,8 +128,23 @@ impl AppliedState {
         self.get_shard(bank).notified()
     }
 
+    /// Applies the entry at `index`, then wakes those who wait.
+    pub(super) fn apply_commands(&self, index: u64, commands: Vec<Command>) {
+        let is_routine = commands.iter().all(is_routine);
+        self.update(index, is_routine, |state, changes| {
+            commands
+                .into_iter()
+                .for_each(|command| state.apply(command, changes))
+        });
+    }
+
     /// Applies the entry at `index` through `change`, then wakes those who wait.
-    pub(super) fn update(&self, index: u64, change: impl FnOnce(&mut ClusterState, &mut Changes)) {
+    pub(super) fn update(
+        &self,
+        index: u64,
+        is_routine: bool,
+        change: impl FnOnce(&mut ClusterState, &mut Changes),
+    ) {
         let get_clock = |state: &ClusterState| {
             (
                 get_milestone(state),
@@ -138,8 +170,13 @@ impl AppliedState {
             *self.clock_changed_at.lock() = Instant::now();
         }
         let milestone = get_milestone(&state);
-        drop(state);
+        let is_open = phase_before.is_some_and(|(_, phase)| phase == Phase::Open);
+        // A reader that finds this entry in the state also finds its index.
         self.index.send_replace(index);
+        drop(state);
+        if !(is_routine && is_open) {
+            self.structure.send_replace(());
+        }
         self.milestone
             .send_if_modified(|known| std::mem::replace(known, milestone) != milestone);
         changes
@@ -149,12 +186,27 @@ impl AppliedState {
     }
 
     pub(super) fn replace(&self, index: u64, replacement: ClusterState) {
-        self.update(index, |state, _| *state = replacement);
+        self.update(index, false, |state, _| *state = replacement);
         self.bank_shards.iter().for_each(Notify::notify_waiters);
     }
 
     fn get_shard(&self, bank: BankId) -> &Notify {
         &self.bank_shards[bank.0 as usize % BANK_SHARD_COUNT]
+    }
+}
+
+/// Returns whether `command` can change only the ledger and the clock of an open round.
+fn is_routine(command: &Command) -> bool {
+    match command {
+        Command::Commit(_) | Command::Submit { .. } => true,
+        Command::Round(_, command) => matches!(
+            command,
+            RoundCommand::Tick(_) | RoundCommand::Body { .. } | RoundCommand::Decide(_)
+        ),
+        Command::Endorse { signatures, .. } => signatures
+            .iter()
+            .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
+        Command::Operate { .. } | Command::OfferSubsetKey(_) => false,
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_BATCH_COMMANDS: usize = 256;
+const MAX_BATCH_PROPOSALS: usize = 256;
 const CONCURRENT_BATCHES: usize = 3;
 /// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
 const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
@@ -34,7 +34,7 @@ pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
     pub(super) counts: Arc<WriteCounts>,
-    proposals: Batcher<Command, u64>,
+    proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
 }
@@ -79,13 +79,18 @@ impl Replica {
             applied: applied.clone(),
         });
         let read_forwarder = forwarder.clone();
-        let proposals = Batcher::start(MAX_BATCH_COMMANDS, CONCURRENT_BATCHES, move |commands| {
-            forwarder
-                .clone()
-                .run_on_leader(Propose(commands), |raft, Propose(commands)| {
-                    commit_as_leader(raft, commands)
-                })
-        });
+        let proposals = Batcher::start(
+            MAX_BATCH_PROPOSALS,
+            CONCURRENT_BATCHES,
+            move |proposals: Vec<Vec<_>>| {
+                let commands = proposals.into_iter().flatten().collect();
+                forwarder
+                    .clone()
+                    .run_on_leader(Propose(commands), |raft, Propose(commands)| {
+                        commit_as_leader(raft, commands)
+                    })
+            },
+        );
         let reads = Batcher::start(usize::MAX, CONCURRENT_BATCHES, move |_| {
             read_forwarder
                 .clone()
@@ -116,9 +121,10 @@ impl Replica {
             })
     }
 
-    /// Commits `command` through the leader, and waits until it is applied here. After an error it may still commit.
-    pub async fn propose(&self, command: Command) -> Result<u64, Status> {
-        self.proposals.submit(command).await
+    /// Commits `commands` in one entry through the leader, and waits until they are applied here.
+    /// After an error they may still commit.
+    pub async fn propose(&self, commands: impl Into<Vec<Command>>) -> Result<u64, Status> {
+        self.proposals.submit(commands.into()).await
     }
 
     /// Commits `commands` as one entry, only if this coordinator is the leader.
@@ -137,15 +143,16 @@ impl Replica {
 
     /// Returns once this replica must stop.
     pub async fn wait_for_failure(self: Arc<Self>) -> anyhow::Result<()> {
-        let mut metrics = self.raft.metrics();
-        loop {
-            metrics.borrow_watched().running_state.clone()?;
-            tokio::select! {
-                changed = metrics.changed() => changed?,
-                () = self.counts.rolled_back.notified() => {
-                    self.counts.own.invalidate()?;
-                    bail!("a peer has seen newer writes than this disk holds; at the next start, the coordinator rejoins with an empty log");
-                }
+        // Unlike the full metrics, these do not change with every entry. They close when Raft stops.
+        let mut server_metrics = self.raft.server_metrics();
+        tokio::select! {
+            () = async { while server_metrics.changed().await.is_ok() {} } => {
+                self.raft.metrics().borrow_watched().running_state.clone()?;
+                bail!("Raft has stopped");
+            }
+            () = self.counts.rolled_back.notified() => {
+                self.counts.own.invalidate()?;
+                bail!("a peer has seen newer writes than this disk holds; at the next start, the coordinator rejoins with an empty log");
             }
         }
     }

@@ -64,18 +64,16 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
-            self.applied
-                .update(entry.log_id.index, |state, changes| match entry.payload {
-                    EntryPayload::Blank => state.begin_term(),
-                    EntryPayload::Normal(batch) => batch
-                        .0
-                        .into_iter()
-                        .for_each(|command| state.apply(command, changes)),
-                    EntryPayload::Membership(membership) => {
-                        self.meta.last_membership =
-                            StoredMembership::new(Some(entry.log_id), membership)
-                    }
-                });
+            let (applied, index) = (&self.applied, entry.log_id.index);
+            match entry.payload {
+                EntryPayload::Blank => applied.update(index, false, |state, _| state.begin_term()),
+                EntryPayload::Normal(batch) => applied.apply_commands(index, batch.0),
+                EntryPayload::Membership(membership) => {
+                    self.meta.last_membership =
+                        StoredMembership::new(Some(entry.log_id), membership);
+                    applied.update(index, false, |_, _| {});
+                }
+            }
             if let Some(responder) = responder {
                 responder.send(());
             }

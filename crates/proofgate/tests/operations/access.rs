@@ -250,6 +250,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                         commitment: None,
                         min_log_index,
                         wait_ms,
+                        is_body_attached: false,
                     })
                     .await,
                 connection

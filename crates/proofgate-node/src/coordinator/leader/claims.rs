@@ -13,7 +13,7 @@ use proofgate_transport::{Endpoint, Status};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 use super::{Leader, RETRY_DELAY};
-use crate::{failpoint, node::to_retry, rpc::CheckMaskClaims};
+use crate::{failpoint, node::to_retry, rpc::CheckMaskClaims, stage::trace_stage};
 
 const CONCURRENT_BATCHES: usize = 8;
 /// A batch has this many agreements or coordinates at most. It becomes one log entry and one signed Merkle root.
@@ -102,9 +102,15 @@ impl Leader {
                 ),
             );
         }
+        let banks: Vec<_> = decisions
+            .iter()
+            .map(|decision| decision.get_submission().bank)
+            .collect();
+        trace_stage("checked", number, banks.iter().copied());
         failpoint::trigger("claims_checked");
         self.commit_persistently(number, RoundCommand::Decide(decisions))
             .await;
+        trace_stage("decided", number, banks);
         failpoint::trigger("decisions_logged");
     }
 
@@ -117,9 +123,7 @@ impl Leader {
         agreements: &[Agreement],
     ) -> Result<Vec<bool>, Status> {
         let mut matches = vec![false; agreements.len()];
-        let mut holders = self
-            .coordinator
-            .order_members(members, rand::random_range(0..members.len()));
+        let mut holders = self.order_callees(members);
         // A second holder, if one is reachable, confirms each mismatch. Only the right key can find a match.
         for timeout in [CHECK_TIMEOUT, CONFIRMATION_TIMEOUT] {
             let unmatched = agreements

@@ -3,6 +3,7 @@
 
 mod claims;
 mod pool;
+mod receipts;
 mod repair;
 mod sealing;
 mod ticker;
@@ -10,13 +11,12 @@ mod verification;
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofgate_core::{
-    SubmissionId,
+    Member, SubmissionId,
     state::{BodyReport, Command, Round, RoundCommand},
 };
-use proofgate_transport::{Peer, Router, Status};
+use proofgate_transport::{Endpoint, Peer, Router, Status};
 use tokio::time::sleep;
 
 use self::{pool::Pool, verification::Verification};
@@ -76,6 +76,7 @@ impl Coordinator {
         tasks.spawn(leader.clone().keep_time());
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
+        tasks.spawn(leader.clone().endorse_receipts());
         tasks.spawn(leader.clone().repair_bodies());
         tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);
@@ -94,6 +95,15 @@ impl Coordinator {
 }
 
 impl Leader {
+    /// Orders `members` for a hedged call: this coordinator, then those that are up, in random order.
+    fn order_callees(&self, members: &[&Member]) -> Vec<Endpoint> {
+        let coordinator = &self.coordinator;
+        let mut endpoints =
+            coordinator.order_members(members, rand::random_range(0..members.len()));
+        endpoints.sort_by_key(|endpoint| endpoint.principal != coordinator.node.principal);
+        endpoints
+    }
+
     /// Commits `command` of round `number`, and retries until it has or the round has ended.
     async fn commit_persistently(&self, number: u64, command: RoundCommand) {
         let coordinator = &self.coordinator;
@@ -148,21 +158,24 @@ async fn handle_body_reports(
         !matches!(report, BodyReport::Lost)
             || coordinator.applied.inspect_round(*number, is_holder) == Some(true)
     });
-    let proposals = reports.into_iter().map(|(round, submission, report)| {
-        coordinator.replica.propose(Command::Round(
+    if reports.is_empty() {
+        return Ok(0);
+    }
+    let commands = reports.into_iter().map(|(round, submission, report)| {
+        let node = peer.principal;
+        Command::Round(
             round,
             RoundCommand::Body {
-                node: peer.principal,
+                node,
                 submission,
                 report,
             },
-        ))
+        )
     });
-    Ok(try_join_all(proposals)
-        .await?
-        .into_iter()
-        .max()
-        .unwrap_or(0))
+    coordinator
+        .replica
+        .propose(commands.collect::<Vec<_>>())
+        .await
 }
 
 async fn handle_list_accepted(

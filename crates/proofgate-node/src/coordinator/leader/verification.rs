@@ -19,6 +19,7 @@ use super::{Coordinator, Leader};
 use crate::{
     recent_event::RecentEvent,
     rpc::{Lease, LeaseWork, ReportVerdicts},
+    stage::trace_stage,
 };
 
 /// A call for a lease returns empty after this long, so that a verifier notices a dead leader.
@@ -84,6 +85,7 @@ impl Leader {
                 (number, cursor) = (round.get_number(), 0);
                 *queue = (number, LeaseQueue::new(round.settings.verdict_quorum));
             }
+            trace_stage("queued", number, stored[cursor..].iter().map(|id| id.bank));
             let attempts = stored[cursor..]
                 .iter()
                 .filter_map(|&id| round.ledger.find_attempt(id));
@@ -99,7 +101,7 @@ impl Leader {
             self.verification.work_added.notify_waiters();
             None
         };
-        self.coordinator.applied.wait_for(follow_state).await
+        self.coordinator.applied.wait_for_ledger(follow_state).await
     }
 
     fn lease_submissions(&self, verifier: VerifierId) -> Option<Lease> {

@@ -1,0 +1,56 @@
+"""Divides the receipt latency into stages, from the trace records of the nodes."""
+
+import json
+from collections import defaultdict
+from datetime import datetime
+from itertools import pairwise
+from pathlib import Path
+
+from history import RoundTimes
+
+# The environment under which nodes write the records.
+TRACE_ENVIRONMENT = {
+    "PROOFGATE_LOG": "warn,openraft=off,proofgate=info,proofgate_node::stage=trace",
+    "PROOFGATE_LOG_FORMAT": "json",
+}
+# Each stage, with the number of records that complete it: two verifiers check every proof.
+NODE_STAGES = {
+    "received": 1,
+    "stored": 1,
+    "queued": 1,
+    "leased": 2,
+    "fetched": 2,
+    "verified": 2,
+    "checked": 1,
+    "decided": 1,
+    "answered": 1,
+}
+
+# The Unix times of the records, by round, bank and stage.
+StageTimes = dict[tuple[int, int, str], list[float]]
+
+
+def read_stage_times(cluster_directory: Path) -> StageTimes:
+    times: StageTimes = defaultdict(list)
+    for path in cluster_directory.glob("nodes/*/node.log"):
+        for line in path.read_text().splitlines():
+            if '"stage":' in line:
+                record = json.loads(line)
+                time_s = datetime.fromisoformat(record["timestamp"]).timestamp()
+                for bank in json.loads(record["banks"]):
+                    times[record["round"], bank, record["stage"]].append(time_s)
+    return times
+
+
+def list_durations(times: StageTimes, number: int, sends: RoundTimes) -> dict[str, list[float]]:
+    """Returns the seconds that the honest banks of round `number` spent in each stage."""
+    durations = defaultdict(list)
+    for submission, receipt_s in sends.receipts.items():
+        if submission in sends.honest_sends:
+            bank = sends.banks[submission]
+            ends = [("sent", sends.honest_sends[submission])]
+            for stage, count in NODE_STAGES.items():
+                ends.append((stage, sorted(times[number, bank, stage])[:count][-1]))
+            for (_, start_s), (stage, end_s) in pairwise([*ends, ("saved", receipt_s)]):
+                durations[stage].append(end_s - start_s)
+    return durations
