@@ -1,25 +1,26 @@
-//! HPKE (RFC 9180) with X25519 and HKDF-SHA256: shared seeds and key wrapping.
+//! HPKE (RFC 9180) with X25519 and HKDF-SHA256: keys and key wrapping.
 
 use std::fmt;
+use std::sync::Arc;
 
-use hpke::aead::{AeadCtxR, AeadCtxS, ChaCha20Poly1305, ExportOnlyAead};
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
+use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as Kem;
-use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use zeroize::Zeroizing;
 
 use crate::error::KeyError;
-use crate::stream::{Stream, StreamKey};
+use crate::stream::StreamKey;
 
 /// The format version of a wrapped key, authenticated as associated data.
 const WRAP_VERSION: [u8; 1] = [1];
-
-const EXPORT_CONTEXT: &[u8] = b"proofgate v1 mask seed";
 
 /// An X25519 HPKE key: a subset key or a coordinator's wrapping key. Erased on drop.
 #[derive(Clone)]
 pub struct SecretKey {
     secret: Zeroizing<[u8; 32]>,
+    parsed: Arc<PrivateKey>,
     public: [u8; 32],
 }
 
@@ -31,9 +32,16 @@ impl SecretKey {
 
     /// Loads a key. Every 32-byte string is valid.
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let public = Kem::sk_to_pk(&parse_key(bytes)).to_bytes().into();
+        let parsed = PrivateKey::from_private_key(&X25519, bytes)
+            .expect("every 32-byte string is an X25519 key");
+        let public = parsed
+            .compute_public_key()
+            .ok()
+            .and_then(|public| public.as_ref().try_into().ok())
+            .expect("an X25519 public key has 32 bytes");
         Self {
             secret: Zeroizing::new(*bytes),
+            parsed: Arc::new(parsed),
             public,
         }
     }
@@ -52,12 +60,17 @@ impl SecretKey {
     pub fn wrap(&self, recipient: &[u8; 32], info: &[u8]) -> Result<Vec<u8>, KeyError> {
         let mut randomness = StreamKey::generate().open_stream();
         let (encapsulation, mut sender) =
-            create_sender::<ChaCha20Poly1305>(recipient, info, &mut randomness)
-                .ok_or(KeyError::InvalidPublicKey)?;
+            hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
+                &OpModeS::Base,
+                &parse_key(recipient),
+                info,
+                &mut randomness,
+            )
+            .map_err(|_| KeyError::InvalidPublicKey)?;
         let ciphertext = sender
             .seal(&*self.secret, &WRAP_VERSION)
             .expect("the first message has a nonce");
-        Ok([&WRAP_VERSION[..], &encapsulation, &ciphertext].concat())
+        Ok([&WRAP_VERSION[..], &encapsulation.to_bytes(), &ciphertext].concat())
     }
 
     /// Decrypts a key that was wrapped to this key, and checks it against its public key.
@@ -70,7 +83,13 @@ impl SecretKey {
         let decrypt = || {
             let (encapsulation, ciphertext) =
                 wrapped.strip_prefix(&WRAP_VERSION)?.split_first_chunk()?;
-            let mut receiver = self.create_receiver::<ChaCha20Poly1305>(encapsulation, info)?;
+            let mut receiver = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, Kem>(
+                &OpModeR::Base,
+                &parse_key(&self.secret),
+                &parse_key(encapsulation),
+                info,
+            )
+            .ok()?;
             let plaintext = Zeroizing::new(receiver.open(ciphertext, &WRAP_VERSION).ok()?);
             Some(Self::from_bytes(plaintext.as_array()?))
         };
@@ -81,29 +100,15 @@ impl SecretKey {
         Ok(key)
     }
 
-    /// Returns the secret of [`encapsulate_secret`], or `None` for a low-order `encapsulation`.
-    pub(crate) fn decapsulate_secret(
+    /// Returns the X25519 shared secret, or `None` for a low-order `public_key`.
+    pub(crate) fn compute_shared_secret(
         &self,
-        encapsulation: &[u8; 32],
-        info: &[u8],
+        public_key: &[u8; 32],
     ) -> Option<Zeroizing<[u8; 32]>> {
-        let mut secret = Zeroizing::new([0; 32]);
-        let receiver = self.create_receiver::<ExportOnlyAead>(encapsulation, info)?;
-        receiver.export(EXPORT_CONTEXT, &mut *secret).ok()?;
-        Some(secret)
-    }
-
-    fn create_receiver<A: hpke::aead::Aead>(
-        &self,
-        encapsulation: &[u8; 32],
-        info: &[u8],
-    ) -> Option<AeadCtxR<A, HkdfSha256, Kem>> {
-        hpke::setup_receiver(
-            &OpModeR::Base,
-            &parse_key(&self.secret),
-            &parse_key(encapsulation),
-            info,
-        )
+        let public_key = UnparsedPublicKey::new(&X25519, public_key);
+        agree(&self.parsed, public_key, (), |secret| {
+            secret.try_into().map(Zeroizing::new).map_err(drop)
+        })
         .ok()
     }
 }
@@ -115,33 +120,6 @@ impl fmt::Debug for SecretKey {
             .field("public", &self.public)
             .finish_non_exhaustive()
     }
-}
-
-/// Returns an encapsulation and its fresh secret, or `None` for a low-order `recipient`.
-pub(crate) fn encapsulate_secret(
-    recipient: &[u8; 32],
-    info: &[u8],
-    randomness: &mut Stream,
-) -> Option<([u8; 32], Zeroizing<[u8; 32]>)> {
-    let mut secret = Zeroizing::new([0; 32]);
-    let (encapsulation, sender) = create_sender::<ExportOnlyAead>(recipient, info, randomness)?;
-    sender.export(EXPORT_CONTEXT, &mut *secret).ok()?;
-    Some((encapsulation, secret))
-}
-
-fn create_sender<A: hpke::aead::Aead>(
-    recipient: &[u8; 32],
-    info: &[u8],
-    randomness: &mut Stream,
-) -> Option<([u8; 32], AeadCtxS<A, HkdfSha256, Kem>)> {
-    let (encapsulation, sender) = hpke::setup_sender_with_rng::<A, HkdfSha256, Kem>(
-        &OpModeS::Base,
-        &parse_key(recipient),
-        info,
-        randomness,
-    )
-    .ok()?;
-    Some((encapsulation.to_bytes().into(), sender))
 }
 
 fn parse_key<K: Deserializable>(bytes: &[u8; 32]) -> K {

@@ -19,6 +19,7 @@ pub mod bench;
 mod claim;
 #[cfg(any(test, feature = "dishonest"))]
 pub mod dishonest;
+mod encapsulation;
 mod encoding;
 mod error;
 mod field;

@@ -2,8 +2,9 @@
 
 use zeroize::Zeroizing;
 
+use crate::encapsulation::{decapsulate_secret, encapsulate_secret};
 use crate::field::SecretScalars;
-use crate::keys::{SecretKey, encapsulate_secret};
+use crate::keys::SecretKey;
 use crate::modulus::Modulus;
 use crate::parameters::{Parameters, RoundContext};
 use crate::stream::{ResidueStream, Stream, StreamKey};
@@ -41,8 +42,7 @@ impl MaskSeed {
         encapsulation: &[u8; 32],
         key: &SecretKey,
     ) -> Option<Self> {
-        key.decapsulate_secret(encapsulation, &build_info(context, bank, subset))
-            .map(Self)
+        decapsulate_secret(key, encapsulation, &build_info(context, bank, subset)).map(Self)
     }
 
     pub fn derive_key(&self, purpose: Purpose, suffix: &[u8]) -> StreamKey {

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod dense;
+mod encapsulation;
 mod folds;
 mod independence;
 mod inputs;
