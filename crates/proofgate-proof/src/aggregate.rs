@@ -2,11 +2,13 @@
 
 use curve25519_dalek::traits::IsIdentity;
 
+use crate::combine::combine_rows;
 use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
 use crate::error::{AuditError, SumError};
-use crate::field::{Scalar, combine_rows, compute_inner_product};
+use crate::field::{Scalar, compute_inner_product};
 use crate::generators::{Generators, sum_multiples};
 use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
+use crate::parallel::Executor;
 use crate::parameters::Parameters;
 use crate::stream::draw_weights;
 use crate::sums::{CommitmentSum, MaskSum, MaskedSum, add_elements};
@@ -143,8 +145,9 @@ pub fn audit(
     let weights = draw_weights(parameters.get_row_count());
     let columns = combine_rows(
         &weights,
-        aggregate.values.chunks(parameters.column_count),
+        &aggregate.values,
         parameters.column_count,
+        Executor::SEQUENTIAL,
     );
     let blinder = compute_inner_product(&weights, &aggregate.row_blinders);
     let opened = sum_multiples(

@@ -7,8 +7,8 @@ use crate::field::{decode_scalar, encode_scalar};
 use crate::keys::SecretKey;
 use crate::link::LinkTests;
 use crate::messages::{Commitment, Proof};
+use crate::opening::{OpeningWeights, count_opening_challenges, list_opening_challenges};
 use crate::parameters::RoundContext;
-use crate::relation::OpeningWeights;
 use crate::seed::MaskSeed;
 use crate::transcript::Challenges;
 
@@ -20,7 +20,7 @@ pub struct MaskClaim {
     pub(crate) encapsulation: [u8; 32],
     pub(crate) nonce: [u8; 32],
     pub(crate) link_seed: [u8; 32],
-    /// `delta`, `c`, `u_plane` and `u_row`.
+    /// The challenges that the weights of the opening depend on.
     pub(crate) challenges: Vec<[u8; 32]>,
     /// `v_{j,m}`.
     pub(crate) mask_projections: Vec<u32>,
@@ -39,10 +39,8 @@ impl MaskClaim {
         proof: &Proof,
         challenges: &Challenges,
     ) -> Vec<Self> {
-        let point = &challenges.point[..context.parameters.get_row_rounds().end];
-        let encoded: Vec<_> = [&challenges.delta, &challenges.sigma]
-            .into_iter()
-            .chain(point)
+        let encoded: Vec<_> = list_opening_challenges(&context.parameters, challenges)
+            .iter()
             .map(encode_scalar)
             .collect();
         let extract_claim = |subset: usize| Self {
@@ -99,7 +97,7 @@ impl MaskClaim {
     fn recompute(&self, context: &RoundContext, key: &SecretKey) -> Option<subtle::Choice> {
         let parameters = &context.parameters;
         // The context fixes both lengths, which makes the input of the MAC unambiguous.
-        if self.challenges.len() != 2 + parameters.get_row_rounds().end
+        if self.challenges.len() != count_opening_challenges(parameters)
             || self.mask_projections.len() != parameters.modulus.get_link_test_count()
         {
             return None;
@@ -120,8 +118,7 @@ impl MaskClaim {
             .iter()
             .map(decode_scalar)
             .collect::<Option<Vec<_>>>()?;
-        let weights =
-            OpeningWeights::new(parameters, &challenges[2..], challenges[0], challenges[1]);
+        let weights = OpeningWeights::new(parameters, &challenges);
         let blinder = encode_scalar(&weights.compute_blinder(parameters, &seed, &self.nonce));
         let projections =
             LinkTests::new(parameters, &self.link_seed).project_mask(&seed, &self.nonce);

@@ -8,12 +8,12 @@ use crate::generators::{Generators, decompress_point};
 use crate::parameters::RoundContext;
 use crate::prover::ProvenUpdate;
 use crate::prover::stages::{Prover, STAGES, Stage};
-use crate::prover::witness::{PackedWitness, Witness};
+use crate::prover::witness::Witness;
 use crate::stream::StreamKey;
 
 /// Proves `update` without checking its bounds. The result is valid if both bounds hold.
 ///
-/// The masked update and the link use the given coordinates, and the bit planes the nearest ones
+/// The masked update and the link use the given coordinates, and the digits the nearest ones
 /// within the coordinate bound. An update over either bound fails with
 /// [`BoundsEquation`](crate::VerifyError::BoundsEquation).
 pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> ProvenUpdate {
@@ -67,7 +67,7 @@ fn prove_packed(
     prove_altered(
         context,
         bank,
-        &PackedWitness::new(&context.parameters, update),
+        &Witness::new(&context.parameters, update),
         StreamKey::generate(),
         alter,
     )
@@ -77,7 +77,7 @@ fn prove_packed(
 pub(crate) fn prove_altered(
     context: &RoundContext,
     bank: u32,
-    witness: &dyn Witness,
+    witness: &Witness,
     randomness: StreamKey,
     mut alter: impl FnMut(Stage, &mut Prover),
 ) -> ProvenUpdate {

@@ -73,6 +73,13 @@ impl<'a> Reader<'a> {
             .collect())
     }
 
+    pub fn read_scalar_arrays<const N: usize>(
+        &mut self,
+        count: usize,
+    ) -> Result<Vec<[Scalar; N]>, VerifyError> {
+        Ok(self.read_scalars(N * count)?.as_chunks().0.to_vec())
+    }
+
     pub fn read_scalar(&mut self) -> Result<Scalar, VerifyError> {
         Ok(self.read_scalars(1)?[0])
     }

@@ -1,4 +1,4 @@
-//! The scalar field of ristretto255, with sums of products that are reduced only once.
+//! The scalar field of ristretto255, its encodings and its inner products.
 
 #![allow(
     unexpected_cfgs,
@@ -7,8 +7,10 @@
 
 use std::array;
 
-use ark_ff::{BigInt, BigInteger, Fp256, MontBackend, MontConfig, MontFp, PrimeField};
+use ark_ff::{BigInt, BigInteger, Fp256, MontBackend, MontConfig, PrimeField};
 use zeroize::Zeroizing;
+
+use crate::unreduced::{NarrowSum, WideSum};
 
 /// The parameters of the field of order `2^252 + 27742317777372353535851937790883648493`.
 #[derive(MontConfig)]
@@ -59,13 +61,6 @@ pub type Integer = BigInt<4>;
 /// Scalars that are erased on drop.
 pub type SecretScalars = Zeroizing<Vec<Scalar>>;
 
-/// `2^0`, `2^192` and `2^384`.
-const LIMB_TRIPLE_WEIGHTS: [Scalar; 3] = [
-    MontFp!("1"),
-    MontFp!("0x1000000000000000000000000000000000000000000000000"),
-    MontFp!("0x2106215d086329a7ed9ce5a30a2c131b64a7f435e4fdd9539822129a02a6271"),
-];
-
 pub fn encode_integer(integer: &Integer) -> [u8; 32] {
     bytemuck::cast(integer.0.map(u64::to_le_bytes))
 }
@@ -89,7 +84,7 @@ pub fn reduce_bytes(bytes: &[u8; 64]) -> Scalar {
     let (words, _) = bytes.as_chunks();
     let limbs =
         array::from_fn(|index| words.get(index).map_or(0, |word| u64::from_le_bytes(*word)));
-    Scalar::new(WideSum(limbs).reduce().0)
+    WideSum(limbs).reduce_integer()
 }
 
 pub fn compute_inner_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
@@ -113,95 +108,7 @@ pub fn compute_integer_product(scalars: &[Scalar], integers: &[Integer]) -> Scal
 pub fn compute_word_product(scalars: &[Scalar], words: &[u32]) -> Scalar {
     let mut sum = NarrowSum::default();
     for (scalar, &word) in scalars.iter().zip(words) {
-        sum.add_multiple(scalar, word);
+        sum.add_multiple(scalar, word.into());
     }
     sum.reduce()
-}
-
-/// An unreduced sum of up to 2^31 products of a scalar and a word, with one accumulator per limb.
-#[derive(Clone, Copy, Default)]
-pub struct NarrowSum(pub [u128; 4]);
-
-impl NarrowSum {
-    #[inline(always)]
-    fn add_multiple(&mut self, scalar: &Scalar, word: u32) {
-        for (sum, limb) in self.0.iter_mut().zip(scalar.0.0) {
-            *sum += u128::from(limb) * u128::from(word);
-        }
-    }
-
-    pub fn reduce(&self) -> Scalar {
-        let mut carry = 0;
-        let limbs = array::from_fn(|index| {
-            carry = (carry >> 64) + self.0.get(index).unwrap_or(&0);
-            carry as u64
-        });
-        WideSum(limbs).reduce()
-    }
-}
-
-/// An unreduced sum of up to 2^64 products.
-#[derive(Clone, Copy, Default)]
-pub struct WideSum([u64; 9]);
-
-impl WideSum {
-    #[inline(always)]
-    pub fn add_product(&mut self, left: &Integer, right: &Integer) {
-        let mut product = [0; 9];
-        for (offset, factor) in right.0.into_iter().enumerate() {
-            let mut carry = 0;
-            for (limb, value) in product[offset..].iter_mut().zip(left.0) {
-                (*limb, carry) = value.carrying_mul_add(factor, *limb, carry);
-            }
-            product[offset + 4] = carry;
-        }
-        let mut carry = false;
-        for (limb, term) in self.0.iter_mut().zip(product) {
-            (*limb, carry) = limb.carrying_add(term, carry);
-        }
-    }
-
-    /// Reduces a sum in Montgomery form.
-    pub fn reduce(&self) -> Scalar {
-        let [low, middle, high] = array::from_fn(|index| {
-            let limbs = &self.0[3 * index..];
-            Scalar::new_unchecked(BigInt([limbs[0], limbs[1], limbs[2], 0]))
-        });
-        let sum = low + middle * LIMB_TRIPLE_WEIGHTS[1];
-        if self.0[6..] == [0; 3] {
-            sum
-        } else {
-            sum + high * LIMB_TRIPLE_WEIGHTS[2]
-        }
-    }
-
-    /// Reduces a sum of products of two Montgomery forms.
-    pub fn reduce_montgomery_product(&self) -> Scalar {
-        Scalar::new_unchecked(self.reduce().into_bigint())
-    }
-}
-
-/// Returns `sum_r weights[r] * rows[r]` for `width` columns. Short rows are zero-padded, and every
-/// value is below 2^32 in absolute value.
-pub fn combine_rows<'a, T: Copy + Into<i64> + 'a>(
-    weights: &[Scalar],
-    rows: impl Iterator<Item = &'a [T]>,
-    width: usize,
-) -> SecretScalars {
-    let rows: Vec<_> = rows
-        .zip(weights)
-        .map(|(row, &weight)| (row, [weight, -weight]))
-        .collect();
-    let combine_column = |column: usize| {
-        let mut sum = NarrowSum::default();
-        for (row, signed_weights) in &rows {
-            let value: i64 = row.get(column).map_or(0, |&value| value.into());
-            sum.add_multiple(
-                &signed_weights[usize::from(value < 0)],
-                value.unsigned_abs() as u32,
-            );
-        }
-        sum.reduce()
-    };
-    Zeroizing::new((0..width).map(combine_column).collect())
 }

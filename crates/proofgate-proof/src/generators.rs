@@ -14,9 +14,6 @@ use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
 use crate::parameters::Parameters;
 
-/// An upper bound on the length of the auxiliary vector over all valid parameters.
-pub const AUXILIARY_GENERATOR_COUNT: usize = 192;
-
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
 
@@ -25,10 +22,6 @@ pub const BLINDING_LABEL: &str = "blinding";
 pub struct Generators {
     /// `G`, one per column.
     pub columns: Vec<RistrettoPoint>,
-    /// The sum of `columns`.
-    pub column_sum: RistrettoPoint,
-    /// `G'`, for the auxiliary vector.
-    pub auxiliary: Vec<RistrettoPoint>,
     /// `H`.
     pub blinding: RistrettoPoint,
 }
@@ -36,14 +29,9 @@ pub struct Generators {
 impl Generators {
     pub fn get(parameters: &Parameters) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
-        CACHE.get_or_build(parameters.column_count, || {
-            let columns = derive_points(COLUMN_LABEL, parameters.column_count);
-            Self {
-                column_sum: columns.iter().sum(),
-                columns,
-                auxiliary: derive_points("auxiliary", AUXILIARY_GENERATOR_COUNT),
-                blinding: derive_points(BLINDING_LABEL, 1)[0],
-            }
+        CACHE.get_or_build(parameters.column_count, || Self {
+            columns: derive_points(COLUMN_LABEL, parameters.column_count),
+            blinding: derive_points(BLINDING_LABEL, 1)[0],
         })
     }
 }

@@ -17,6 +17,8 @@ mod aggregate;
 #[cfg(any(test, feature = "bench"))]
 pub mod bench;
 mod claim;
+mod combine;
+mod digits;
 #[cfg(any(test, feature = "dishonest"))]
 pub mod dishonest;
 mod encapsulation;
@@ -26,9 +28,11 @@ mod field;
 mod generators;
 mod keys;
 mod link;
+mod lookup;
 mod messages;
 mod modulus;
 mod multilinear;
+mod opening;
 mod parallel;
 mod parameters;
 mod prover;
@@ -39,6 +43,7 @@ mod sums;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod unreduced;
 mod verifier;
 
 pub use aggregate::{Aggregate, audit, unmask};

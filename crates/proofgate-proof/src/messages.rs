@@ -9,6 +9,12 @@ use crate::relation::AuxiliaryLayout;
 /// A compressed ristretto255 point that has not been validated.
 pub type PointBytes = [u8; 32];
 
+/// Two coefficients of the quadratic polynomial of a sumcheck round, each plus its pad.
+pub type Round = [Scalar; 2];
+
+/// The numerator and denominator of the left and of the right children of a layer at one point.
+pub type Children = [Scalar; 4];
+
 /// Returns the BLAKE3 hash that the masked update of `commitment` must have.
 pub fn read_masked_update_digest(
     parameters: &Parameters,
@@ -54,19 +60,22 @@ impl Commitment {
     }
 }
 
-/// The messages of the prover, in the order in which they are sent.
+/// The messages of the prover, in the order of their encoding.
 #[derive(Clone, Default)]
 pub struct Proof {
     pub header: Header,
     pub link: LinkMessage,
-    /// `g(0)`, `g(2)` and `g(3)` of each sumcheck round, plus their pads.
-    pub rounds: Vec<[Scalar; 3]>,
-    /// `E_b` and `E_x`.
-    pub evaluations: [Scalar; 2],
+    /// The constant and leading coefficients of the row rounds and the column rounds.
+    pub rounds: Vec<Round>,
+    /// The linear and leading coefficients of the rounds of all layers.
+    pub layer_rounds: Vec<Round>,
+    /// Per layer, its children plus their pads.
+    pub children: Vec<Children>,
+    /// `E_f`, `E_x` and `E_o`.
+    pub evaluations: [Scalar; 3],
     pub announcement: Announcement,
     pub response: Response,
-    pub folds: Vec<Fold>,
-    /// `z` after all folds. It is most of the proof, so it is never converted to Montgomery form.
+    /// `z`. It is most of a large proof, so it is never converted to Montgomery form.
     pub opening: Vec<Integer>,
     /// `tag_j`.
     pub tags: Vec<[u8; 32]>,
@@ -76,8 +85,8 @@ pub struct Proof {
 #[derive(Clone, Default)]
 pub struct Header {
     pub nonce: [u8; 32],
-    /// `A_{k,r}` for `k >= 1`, row by row.
-    pub planes: Vec<PointBytes>,
+    /// `A_r`: the rows of the high digits and of the multiplicities, and last the pad row.
+    pub rows: Vec<PointBytes>,
     /// `P`.
     pub auxiliary: PointBytes,
 }
@@ -115,18 +124,9 @@ pub struct Response {
     pub opening_blinders: Vec<Scalar>,
 }
 
-/// One halving of the opening `z`, whose entries at even and odd indices are `z_0` and `z_1`.
-#[derive(Clone, Default)]
-pub struct Fold {
-    /// `L_0 = <z_0, G_1>` and `L_1 = <z_1, G_0>`.
-    pub cross_terms: [PointBytes; 2],
-    /// `t_0` and `t_1`: `z_0` and `z_1` evaluated at the remaining column challenges.
-    pub evaluations: [Scalar; 2],
-}
-
 impl Header {
     pub fn write(&self, output: &mut Vec<u8>) {
-        for part in [&self.nonce, self.planes.as_flattened(), &self.auxiliary] {
+        for part in [&self.nonce, self.rows.as_flattened(), &self.auxiliary] {
             output.extend_from_slice(part);
         }
     }
@@ -139,8 +139,8 @@ impl Header {
         let mut reader = Reader::new("proof", proof, Proof::get_encoded_len(parameters))?;
         let header = Self {
             nonce: reader.read_array(),
-            planes: reader
-                .read_arrays(parameters.get_plane_commitment_count())
+            rows: reader
+                .read_arrays(parameters.get_proof_row_count())
                 .to_vec(),
             auxiliary: reader.read_array(),
         };
@@ -212,30 +212,18 @@ impl Response {
     }
 }
 
-impl Fold {
-    pub fn write(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(self.cross_terms.as_flattened());
-        write_scalars(output, &self.evaluations);
-    }
-
-    fn read(reader: &mut Reader) -> Result<Self, VerifyError> {
-        Ok(Self {
-            cross_terms: [reader.read_array(), reader.read_array()],
-            evaluations: [reader.read_scalar()?, reader.read_scalar()?],
-        })
-    }
-}
-
 impl Proof {
     pub fn get_encoded_len(parameters: &Parameters) -> usize {
         let test_count = parameters.modulus.get_link_test_count();
-        let header_len = 32 * (parameters.get_plane_commitment_count() + 2);
+        let header_len = 32 * (parameters.get_proof_row_count() + 2);
         let link_len = test_count * (32 + 4 * parameters.get_subset_count());
-        let sumcheck_len = 32 * (3 * parameters.get_sumcheck_round_count() + 2);
+        let round_count =
+            parameters.get_sumcheck_round_count() + parameters.get_layer_round_count();
+        let sumcheck_len = 32 * (2 * round_count + 4 * parameters.get_layer_count() + 3);
         let announcement_len = 32 * 5;
         let auxiliary_len = AuxiliaryLayout::new(parameters).len;
         let response_len = 32 * (auxiliary_len + 1 + parameters.get_subset_count());
-        let opening_len = 32 * (4 * parameters.fold_count + parameters.get_opening_len());
+        let opening_len = 32 * parameters.column_count;
         let tags_len = 32 * parameters.get_subset_count();
         1 + header_len
             + link_len
@@ -250,13 +238,16 @@ impl Proof {
         let mut output = vec![FORMAT_VERSION];
         self.header.write(&mut output);
         self.link.write(&mut output);
-        write_scalars(
-            &mut output,
-            self.rounds.iter().flatten().chain(&self.evaluations),
-        );
+        for scalars in [
+            self.rounds.as_flattened(),
+            self.layer_rounds.as_flattened(),
+            self.children.as_flattened(),
+            &self.evaluations,
+        ] {
+            write_scalars(&mut output, scalars);
+        }
         self.announcement.write(&mut output);
         self.response.write(&mut output);
-        self.folds.iter().for_each(|fold| fold.write(&mut output));
         output.extend(self.opening.iter().flat_map(encode_integer));
         output.extend_from_slice(self.tags.as_flattened());
         output
@@ -267,12 +258,10 @@ impl Proof {
         Ok(Self {
             header,
             link: LinkMessage::read(parameters, &mut reader)?,
-            rounds: reader
-                .read_scalars(3 * parameters.get_sumcheck_round_count())?
-                .as_chunks()
-                .0
-                .to_vec(),
-            evaluations: [reader.read_scalar()?, reader.read_scalar()?],
+            rounds: reader.read_scalar_arrays(parameters.get_sumcheck_round_count())?,
+            layer_rounds: reader.read_scalar_arrays(parameters.get_layer_round_count())?,
+            children: reader.read_scalar_arrays(parameters.get_layer_count())?,
+            evaluations: reader.read_scalar_arrays(1)?[0],
             announcement: Announcement {
                 auxiliary_mask: reader.read_array(),
                 opening_mask: reader.read_array(),
@@ -285,10 +274,7 @@ impl Proof {
                 auxiliary_blinder: reader.read_scalar()?,
                 opening_blinders: reader.read_scalars(parameters.get_subset_count())?,
             },
-            folds: (0..parameters.fold_count)
-                .map(|_| Fold::read(&mut reader))
-                .collect::<Result<_, _>>()?,
-            opening: reader.read_integers(parameters.get_opening_len())?,
+            opening: reader.read_integers(parameters.column_count)?,
             tags: reader.read_arrays(parameters.get_subset_count()).to_vec(),
         })
     }

@@ -4,12 +4,36 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, SecretScalars, compute_inner_product};
-use crate::parallel::Executor;
+use crate::field::{Scalar, compute_inner_product};
 
-/// Returns `eq(left, right)` for one variable.
-pub fn evaluate_equality(left: Scalar, right: Scalar) -> Scalar {
-    (left * right).double() + Scalar::ONE - left - right
+pub fn evaluate_equality(left: &[Scalar], right: &[Scalar]) -> Scalar {
+    let coordinates = left.iter().zip(right);
+    coordinates
+        .map(|(left, right)| (*left * right).double() + Scalar::ONE - left - right)
+        .product()
+}
+
+/// Returns the sums of `eq(point, index)` and of `index * eq(point, index)` over `0..len`.
+pub fn sum_equality_prefix(point: &[Scalar], len: usize) -> [Scalar; 2] {
+    // The sums over the low bits: up to those of `len`, and over all their values.
+    let [mut sum, mut index_sum, mut full_index_sum] = [Scalar::ZERO; 3];
+    let mut bit_value = Scalar::ONE;
+    for (bit, &coordinate) in point.iter().enumerate() {
+        let complement = Scalar::ONE - coordinate;
+        if len >> bit & 1 == 1 {
+            index_sum = complement * full_index_sum + coordinate * (index_sum + bit_value * sum);
+            sum = complement + coordinate * sum;
+        } else {
+            (sum, index_sum) = (complement * sum, complement * index_sum);
+        }
+        full_index_sum += bit_value * coordinate;
+        bit_value.double_in_place();
+    }
+    if len >> point.len() == 0 {
+        [sum, index_sum]
+    } else {
+        [Scalar::ONE, full_index_sum]
+    }
 }
 
 /// Returns `eq(point, index)` for every index.
@@ -39,18 +63,6 @@ pub fn bind_variable(values: &mut Vec<Scalar>, challenge: Scalar) {
         values[pair] = lower + challenge * (upper - lower);
     }
     values.truncate(pair_count);
-}
-
-/// Substitutes `challenge` for the lowest variable of the row index of a matrix.
-pub fn bind_row_variable(rows: &mut Vec<SecretScalars>, challenge: Scalar, executor: Executor) {
-    executor.map(rows.chunks_mut(2), |pair| {
-        let (lower, upper) = pair.split_at_mut(1);
-        for (column, value) in lower[0].iter_mut().enumerate() {
-            *value +=
-                challenge * (upper.first().map_or(Scalar::ZERO, |upper| upper[column]) - *value);
-        }
-    });
-    *rows = rows.drain(..).step_by(2).collect();
 }
 
 /// Evaluates polynomials at one point, from two tables of square-root size.

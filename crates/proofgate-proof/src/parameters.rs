@@ -2,17 +2,13 @@
 
 use std::ops::Range;
 
+use crate::digits::Digits;
 use crate::error::ParameterError;
 use crate::messages;
 use crate::modulus::{BLOCK_LEN, Modulus};
 
 const MAX_DIMENSION: u64 = 1 << 23;
 const MAX_SUBSET_COUNT: u64 = 128;
-
-/// From this size of the bit planes on, rows are twice as wide and the opening is folded once. That
-/// halves the points per proof. At smaller sizes it would slow the prover by more than a third; see
-/// `journal/proof-speed.md`.
-const MIN_FOLDED_BIT_COUNT: usize = 1 << 23;
 
 /// The sizes and bounds of a round. Every byte length follows from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,9 +17,9 @@ pub struct Parameters {
     coordinate_bound: u16,
     squared_norm_bound: u64,
     subset_count: usize,
+    /// A power of two.
     pub(crate) column_count: usize,
-    /// How often the opening is halved before it is sent.
-    pub(crate) fold_count: usize,
+    pub(crate) digits: Digits,
     pub(crate) modulus: Modulus,
 }
 
@@ -63,24 +59,20 @@ impl Parameters {
                 });
             }
         }
-        let mut parameters = Self {
+        let digits = Digits::new(dimension, coordinate_bound);
+        // Wider rows mean fewer points to verify and a longer opening to prove and send. The width is
+        // about a quarter of the leaf count to the power 3/4; see `journal/lookup-argument.md`.
+        let leaf_count = digits.count * dimension + digits.get_table_start(digits.count);
+        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2).max(BLOCK_LEN);
+        Ok(Self {
             dimension,
             coordinate_bound,
             squared_norm_bound,
             subset_count,
-            column_count: 0,
-            fold_count: 0,
+            column_count,
+            digits,
             modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
-        };
-        // Wider rows mean fewer points to verify and a longer opening to prove and send.
-        let bit_count = parameters.get_plane_count() * dimension;
-        let opening_len = (12 * bit_count)
-            .isqrt()
-            .min(dimension)
-            .next_multiple_of(BLOCK_LEN);
-        parameters.fold_count = usize::from(bit_count >= MIN_FOLDED_BIT_COUNT);
-        parameters.column_count = opening_len << parameters.fold_count;
-        Ok(parameters)
+        })
     }
 
     /// The number of coordinates of an update.
@@ -127,39 +119,34 @@ impl Parameters {
         row * self.column_count..self.dimension.min((row + 1) * self.column_count)
     }
 
-    /// The number of scalars of the opening in a proof.
-    pub(crate) fn get_opening_len(&self) -> usize {
-        self.column_count >> self.fold_count
+    /// The rows of the leaf matrix that hold digits. The multiplicities follow them.
+    pub(crate) fn get_digit_row_count(&self) -> usize {
+        self.digits.count * self.get_row_count()
     }
 
-    /// The bit length of `2 * coordinate_bound`.
-    pub(crate) fn get_plane_count(&self) -> usize {
-        self.coordinate_bound.ilog2() as usize + 2
+    pub(crate) fn get_leaf_row_count(&self) -> usize {
+        let table_len = self.digits.get_table_start(self.digits.count);
+        self.get_digit_row_count() + table_len.div_ceil(self.column_count)
     }
 
-    /// The weight of a bit plane. The subset sums of the weights are `0..=2 * coordinate_bound`.
-    pub(crate) fn get_plane_weight(&self, plane: usize) -> u16 {
-        if plane + 1 < self.get_plane_count() {
-            1 << plane
-        } else {
-            2 * self.coordinate_bound - ((1 << plane) - 1)
-        }
+    /// The number of row commitments in a proof: the leaf rows after the first digit, and the pad row.
+    pub(crate) fn get_proof_row_count(&self) -> usize {
+        self.get_leaf_row_count() - self.get_row_count() + 1
     }
 
-    /// The number of plane commitments in a proof. Plane 0 is implied by the row commitments.
-    pub(crate) fn get_plane_commitment_count(&self) -> usize {
-        self.get_row_count() * (self.get_plane_count() - 1)
+    /// The depth of the fraction tree.
+    pub(crate) fn get_layer_count(&self) -> usize {
+        count_index_bits(self.get_leaf_row_count() * self.column_count)
     }
 
-    /// The sumcheck rounds that bind the plane index.
-    pub(crate) fn get_plane_rounds(&self) -> Range<usize> {
-        0..count_index_bits(self.get_plane_count())
+    /// The sumcheck rounds of all layers. Layer `l` has `l` of them.
+    pub(crate) fn get_layer_round_count(&self) -> usize {
+        (0..self.get_layer_count()).sum()
     }
 
     /// The sumcheck rounds that bind the row index.
     pub(crate) fn get_row_rounds(&self) -> Range<usize> {
-        let start = self.get_plane_rounds().end;
-        start..start + count_index_bits(self.get_row_count())
+        0..count_index_bits(self.get_row_count())
     }
 
     /// The sumcheck rounds that bind the column index.
@@ -204,7 +191,7 @@ impl RoundContext {
             parameters.coordinate_bound.into(),
             parameters.squared_norm_bound,
             parameters.column_count as u64,
-            parameters.fold_count as u64,
+            parameters.digits.count as u64,
             parameters.modulus.value.into(),
             parameters.subset_count as u64,
         ] {

@@ -1,20 +1,17 @@
-//! The quadratic relation on the auxiliary vector, and the weights of the opening.
+//! The auxiliary vector and the quadratic relation on it.
 
+use std::array;
 use std::ops::Range;
 
-use ark_ff::{AdditiveGroup, Field, MontFp};
+use ark_ff::{AdditiveGroup, Field};
 
 use crate::field::{Scalar, compute_inner_product};
-use crate::generators::AUXILIARY_GENERATOR_COUNT;
 use crate::link::LinkTests;
+use crate::lookup::LookupConstraint;
 use crate::messages::Proof;
-use crate::multilinear::{build_equality_table, evaluate_equality};
+use crate::multilinear::{Evaluator, evaluate_equality};
 use crate::parameters::Parameters;
-use crate::seed::MaskSeed;
 use crate::transcript::Challenges;
-
-const ONE_SIXTH: Scalar =
-    MontFp!("0xd55555555555555555555555555555566b9d03987ce5807f40f5295f822309b");
 
 /// The indices of the parts of the auxiliary vector `a`.
 pub struct AuxiliaryLayout {
@@ -22,10 +19,12 @@ pub struct AuxiliaryLayout {
     pub slack_bits: Range<usize>,
     /// `pi_m`.
     pub link_pads: Range<usize>,
-    /// Three pads per sumcheck round.
+    /// Two pads per row round and column round.
     pub round_pads: Range<usize>,
-    /// `a_b` and `a_x`.
-    pub evaluation_pads: [usize; 2],
+    /// Four pads per layer.
+    pub children_pads: Range<usize>,
+    /// `a_f`, `a_x` and `a_o`.
+    pub evaluation_pads: Range<usize>,
     /// `a_*`.
     pub relation_pad: usize,
     pub len: usize,
@@ -33,25 +32,30 @@ pub struct AuxiliaryLayout {
 
 impl AuxiliaryLayout {
     pub fn new(parameters: &Parameters) -> Self {
-        let slack_bits = 0..63;
-        let link_pads = slack_bits.end..slack_bits.end + parameters.modulus.get_link_test_count();
-        let end = link_pads.end + 3 * parameters.get_sumcheck_round_count();
-        // An entry without a generator would not be bound by the commitment.
-        assert!(end + 3 <= AUXILIARY_GENERATOR_COUNT);
-        Self {
-            round_pads: link_pads.end..end,
-            slack_bits,
-            link_pads,
-            evaluation_pads: [end, end + 1],
-            relation_pad: end + 2,
-            len: end + 3,
-        }
+        let mut len = 0;
+        let mut allocate = |count: usize| {
+            len += count;
+            len - count..len
+        };
+        let slack_bit_count = u64::BITS - parameters.get_squared_norm_bound().leading_zeros();
+        let layout = Self {
+            slack_bits: allocate(slack_bit_count as usize),
+            link_pads: allocate(parameters.modulus.get_link_test_count()),
+            round_pads: allocate(2 * parameters.get_sumcheck_round_count()),
+            children_pads: allocate(4 * parameters.get_layer_count()),
+            evaluation_pads: allocate(3),
+            relation_pad: allocate(1).start,
+            len,
+        };
+        // An entry of `a` or of the pad row without a generator would not be bound by its commitment.
+        assert!(len.max(2 * parameters.get_layer_round_count()) <= parameters.column_count);
+        layout
     }
+}
 
-    /// Returns `vector[b] + delta * vector[x]`.
-    pub fn combine_evaluation_pads(&self, vector: &[Scalar], delta: Scalar) -> Scalar {
-        vector[self.evaluation_pads[0]] + delta * vector[self.evaluation_pads[1]]
-    }
+/// Returns `values[0] + delta * values[1] + delta^2 * values[2]`.
+pub fn combine_evaluations(values: &[Scalar], delta: Scalar) -> Scalar {
+    values[0] + delta * (values[1] + delta * values[2])
 }
 
 /// The polynomial `F`, which is zero at `a` if the sumcheck verifier accepts the unpadded messages
@@ -60,10 +64,9 @@ pub struct Relation<'a> {
     parameters: &'a Parameters,
     proof: &'a Proof,
     challenges: &'a Challenges,
-    /// `eq(tau, u)`.
-    equality: Scalar,
-    /// `sum_m beta_m r_m(u)`.
-    link: Scalar,
+    lookup: LookupConstraint<'a>,
+    /// The public factors of `f`, `x` and `o` at the final point.
+    cofactors: [Scalar; 3],
 }
 
 impl<'a> Relation<'a> {
@@ -73,17 +76,20 @@ impl<'a> Relation<'a> {
         challenges: &'a Challenges,
         link_tests: &LinkTests,
     ) -> Self {
-        let coordinates = challenges.tau.iter().zip(&challenges.point);
-        let equality = coordinates
-            .map(|(&tau, &challenge)| evaluate_equality(tau, challenge))
-            .product();
-        let link = link_tests.evaluate(&challenges.betas, &challenges.point);
+        let lookup = LookupConstraint::new(parameters, challenges, &proof.layer_rounds);
+        let column_point = &challenges.point[parameters.get_column_rounds()];
+        let leaf_point = challenges.get_last_query().split_point(parameters).0;
+        let cofactors = [
+            lookup.leaf_weight * evaluate_equality(leaf_point, column_point),
+            link_tests.evaluate(&challenges.betas, &challenges.point),
+            Evaluator::new(column_point).evaluate(&lookup.pad_weights, compute_inner_product),
+        ];
         Self {
             parameters,
             proof,
             challenges,
-            equality,
-            link,
+            lookup,
+            cofactors,
         }
     }
 
@@ -91,21 +97,23 @@ impl<'a> Relation<'a> {
     pub fn evaluate(&self, vector: &[Scalar], scale: Scalar) -> Scalar {
         let layout = AuxiliaryLayout::new(self.parameters);
         let Challenges { alpha, gamma, .. } = *self.challenges;
-        let [bit, update] = [0, 1].map(|index| {
-            scale * self.proof.evaluations[index] - vector[layout.evaluation_pads[index]]
-        });
+        let evaluations = remove_pads(
+            &self.proof.evaluations,
+            &vector[layout.evaluation_pads.clone()],
+            scale,
+        );
         let slack_errors = vector[layout.slack_bits.clone()]
             .iter()
             .rfold(Scalar::ZERO, |sum, &slack_bit| {
                 (sum + slack_bit * (slack_bit - scale)) * gamma
             });
-        self.equality * bit * (bit - scale)
-            + alpha * update.square()
-            + scale * (update * self.link - self.compute_final_claim(&layout, vector, scale))
+        alpha * evaluations[1].square()
+            + scale * compute_inner_product(&evaluations, &self.cofactors)
+            - self.compute_final_claim(&layout, vector, scale)
             + slack_errors
     }
 
-    /// Runs the sumcheck verifier on the unpadded messages. The result is linear in the arguments.
+    /// Runs the sumcheck verifier on the unpadded messages. The result is homogeneous of degree 2.
     fn compute_final_claim(
         &self,
         layout: &AuxiliaryLayout,
@@ -124,85 +132,32 @@ impl<'a> Relation<'a> {
         let squared_norm = scale * Scalar::from(self.parameters.get_squared_norm_bound()) - slack;
         let projections = scale * compute_inner_product(betas, &self.proof.link.update_projections)
             - compute_inner_product(betas, &vector[layout.link_pads.clone()]);
-        let pads = vector[layout.round_pads.clone()].as_chunks::<3>().0;
-        let mut claim = Scalar::ZERO;
-        for (round, message) in self.proof.rounds.iter().enumerate() {
-            if round == self.parameters.get_plane_rounds().end {
-                claim += squared_norm * alpha + projections;
+        let pads = vector[layout.round_pads.clone()].chunks(2);
+        let mut claim = scale * (squared_norm * alpha + projections);
+        for (round, (message, pads)) in self.proof.rounds.iter().zip(pads).enumerate() {
+            if round == self.parameters.get_column_rounds().start {
+                let children = self
+                    .proof
+                    .children
+                    .iter()
+                    .zip(vector[layout.children_pads.clone()].chunks(4));
+                claim += self.lookup.evaluate(
+                    children.map(|(children, pads)| remove_pads(children, pads, scale)),
+                    scale,
+                );
             }
-            let [at_0, at_2, at_3] =
-                [0, 1, 2].map(|index| scale * message[index] - pads[round][index]);
-            claim = interpolate_cubic([at_0, claim - at_0, at_2, at_3], point[round]);
+            let [constant, leading] = remove_pads(message, pads, scale).map(|value| scale * value);
+            let linear = claim - constant.double() - leading;
+            claim = constant + point[round] * (linear + point[round] * leading);
         }
         claim
     }
 }
 
-/// Evaluates at `point` the cubic polynomial that has `values` at 0, 1, 2 and 3.
-fn interpolate_cubic(values: [Scalar; 4], point: Scalar) -> Scalar {
-    let [first, middle, last] = [0, 1, 2].map(|index| values[index + 1] - values[index]);
-    let second = middle - first;
-    let third = last - middle - second;
-    let shifted = point - Scalar::ONE;
-    let higher_terms = second.double() + second + (shifted - Scalar::ONE) * third;
-    values[0] + point * (first + shifted * higher_terms * ONE_SIXTH)
-}
-
-/// Returns the weights with which the folds combine each run of `2^folds.len()` column generators.
-pub fn build_generator_weights(folds: &[Scalar]) -> Vec<Scalar> {
-    folds.iter().fold(vec![Scalar::ONE], |weights, challenge| {
-        [
-            weights.iter().map(|weight| challenge * weight).collect(),
-            weights,
-        ]
-        .concat()
-    })
-}
-
-/// The weights that combine all commitments into `C*`, with plane 0 eliminated.
-pub struct OpeningWeights {
-    /// The weights of `C_r`.
-    pub rows: Vec<Scalar>,
-    /// The weights of `A_{k,r}`, in the order of the proof.
-    pub planes: Vec<Scalar>,
-    /// The weight of the sum of the column generators.
-    pub column_sum: Scalar,
-}
-
-impl OpeningWeights {
-    /// Computes the weights times `scale`. `point` has at least the plane and row challenges.
-    pub fn new(parameters: &Parameters, point: &[Scalar], delta: Scalar, scale: Scalar) -> Self {
-        let planes = build_equality_table(&point[parameters.get_plane_rounds()]);
-        let mut rows = build_equality_table(&point[parameters.get_row_rounds()]);
-        rows.truncate(parameters.get_row_count());
-        rows.iter_mut().for_each(|row| *row *= scale);
-        let explicit_planes: Vec<_> = (1..parameters.get_plane_count())
-            .map(|plane| {
-                planes[plane] - planes[0] * Scalar::from(parameters.get_plane_weight(plane))
-            })
-            .collect();
-        Self {
-            column_sum: planes[0]
-                * Scalar::from(parameters.get_coordinate_bound())
-                * rows.iter().sum::<Scalar>(),
-            planes: rows
-                .iter()
-                .flat_map(|row| explicit_planes.iter().map(move |plane| *row * plane))
-                .collect(),
-            rows: rows.iter().map(|row| (delta + planes[0]) * row).collect(),
-        }
-    }
-
-    /// Returns `nu_j`, for weights whose scale is the challenge `c`.
-    pub fn compute_blinder(
-        &self,
-        parameters: &Parameters,
-        seed: &MaskSeed,
-        nonce: &[u8; 32],
-    ) -> Scalar {
-        let proof_blinders = seed.derive_proof_blinders(parameters, nonce);
-        compute_inner_product(&self.rows, &seed.derive_row_blinders(parameters))
-            + compute_inner_product(&self.planes, &proof_blinders)
-            + proof_blinders[self.planes.len()]
-    }
+fn remove_pads<const N: usize>(
+    message: &[Scalar; N],
+    pads: &[Scalar],
+    scale: Scalar,
+) -> [Scalar; N] {
+    array::from_fn(|index| scale * message[index] - pads[index])
 }

@@ -69,14 +69,14 @@ impl MaskSeed {
             .read_scalars(parameters.get_row_count())
     }
 
-    /// The blinder shares `mu_j[A_{k,r}]` in the order of the proof, followed by `mu_j[S]`.
+    /// The blinder shares `mu_j[A_r]`, followed by `mu_j[S]`.
     pub fn derive_proof_blinders(
         &self,
         parameters: &Parameters,
         nonce: &[u8; 32],
     ) -> SecretScalars {
         let mut stream = self.derive_key(Purpose::ProofBlinders, nonce).open_stream();
-        stream.read_scalars(parameters.get_plane_commitment_count() + 1)
+        stream.read_scalars(parameters.get_proof_row_count() + 1)
     }
 
     /// The pads `kappa_j[m]`.

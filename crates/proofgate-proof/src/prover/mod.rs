@@ -1,11 +1,12 @@
 //! The prover: masking, commitment and proof.
 
-mod bit_rows;
+mod commit;
 mod gram;
-mod opening;
-mod planes;
+mod layer_block;
+mod lookup;
+mod row_tree;
 pub mod stages;
-pub mod sumcheck;
+mod sumcheck;
 pub mod witness;
 
 use crate::error::ProveError;
@@ -13,7 +14,7 @@ use crate::generators::Generators;
 use crate::parameters::{Parameters, RoundContext};
 use crate::stream::StreamKey;
 use stages::{Prover, STAGES};
-use witness::PackedWitness;
+use witness::Witness;
 
 /// Everything that a bank sends for one update.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +30,7 @@ pub struct ProvenUpdate {
 /// Builds the generators and tables now, so that the first proof does not.
 pub fn prepare_prover(parameters: &Parameters) {
     Generators::get(parameters);
-    planes::prepare_tables(parameters);
+    commit::prepare_tables(parameters);
 }
 
 /// Masks `update`, commits to it and proves its bounds, with fresh randomness from the operating
@@ -42,7 +43,7 @@ pub fn prove(
     update: &[i16],
 ) -> Result<ProvenUpdate, ProveError> {
     check_bounds(&context.parameters, update)?;
-    let witness = PackedWitness::new(&context.parameters, update);
+    let witness = Witness::new(&context.parameters, update);
     let mut prover = Prover::new(context, bank, &witness, StreamKey::generate().open_stream())?;
     for stage in STAGES {
         prover.run_stage(stage);

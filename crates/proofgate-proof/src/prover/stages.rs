@@ -1,12 +1,16 @@
-//! The protocol steps of the prover, independent of how the witness is represented.
+//! The protocol steps of the prover.
 
-use ark_ff::{AdditiveGroup, BigInt, Field};
+use std::mem;
+
+use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
 use super::ProvenUpdate;
-use super::opening::{commit_columns, fold_opening};
-
-use super::sumcheck::{Rounds, prove_columns};
+use super::commit::commit_rows;
+use super::gram::multiply_coordinates;
+use super::lookup::prove_lookup;
+use super::sumcheck::{Sender, prove_columns, prove_rows};
 use super::witness::Witness;
 use crate::claim::MaskClaim;
 use crate::error::ProveError;
@@ -15,9 +19,10 @@ use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
 use crate::messages::{Announcement, Commitment, PointBytes, Proof};
 use crate::multilinear::build_equality_table;
+use crate::opening::{OpeningWeights, list_opening_challenges};
 use crate::parallel::Executor;
 use crate::parameters::RoundContext;
-use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
+use crate::relation::{AuxiliaryLayout, Relation, combine_evaluations};
 use crate::seed::MaskSeed;
 use crate::stream::Stream;
 use crate::sums::add_elements;
@@ -32,30 +37,32 @@ pub enum Stage {
     SampleAuxiliary,
     CommitAuxiliary,
     ProveLink,
-    RunSumcheck,
+    ProveRows,
+    ProveLookup,
+    ProveColumns,
     Announce,
     Respond,
-    FoldOpening,
     TagClaims,
 }
 
-pub const STAGES: [Stage; 10] = [
+pub const STAGES: [Stage; 11] = [
     Stage::MaskUpdate,
     Stage::CommitRows,
     Stage::SampleAuxiliary,
     Stage::CommitAuxiliary,
     Stage::ProveLink,
-    Stage::RunSumcheck,
+    Stage::ProveRows,
+    Stage::ProveLookup,
+    Stage::ProveColumns,
     Stage::Announce,
     Stage::Respond,
-    Stage::FoldOpening,
     Stage::TagClaims,
 ];
 
 pub struct Prover<'a> {
     pub context: &'a RoundContext,
     pub bank: u32,
-    pub witness: &'a dyn Witness,
+    pub witness: &'a Witness<'a>,
     pub seeds: Vec<MaskSeed>,
     pub masked_update: Vec<u8>,
     pub commitment: Commitment,
@@ -67,14 +74,14 @@ pub struct Prover<'a> {
     pub auxiliary_mask: SecretScalars,
     /// Per link test and row, the inner product of the update with the test's column factors.
     link_row_sums: Vec<SecretScalars>,
-    /// The bit planes and the update, with all but the column variables bound.
-    folded_rows: [SecretScalars; 2],
+    /// `f`, `x` with its row variables bound, and the pad row `o`.
+    pub opened_rows: [SecretScalars; 3],
     /// `s`.
     pub opening_mask: SecretScalars,
-    /// The blinder of `S`.
-    opening_mask_blinder: Zeroizing<Scalar>,
-    /// `z`.
-    pub opening: Vec<Scalar>,
+    /// The blinders of `C_r`.
+    pub row_blinders: SecretScalars,
+    /// The blinders of `A_r` and of `S`.
+    pub proof_blinders: SecretScalars,
     randomness: Stream,
     executor: Executor,
 }
@@ -84,7 +91,7 @@ impl<'a> Prover<'a> {
     pub fn new(
         context: &'a RoundContext,
         bank: u32,
-        witness: &'a dyn Witness,
+        witness: &'a Witness<'a>,
         mut randomness: Stream,
     ) -> Result<Self, ProveError> {
         let subset_count = context.parameters.get_subset_count();
@@ -118,10 +125,10 @@ impl<'a> Prover<'a> {
             auxiliary: Default::default(),
             auxiliary_mask: Default::default(),
             link_row_sums: Vec::new(),
-            folded_rows: Default::default(),
+            opened_rows: Default::default(),
             opening_mask: Default::default(),
-            opening_mask_blinder: Default::default(),
-            opening: Vec::new(),
+            row_blinders: Default::default(),
+            proof_blinders: Default::default(),
             randomness,
             executor: Executor::new(&context.parameters),
         })
@@ -132,19 +139,13 @@ impl<'a> Prover<'a> {
             Stage::MaskUpdate => self.mask_update(),
             Stage::CommitRows => self.commit_rows(),
             Stage::SampleAuxiliary => self.sample_auxiliary(),
-            Stage::CommitAuxiliary => {
-                self.proof.header.auxiliary = self.commit_auxiliary(&self.auxiliary)
-            }
+            Stage::CommitAuxiliary => self.commit_auxiliary(),
             Stage::ProveLink => self.prove_link(),
-            Stage::RunSumcheck => self.run_sumcheck(),
+            Stage::ProveRows => self.prove_rows(),
+            Stage::ProveLookup => prove_lookup(self.witness, &mut self.create_sender()),
+            Stage::ProveColumns => self.prove_columns(),
             Stage::Announce => self.announce(),
             Stage::Respond => self.respond(),
-            Stage::FoldOpening => fold_opening(
-                &self.context.parameters,
-                &mut self.transcript,
-                &mut self.proof,
-                &self.opening,
-            ),
             Stage::TagClaims => self.tag_claims(),
         }
     }
@@ -162,7 +163,11 @@ impl<'a> Prover<'a> {
         let modulus = parameters.modulus;
         let packed_rows = self.executor.map(0..parameters.get_row_count(), |row| {
             let range = parameters.get_row_range(row);
-            let mut residues = self.witness.reduce_coordinates(range.clone());
+            let mut residues = Vec::from_iter(
+                self.witness.update[range.clone()]
+                    .iter()
+                    .map(|&value| modulus.encode_signed(value.into())),
+            );
             let mut mask = Zeroizing::new(vec![0; range.len()]);
             for seed in &self.seeds {
                 seed.open_mask_stream(modulus).fill(range.start, &mut mask);
@@ -175,21 +180,20 @@ impl<'a> Prover<'a> {
 
     fn commit_rows(&mut self) {
         let parameters = &self.context.parameters;
-        let mut row_blinders = Zeroizing::new(vec![Scalar::ZERO; parameters.get_row_count()]);
-        let mut proof_blinders = Zeroizing::new(vec![
-            Scalar::ZERO;
-            parameters.get_plane_commitment_count() + 1
-        ]);
+        self.row_blinders = vec![Scalar::ZERO; parameters.get_row_count()].into();
+        self.proof_blinders = vec![Scalar::ZERO; parameters.get_proof_row_count() + 1].into();
         for seed in &self.seeds {
-            add_elements(&mut row_blinders, &seed.derive_row_blinders(parameters));
             add_elements(
-                &mut proof_blinders,
+                &mut self.row_blinders,
+                &seed.derive_row_blinders(parameters),
+            );
+            add_elements(
+                &mut self.proof_blinders,
                 &seed.derive_proof_blinders(parameters, &self.proof.header.nonce),
             );
         }
-        *self.opening_mask_blinder = proof_blinders[parameters.get_plane_commitment_count()];
-        [self.commitment.rows, self.proof.header.planes] =
-            self.witness.commit([&row_blinders, &proof_blinders]);
+        [self.commitment.rows, self.proof.header.rows] =
+            commit_rows(self.witness, [&self.row_blinders, &self.proof_blinders]);
         self.commitment.masked_update_digest = blake3::hash(&self.masked_update).into();
     }
 
@@ -198,9 +202,13 @@ impl<'a> Prover<'a> {
         let modulus = parameters.modulus;
         let layout = AuxiliaryLayout::new(parameters);
         self.auxiliary = self.randomness.read_scalars(layout.len + 1);
+        self.opened_rows[2] = self
+            .randomness
+            .read_scalars(2 * parameters.get_layer_round_count());
+        let update = self.witness.update;
         let slack = parameters
             .get_squared_norm_bound()
-            .wrapping_sub(self.witness.compute_squared_norm());
+            .wrapping_sub(multiply_coordinates(update, update).cast_unsigned());
         for (bit, value) in self.auxiliary[layout.slack_bits].iter_mut().enumerate() {
             *value = Scalar::from(slack >> bit & 1);
         }
@@ -224,20 +232,36 @@ impl<'a> Prover<'a> {
         }
     }
 
-    /// Commits to an auxiliary vector that is followed by its blinder.
-    fn commit_auxiliary(&self, vector: &[Scalar]) -> PointBytes {
-        let generators = Generators::get(&self.context.parameters);
+    fn commit_auxiliary(&mut self) {
+        let blinder = &self.proof_blinders[self.proof.header.rows.len()];
+        self.proof
+            .header
+            .rows
+            .push(self.commit_vector(&self.opened_rows[2], blinder));
+        self.proof.header.auxiliary = self.commit_with_last_blinder(&self.auxiliary);
+    }
+
+    /// Commits to a vector that is followed by its blinder.
+    fn commit_with_last_blinder(&self, vector: &[Scalar]) -> PointBytes {
         let (blinder, values) = vector
             .split_last()
             .expect("the vector ends with its blinder");
-        sum_multiples(
-            values
-                .iter()
-                .zip(&generators.auxiliary)
-                .chain([(blinder, &generators.blinding)]),
-        )
-        .compress()
-        .0
+        self.commit_vector(values, blinder)
+    }
+
+    /// Returns `<values, G> + blinder * H`.
+    pub fn commit_vector(&self, values: &[Scalar], blinder: &Scalar) -> PointBytes {
+        let generators = Generators::get(&self.context.parameters);
+        let partial_sums = self.executor.map_ranges(values.len(), |range| {
+            let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
+            sum_multiples(
+                values[range.clone()]
+                    .iter()
+                    .zip(&generators.columns[range])
+                    .chain(blinding_term),
+            )
+        });
+        partial_sums.iter().sum::<RistrettoPoint>().compress().0
     }
 
     fn prove_link(&mut self) {
@@ -260,27 +284,39 @@ impl<'a> Prover<'a> {
         }
     }
 
-    fn run_sumcheck(&mut self) {
-        let parameters = &self.context.parameters;
-        let layout = AuxiliaryLayout::new(parameters);
-        let link_tests = self.expand_link_tests();
+    fn create_sender(&mut self) -> Sender<'_> {
+        let layout = AuxiliaryLayout::new(&self.context.parameters);
+        Sender {
+            transcript: &mut self.transcript,
+            proof: &mut self.proof,
+            round_pads: &self.auxiliary[layout.round_pads],
+            layer_round_pads: &self.opened_rows[2],
+            children_pads: &self.auxiliary[layout.children_pads],
+        }
+    }
+
+    fn prove_rows(&mut self) {
+        let (link_tests, link_row_sums) =
+            (self.expand_link_tests(), mem::take(&mut self.link_row_sums));
         self.transcript.absorb_link(&self.proof.link);
-        let mut rounds = Rounds::new(
-            &mut self.transcript,
-            &self.auxiliary[layout.round_pads],
-            &mut self.proof.rounds,
-        );
-        self.folded_rows =
-            self.witness
-                .prove_planes_and_rows(&mut rounds, &link_tests, &self.link_row_sums);
-        let evaluations = prove_columns(
-            parameters,
-            &mut rounds,
+        self.opened_rows[1] = prove_rows(
+            self.witness,
+            &mut self.create_sender(),
             &link_tests,
-            self.folded_rows.clone(),
+            &link_row_sums,
         );
+    }
+
+    fn prove_columns(&mut self) {
+        let parameters = &self.context.parameters;
+        self.opened_rows[0] = self
+            .witness
+            .combine_leaf_rows(self.transcript.challenges.get_last_query());
+        let (link_tests, rows) = (self.expand_link_tests(), self.opened_rows.clone());
         self.proof.evaluations =
-            [0, 1].map(|index| evaluations[index] + self.auxiliary[layout.evaluation_pads[index]]);
+            prove_columns(parameters, &mut self.create_sender(), &link_tests, rows);
+        let pads = &self.auxiliary[AuxiliaryLayout::new(parameters).evaluation_pads];
+        add_elements(&mut self.proof.evaluations, pads);
     }
 
     fn announce(&mut self) {
@@ -306,23 +342,19 @@ impl<'a> Prover<'a> {
             - relation.evaluate(&self.auxiliary, Scalar::ONE)
             - constant_term;
 
-        let blinding_term = sum_multiples(std::iter::once((
-            &*self.opening_mask_blinder,
-            &Generators::get(parameters).blinding,
-        )));
-        let opening_mask = commit_columns(parameters, parameters.column_count, |column| {
-            (self.opening_mask[column], column)
-        });
+        let opening_mask_blinder = &self.proof_blinders[parameters.get_proof_row_count()];
         self.proof.announcement = Announcement {
-            auxiliary_mask: self.commit_auxiliary(&self.auxiliary_mask),
-            opening_mask: (opening_mask + blinding_term).compress().0,
+            auxiliary_mask: self.commit_with_last_blinder(&self.auxiliary_mask),
+            opening_mask: self.commit_vector(&self.opening_mask, opening_mask_blinder),
             linear_term: linear_term + self.auxiliary[layout.relation_pad],
             constant_term: constant_term + self.auxiliary_mask[layout.relation_pad],
             evaluation_mask: compute_inner_product(
                 &self.opening_mask,
                 &build_equality_table(column_point),
-            ) + layout
-                .combine_evaluation_pads(&self.auxiliary_mask, challenges.delta),
+            ) + combine_evaluations(
+                &self.auxiliary_mask[layout.evaluation_pads],
+                challenges.delta,
+            ),
         };
     }
 
@@ -343,13 +375,21 @@ impl<'a> Prover<'a> {
             .auxiliary
             .pop()
             .expect("the vector ends with its blinder");
-        let [bits, update] = &self.folded_rows;
-        self.opening = (0..parameters.column_count)
-            .map(|column| {
-                sigma * (bits[column] + delta * update[column]) + self.opening_mask[column]
-            })
+        let compute_response = |(column, mask): (usize, &Scalar)| {
+            let values = self
+                .opened_rows
+                .each_ref()
+                .map(|row| row.get(column).copied().unwrap_or_default());
+            (sigma * combine_evaluations(&values, delta) + mask).into_bigint()
+        };
+        self.proof.opening = self
+            .opening_mask
+            .iter()
+            .enumerate()
+            .map(compute_response)
             .collect();
-        let weights = OpeningWeights::new(parameters, &challenges.point, delta, sigma);
+        let weights =
+            OpeningWeights::new(parameters, &list_opening_challenges(parameters, challenges));
         let nonce = &self.proof.header.nonce;
         response.opening_blinders = self.executor.map(&self.seeds, |seed| {
             weights.compute_blinder(parameters, seed, nonce)

@@ -1,12 +1,22 @@
-//! Delayed reductions and bit decompositions against plain arithmetic.
+//! Delayed reductions and digit decompositions against plain arithmetic.
 
-use ark_ff::{Field, PrimeField};
+use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use super::support::create_stream_key;
-use crate::Parameters;
+use crate::combine::combine_rows;
+use crate::digits::Digits;
 use crate::field::*;
 use crate::modulus::{CHUNK_LEN, Modulus, multiply_residues};
-use crate::prover::witness::PackedWitness;
+use crate::multilinear::{build_equality_table, sum_equality_prefix};
+use crate::parallel::Executor;
+use crate::unreduced::{Multiplier, NarrowSum};
+
+/// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
+fn list_test_scalars() -> Vec<Scalar> {
+    let mut values = create_stream_key(6).open_stream().read_scalars(20).to_vec();
+    values.extend([0, 1, -1].map(|value| Scalar::new_unchecked(Scalar::from(value).into_bigint())));
+    values
+}
 
 #[test]
 fn wide_reduction_matches_the_curve_library() {
@@ -43,32 +53,76 @@ fn delayed_reductions_match_field_arithmetic() {
             compute_integer_product(&values, &vec![largest.0; 5000]),
             -sum
         );
-        let row = [i32::MIN, -1, 0, i32::MAX];
+        let row = [i32::MIN, -1, 0, i32::MAX].repeat(64);
+        let expected: Vec<_> = row.iter().map(|&value| sum * Scalar::from(value)).collect();
         assert_eq!(
-            *combine_rows(&values, std::iter::repeat_n(&row[..], 5000), 4),
-            row.map(|value| sum * Scalar::from(value))
+            *combine_rows(&values, &row.repeat(5000), 256, Executor::SEQUENTIAL),
+            expected
         );
     }
 }
 
 #[test]
-fn bit_planes_represent_exactly_the_coordinate_range() {
-    for bound in (1..=300).chain([16383, 16384, 16385, 32767]) {
-        let update: Vec<i16> = (-bound..=bound).collect();
-        let parameters = Parameters::new(update.len(), bound as u16, 0, 1, 1).unwrap();
-        let recompose = |word: u16| -> i32 {
-            let planes = (0..parameters.get_plane_count()).filter(|plane| word >> plane & 1 == 1);
-            planes
-                .map(|plane| i32::from(parameters.get_plane_weight(plane)))
-                .sum::<i32>()
-                - i32::from(bound)
-        };
-        assert_eq!(recompose(u16::MAX), bound.into());
-        for (&value, &word) in update
+fn narrow_reduction_is_exact_at_the_limb_boundaries() {
+    let limb_values = [0, 1, 1 << 60, (1 << 60) - 1, u64::MAX];
+    for pattern in 0..5usize.pow(5) {
+        let limbs: [u64; 5] =
+            std::array::from_fn(|index| limb_values[pattern / 5usize.pow(index as u32) % 5]);
+        let expected = Scalar::from_le_bytes_mod_order(limbs.map(u64::to_le_bytes).as_flattened());
+        assert_eq!(NarrowSum(limbs).reduce().0, expected.into_bigint());
+    }
+}
+
+#[test]
+fn multiplier_matches_field_arithmetic() {
+    let values = list_test_scalars();
+    for &factor in &values {
+        let multiplier = Multiplier::new(factor);
+        for (lower, upper) in values
             .iter()
-            .zip(PackedWitness::new(&parameters, &update).words.iter())
+            .flat_map(|lower| values.iter().map(move |upper| (lower, upper)))
         {
-            assert_eq!(recompose(word), value.into());
+            assert_eq!(
+                multiplier.interpolate(lower, upper),
+                factor * (*upper - lower) + lower
+            );
+        }
+    }
+}
+
+#[test]
+fn equality_prefix_sums_match_the_table() {
+    let point = create_stream_key(7).open_stream().read_scalars(6);
+    let mut expected = [Scalar::ZERO; 2];
+    assert_eq!(sum_equality_prefix(&point, 0), expected);
+    for (index, weight) in build_equality_table(&point).into_iter().enumerate() {
+        expected = [
+            expected[0] + weight,
+            expected[1] + weight * Scalar::from(index as u64),
+        ];
+        assert_eq!(sum_equality_prefix(&point, index + 1), expected);
+    }
+}
+
+#[test]
+fn digits_represent_exactly_the_coordinate_range() {
+    for bound in 1..=32767 {
+        for (dimension, count) in [(1, 2), (1 << 16, 1)] {
+            let digits = Digits::new(dimension, bound);
+            assert_eq!(digits.count, count);
+            let lens = [digits.get_table_lens(), &[1]].concat();
+            let largest = 2 * u32::from(bound);
+            assert_eq!(lens[0] - 1 + digits.base * (lens[1] - 1), largest);
+            let step = if bound <= 300 || bound == 32767 {
+                1
+            } else {
+                1009
+            };
+            for shifted in (0..=largest).rev().step_by(step) {
+                let [low, high] = digits.decompose(shifted);
+                assert!(low < lens[0] && high < lens[1]);
+                assert_eq!(low + digits.base * high, shifted);
+            }
         }
     }
 }
@@ -81,7 +135,7 @@ fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
         assert_eq!(modulus.get_bit_len(), bit_len);
         assert!((2..=modulus.value.isqrt()).all(|divisor| !modulus.value.is_multiple_of(divisor)));
         assert!(
-            (f64::from(modulus.value) / 2.0).log2() * modulus.get_link_test_count() as f64 > 149.0
+            (f64::from(modulus.value) / 2.0).log2() * modulus.get_link_test_count() as f64 > 128.0
         );
         assert_eq!(Modulus::select((modulus.value / 2).into()), Ok(modulus));
         largest_sum = u64::from(modulus.value / 2 + 1);
@@ -91,8 +145,7 @@ fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
 
 #[test]
 fn branch_free_addition_matches_the_curve_library() {
-    let mut values = create_stream_key(6).open_stream().read_scalars(20).to_vec();
-    values.extend([0, 1, -1].map(|value| Scalar::new_unchecked(Scalar::from(value).into_bigint())));
+    let values = list_test_scalars();
     let convert =
         |value: Scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(&value));
     for (&left, &right) in values

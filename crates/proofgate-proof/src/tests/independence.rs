@@ -11,7 +11,7 @@ use crate::field::Scalar;
 use crate::generators::Generators;
 use crate::link::LinkTests;
 use crate::prover::stages::Stage;
-use crate::prover::witness::PackedWitness;
+use crate::prover::witness::Witness;
 use crate::relation::AuxiliaryLayout;
 use crate::seed::{MaskSeed, Purpose};
 use crate::stream::draw_weights;
@@ -48,11 +48,7 @@ fn assert_distinct<T: Eq + Hash>(values: impl IntoIterator<Item = T>) {
 #[test]
 fn generators_are_distinct() {
     let generators = Generators::get(&create_round().context.parameters);
-    let points = generators
-        .columns
-        .iter()
-        .chain(&generators.auxiliary)
-        .chain([&generators.blinding]);
+    let points = generators.columns.iter().chain([&generators.blinding]);
     assert_distinct(points.map(|point| point.compress().0).chain([[0; 32]]));
 }
 
@@ -72,7 +68,7 @@ fn challenges_pads_and_masks_are_distinct() {
     let context = create_round().context;
     let parameters = &context.parameters;
     let layout = AuxiliaryLayout::new(parameters);
-    let witness = PackedWitness::new(parameters, &[0; DIMENSION]);
+    let witness = Witness::new(parameters, &[0; DIMENSION]);
     let (mut scalars, mut factors, mut pad_limbs) = (vec![Scalar::ZERO], Vec::new(), Vec::new());
     for seed in 0..2 {
         prove_altered(
@@ -87,17 +83,23 @@ fn challenges_pads_and_masks_are_distinct() {
                 let challenges = &prover.transcript.challenges;
                 scalars.extend([
                     challenges.alpha,
+                    challenges.eta,
                     challenges.gamma,
                     challenges.delta,
                     challenges.sigma,
                 ]);
-                scalars
-                    .extend([&challenges.tau[..], &challenges.point, &challenges.betas].concat());
+                scalars.extend(
+                    [&challenges.thetas[..], &challenges.point, &challenges.betas].concat(),
+                );
+                for query in &challenges.queries[1..] {
+                    scalars.extend(query.point.iter().chain([&query.lambda]));
+                }
                 scalars.extend(
                     [
                         &prover.auxiliary[layout.slack_bits.end..],
                         &prover.auxiliary_mask,
                         &prover.opening_mask,
+                        &prover.opened_rows[2],
                     ]
                     .concat(),
                 );

@@ -79,7 +79,7 @@ fn wrong_lengths_and_versions_are_malformed() {
 fn scalar_plus_the_group_order_is_malformed() {
     let (round, update) = create_submission();
     // From the end: three tags, the opening, then the opening blinders.
-    for index_from_end in [3, 3 + round.context.parameters.get_opening_len()] {
+    for index_from_end in [3, 3 + round.context.parameters.column_count] {
         let mut altered = update.clone();
         let bytes = altered
             .proof
@@ -116,32 +116,48 @@ fn every_message_changes_the_next_challenge() {
         replay(&|commitment, _| commitment.encapsulations[2][0] ^= 1),
         replay(&|commitment, _| commitment.masked_update_digest[0] ^= 1),
         replay(&|_, proof| proof.header.nonce[0] ^= 1),
-        replay(&|_, proof| proof.header.planes[3][0] ^= 1),
+        replay(&|_, proof| proof.header.rows[1][0] ^= 1),
         replay(&|_, proof| proof.header.auxiliary[0] ^= 1),
     ] {
-        assert_ne!(altered.link_seed, original.link_seed);
+        assert!(altered.link_seed != original.link_seed && altered.thetas != original.thetas);
     }
     assert_ne!(
-        replay(&|_, proof| proof.link.update_projections[4] += one).tau,
-        original.tau
+        replay(&|_, proof| proof.link.update_projections[4] += one).alpha,
+        original.alpha
     );
     assert_ne!(
-        replay(&|_, proof| proof.link.mask_projections[2][4] ^= 1).tau,
-        original.tau
+        replay(&|_, proof| proof.link.mask_projections[2][4] ^= 1).alpha,
+        original.alpha
     );
-    for index in 0..3 * proof.rounds.len() {
-        let altered = replay(&|_, proof| proof.rounds[index / 3][index % 3] += one);
-        assert_ne!(altered.point[index / 3], original.point[index / 3]);
-        let precedes_alpha = parameters.get_plane_rounds().contains(&(index / 3));
+    for index in 0..2 * proof.rounds.len() {
+        let altered = replay(&|_, proof| proof.rounds[index / 2][index % 2] += one);
+        assert_ne!(altered.point[index / 2], original.point[index / 2]);
         assert_eq!(
-            [
-                altered.alpha != original.alpha,
-                altered.betas != original.betas
-            ],
-            [precedes_alpha; 2]
+            altered.eta != original.eta,
+            parameters.get_row_rounds().contains(&(index / 2))
         );
     }
-    for index in 0..2 {
+    let list_layer_challenges = |challenges: &Challenges| -> Vec<Scalar> {
+        challenges.queries[1..]
+            .iter()
+            .flat_map(|query| query.point[1..].to_vec())
+            .collect()
+    };
+    for index in 0..2 * proof.layer_rounds.len() {
+        let altered = replay(&|_, proof| proof.layer_rounds[index / 2][index % 2] += one);
+        assert_ne!(
+            list_layer_challenges(&altered)[index / 2],
+            list_layer_challenges(&original)[index / 2]
+        );
+    }
+    for index in 0..4 * proof.children.len() {
+        let altered = replay(&|_, proof| proof.children[index / 4][index % 4] += one);
+        let [query, original_query] =
+            [&altered, &original].map(|challenges| &challenges.queries[index / 4 + 1]);
+        assert!(query.point[0] != original_query.point[0] && query.lambda != original_query.lambda);
+        assert_ne!(altered.eta, original.eta);
+    }
+    for index in 0..3 {
         let altered = replay(&|_, proof| proof.evaluations[index] += one);
         assert!(altered.gamma != original.gamma && altered.delta != original.delta);
     }
@@ -222,14 +238,24 @@ fn parameters_are_checked_at_their_limits() {
 }
 
 #[test]
-fn largest_layouts_fit_the_generators_and_the_integer_sums() {
-    for bound in (0..15).map(|bit| 1 << bit) {
-        let parameters = Parameters::new(1 << 23, bound, 0, 1, 3).unwrap();
-        assert!(
-            relation::AuxiliaryLayout::new(&parameters).len
-                <= generators::AUXILIARY_GENERATOR_COUNT
-        );
-        assert!(parameters.column_count < 1 << 17);
+fn every_layout_fits_the_generators_and_the_integer_sums() {
+    let dimensions =
+        (0..=23).flat_map(|bit| (0..32).map(move |step| (1usize << bit) + (step << bit) / 32));
+    for dimension in dimensions
+        .flat_map(|dimension| [dimension - 1, dimension])
+        .filter(|dimension| (1..=1 << 23).contains(dimension))
+    {
+        for bound in (0..15).flat_map(|bit| [1 << bit, (2 << bit) - 1]) {
+            let parameters = Parameters::new(dimension, bound, i64::MAX as u64, 1, 3).unwrap();
+            let auxiliary_len = relation::AuxiliaryLayout::new(&parameters).len;
+            assert!(
+                auxiliary_len.max(2 * parameters.get_layer_round_count())
+                    <= parameters.column_count
+            );
+            assert!(
+                parameters.column_count < 1 << 17 && parameters.get_leaf_row_count() <= 1 << 15
+            );
+        }
     }
 }
 

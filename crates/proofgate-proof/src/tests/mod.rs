@@ -1,11 +1,10 @@
 //! The tests of the crate. Dishonest provers need its private items.
 
 mod arithmetic;
-mod dense;
 mod encapsulation;
-mod folds;
 mod independence;
 mod inputs;
+mod lookup;
 mod round_trip;
 mod soundness;
 mod sums;

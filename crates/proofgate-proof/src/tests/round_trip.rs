@@ -163,7 +163,7 @@ fn benchmark_reports_the_sizes_of_its_parameters() {
     let report = bench::run(300, 127, 1).unwrap();
     assert_eq!(
         report.proof_bytes,
-        Parameters::new(300, 127, 0, 3000, 3)
+        Parameters::new(300, 127, 300 * 127 * 127, 3000, 3)
             .unwrap()
             .get_proof_len()
     );

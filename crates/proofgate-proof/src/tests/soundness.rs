@@ -2,16 +2,17 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use super::dense::DenseWitness;
-use super::support::{Outcome, Round, create_input, create_stream_key};
+use super::support::{Outcome, Round, create_input, create_stream_key, run_after};
 use crate::VerifyError::*;
 use crate::dishonest::*;
 use crate::field::{Scalar, encode_scalar};
 use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::link::{LinkTests, RESPONSE_BITS};
 
+use crate::opening::{OpeningWeights, list_opening_challenges};
 use crate::prover::stages::{Prover, Stage};
-use crate::relation::{AuxiliaryLayout, OpeningWeights, Relation};
+use crate::prover::witness::Witness;
+use crate::relation::{AuxiliaryLayout, Relation};
 use crate::seed::MaskSeed;
 use crate::*;
 
@@ -28,38 +29,32 @@ fn create_round() -> Round {
     round
 }
 
-/// Returns the all-ones update with `changes`, which may reach the first index of the tail.
+/// Returns the all-ones update with `changes`.
 fn create_update(changes: &[(usize, i32)]) -> Vec<i32> {
     let mut update = vec![1; DIMENSION];
-    update.push(0);
     changes
         .iter()
         .for_each(|&(index, value)| update[index] = value);
     update
 }
 
-fn prove_dense(
+fn prove_changed(
     bank: u32,
     seed: u8,
     changes: &[(usize, i32)],
     alter: impl FnMut(Stage, &mut Prover),
 ) -> ProvenUpdate {
     let context = create_round().context;
-    let witness = DenseWitness::new(&context.parameters, &create_update(changes));
+    let update: Vec<_> = create_update(changes)
+        .iter()
+        .map(|&value| value as i16)
+        .collect();
+    let witness = Witness::new(&context.parameters, &update);
     prove_altered(&context, bank, &witness, create_stream_key(seed), alter)
 }
 
 fn check_altered(changes: &[(usize, i32)], alter: impl FnMut(Stage, &mut Prover)) -> Outcome {
-    create_round().check(BANK, &prove_dense(BANK, 0, changes, alter))
-}
-
-/// Returns an alteration that runs `alter` after `target` only.
-fn run_after(target: Stage, mut alter: impl FnMut(&mut Prover)) -> impl FnMut(Stage, &mut Prover) {
-    move |stage, prover| {
-        if stage == target {
-            alter(prover);
-        }
-    }
+    create_round().check(BANK, &prove_changed(BANK, 0, changes, alter))
 }
 
 fn get_layout() -> AuxiliaryLayout {
@@ -78,12 +73,6 @@ fn evaluate_relation(prover: &Prover) -> Scalar {
     .evaluate(&prover.auxiliary, Scalar::ONE)
 }
 
-fn clear_slack(stage: Stage, prover: &mut Prover) {
-    if stage == Stage::SampleAuxiliary {
-        prover.auxiliary[get_layout().slack_bits].fill(Scalar::ZERO);
-    }
-}
-
 #[test]
 fn updates_at_both_bounds_are_accepted() {
     let changes = [(0, BOUND), (DIMENSION - 1, -BOUND), (5, 2), (6, 0), (7, 0)];
@@ -95,18 +84,6 @@ fn updates_at_both_bounds_are_accepted() {
         NORM_BOUND as i32
     );
     assert_eq!(check_altered(&changes, |_, _| {}), Outcome::Accepted);
-}
-
-#[test]
-fn digit_that_is_not_a_bit_is_rejected() {
-    for index in [0, DIMENSION / 2, DIMENSION - 1] {
-        for value in [BOUND + 1, -BOUND - 1] {
-            assert_eq!(
-                check_altered(&[(index, value)], |_, _| {}),
-                Outcome::Rejected(BoundsEquation)
-            );
-        }
-    }
 }
 
 #[test]
@@ -127,7 +104,7 @@ fn squared_norm_one_over_the_bound_is_rejected() {
         let outcome = check_altered(
             &changes,
             run_after(Stage::SampleAuxiliary, |prover| {
-                clear_slack(Stage::SampleAuxiliary, prover);
+                prover.auxiliary[get_layout().slack_bits].fill(Scalar::ZERO);
                 prover.auxiliary[0] = lowest_slack_digit;
             }),
         );
@@ -154,40 +131,40 @@ fn link_response_that_is_not_the_projection_is_rejected() {
 
 #[test]
 fn evaluation_solved_to_satisfy_the_relation_is_rejected() {
-    for changes in [&[(0, BOUND + 1)][..], &OVER_NORM] {
-        for evaluation in 0..2 {
-            // The relation is quadratic in the evaluation, and has a root for every second seed.
-            let forge = |seed| {
-                let mut is_solved = false;
-                let update = prove_dense(BANK, seed, changes, |stage, prover| {
-                    if changes.len() > 1 {
-                        clear_slack(stage, prover);
-                    }
-                    if stage == Stage::RunSumcheck {
-                        let [below, center, above] = [-1, 0, 1].map(|value| {
-                            prover.proof.evaluations[evaluation] = value.into();
-                            evaluate_relation(prover)
-                        });
-                        let two = Scalar::from(2);
-                        let (linear, leading) =
-                            ((above - below) / two, (above + below) / two - center);
-                        if let Some(root) =
-                            (linear.square() - (leading * center).double().double()).sqrt()
-                        {
-                            prover.proof.evaluations[evaluation] =
-                                (root - linear) / leading.double();
-                            is_solved = true;
-                        }
-                    }
-                });
-                is_solved.then_some(update)
-            };
-            let update = (0..64).find_map(forge).unwrap();
-            assert_eq!(
-                create_round().check(BANK, &update),
-                Outcome::Rejected(EvaluationEquation)
+    for evaluation in 0..3 {
+        // The relation is linear or quadratic in an evaluation, and has a root for every second seed.
+        let forge = |seed| {
+            let mut root = None;
+            let update = prove_changed(
+                BANK,
+                seed,
+                &OVER_NORM,
+                run_after(Stage::ProveColumns, |prover| {
+                    // With valid slack bits, the relation does not depend on `gamma`.
+                    let [below, center, above] = [-1, 0, 1].map(|value| {
+                        prover.proof.evaluations[evaluation] = value.into();
+                        evaluate_relation(prover)
+                    });
+                    let two = Scalar::from(2);
+                    let (linear, leading) = ((above - below) / two, (above + below) / two - center);
+                    root = if leading == Scalar::ZERO {
+                        Some(-center / linear)
+                    } else {
+                        let discriminant = linear.square() - (leading * center).double().double();
+                        discriminant
+                            .sqrt()
+                            .map(|root| (root - linear) / leading.double())
+                    };
+                    prover.proof.evaluations[evaluation] = root.unwrap_or_default();
+                }),
             );
-        }
+            root.map(|_| update)
+        };
+        let update = (0..64).find_map(forge).unwrap();
+        assert_eq!(
+            create_round().check(BANK, &update),
+            Outcome::Rejected(EvaluationEquation)
+        );
     }
 }
 
@@ -198,7 +175,7 @@ fn auxiliary_response_patched_after_the_challenge_is_rejected() {
         prover.proof.response.auxiliary[get_layout().relation_pad] -= error;
     });
     assert_eq!(
-        check_altered(&[(0, BOUND + 1)], alter),
+        check_altered(&OVER_NORM, alter),
         Outcome::Rejected(GroupEquation)
     );
 }
@@ -223,7 +200,7 @@ fn commitment_to_another_update_is_rejected() {
         Outcome::Rejected(GroupEquation)
     );
     let alter = run_after(Stage::CommitRows, increment_row_blinder);
-    let (context, update) = (create_round().context, prove_dense(BANK, 0, &[], alter));
+    let (context, update) = (create_round().context, prove_changed(BANK, 0, &[], alter));
     assert_eq!(
         create_round().check(BANK, &update),
         Outcome::Rejected(GroupEquation)
@@ -240,13 +217,9 @@ fn private_row_blinder_fails_the_mask_claim() {
         let outcome = check_altered(&[], |stage, prover| match stage {
             Stage::CommitRows => increment_row_blinder(prover),
             Stage::Respond => {
-                let challenges = &prover.transcript.challenges;
-                let weights = OpeningWeights::new(
-                    &prover.context.parameters,
-                    &challenges.point,
-                    challenges.delta,
-                    challenges.sigma,
-                );
+                let parameters = &prover.context.parameters;
+                let challenges = list_opening_challenges(parameters, &prover.transcript.challenges);
+                let weights = OpeningWeights::new(parameters, &challenges);
                 prover.proof.response.opening_blinders[subset] += weights.rows[0];
             }
             _ => {}
@@ -292,10 +265,20 @@ fn masked_update_of_another_update_fails_the_link() {
         });
         assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkEquation));
     }
-    assert_eq!(
-        check_altered(&[(DIMENSION, 1)], |_, _| {}),
-        Outcome::Rejected(LinkEquation)
+}
+
+#[test]
+fn nonzero_tail_fails_the_link() {
+    let round = create_round();
+    let witness = Witness::new(&round.context.parameters, &[1; DIMENSION + 1]);
+    let update = prove_altered(
+        &round.context,
+        BANK,
+        &witness,
+        create_stream_key(0),
+        |_, _| {},
     );
+    assert_eq!(round.check(BANK, &update), Outcome::Rejected(LinkEquation));
 }
 
 #[test]
@@ -375,7 +358,7 @@ fn invalid_points_are_rejected() {
             prover.commitment.rows[1] = [255; 32]
         }),
         (Stage::CommitRows, |prover| {
-            prover.proof.header.planes[1][0] |= 1
+            prover.proof.header.rows[0][0] |= 1
         }),
         (Stage::CommitAuxiliary, |prover| {
             prover.proof.header.auxiliary[31] |= 128
@@ -398,7 +381,7 @@ fn invalid_points_are_rejected() {
 #[test]
 fn errors_that_cancel_under_equal_batch_weights_are_rejected() {
     let prove_with_errors = |bank, [auxiliary_error, opening_error]: [i32; 2]| {
-        prove_dense(
+        prove_changed(
             bank,
             0,
             &[],
@@ -455,7 +438,7 @@ fn altered_claim_with_correct_values_fails_on_its_tag() {
     let round = create_round();
     let parameters = &round.context.parameters;
     let claim = round
-        .verify(BANK, &prove_dense(BANK, 0, &[], |_, _| {}))
+        .verify(BANK, &prove_changed(BANK, 0, &[], |_, _| {}))
         .unwrap()
         .remove(0);
     let seed = MaskSeed::decapsulate(
@@ -468,8 +451,8 @@ fn altered_claim_with_correct_values_fails_on_its_tag() {
     .unwrap();
     let mask_projections = LinkTests::new(parameters, &[1; 32]).project_mask(&seed, &claim.nonce);
     let point = vec![Scalar::ONE; claim.challenges.len()];
-    let blinder = OpeningWeights::new(parameters, &point, Scalar::ONE, Scalar::ONE)
-        .compute_blinder(parameters, &seed, &claim.nonce);
+    let blinder =
+        OpeningWeights::new(parameters, &point).compute_blinder(parameters, &seed, &claim.nonce);
     for mut altered in [
         MaskClaim {
             link_seed: [1; 32],
@@ -531,7 +514,7 @@ fn seed_of_another_bank_round_cluster_or_subset_fails_the_mask_claim() {
 
 #[test]
 fn proof_holds_for_one_statement_only() {
-    let update = prove_dense(BANK, 0, &[], |_, _| {});
+    let update = prove_changed(BANK, 0, &[], |_, _| {});
     let alterations: [fn(&mut RoundContext, &mut u32); 8] = [
         |_, bank| *bank += 1,
         |context, _| context.cluster_id[31] ^= 1,

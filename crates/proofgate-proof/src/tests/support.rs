@@ -3,6 +3,7 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::prover::stages::{Prover, Stage};
 use crate::stream::StreamKey;
 use crate::*;
 
@@ -151,4 +152,16 @@ pub fn generate_update(rng: &mut StdRng, dimension: usize, bound: i16) -> Vec<i1
 
 pub fn create_stream_key(seed: u8) -> StreamKey {
     StreamKey([seed; 32].into())
+}
+
+/// Returns an alteration that runs `alter` after `target` only.
+pub fn run_after(
+    target: Stage,
+    mut alter: impl FnMut(&mut Prover),
+) -> impl FnMut(Stage, &mut Prover) {
+    move |stage, prover| {
+        if stage == target {
+            alter(prover);
+        }
+    }
 }

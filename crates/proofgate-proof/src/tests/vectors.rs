@@ -3,7 +3,7 @@
 use super::support::{Outcome, Round, create_stream_key};
 use crate::dishonest::prove_altered;
 use crate::modulus::Modulus;
-use crate::prover::witness::PackedWitness;
+use crate::prover::witness::Witness;
 use crate::*;
 
 fn hash_prefix(bytes: &[u8]) -> String {
@@ -28,7 +28,7 @@ fn submissions_and_sums_match_their_frozen_hashes() {
         let update = prove_altered(
             &round.context,
             0,
-            &PackedWitness::new(&parameters, &values),
+            &Witness::new(&parameters, &values),
             create_stream_key(6),
             |_, _| {},
         );
@@ -49,11 +49,11 @@ fn submissions_and_sums_match_their_frozen_hashes() {
         );
     }
     let expected = [
-        "932864b2b564e92e f3b8a4212f19b6fc 4bcc03cb731dd10b 8f89af8abd0ec18d",
-        "2cf08a56cb079c47 e08a6866301d713f ea376e90f5cb2366 6758aa8a75158d20",
-        "70994246a0f77b2a 98833487e5c55c21 311384630a56684d 15cbf90742679ff3",
-        "e7a4b7bdbdb1e2cb ba8db7faa8bb857e 546d51b070ed97cf 3c3a868a9cf31a7f",
-        "42e47d8a501327c9 a854ec83056bea52 f2f6a66ed66a388d e1d60482a74c9f39",
+        "932864b2b564e92e 545b5be2640c1552 bf2b192d36a12834 8f89af8abd0ec18d",
+        "2c055376f529cf73 93e3ba2105316f04 c121a2479d3a4c96 6bdd9abc8dd6315a",
+        "a52d6cd7c4569e1f aef47db38e73e3db 0e5cc416025f32e1 581833dfed021242",
+        "029d5a160c67a991 abfe47efc3da487d f3be0859accfc4ec c1d369ede2b956e9",
+        "702c8ba3f6393719 2b178325c3ce4db0 b5c10432e5c020e5 df79dc4dcdd0994c",
     ];
     assert_eq!(hashes, expected);
 }

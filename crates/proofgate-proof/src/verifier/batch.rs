@@ -1,28 +1,31 @@
 //! The group equations of many proofs, checked as one multiscalar multiplication.
 
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::{AdditiveGroup, BigInt, PrimeField};
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::IsIdentity;
 
 use crate::error::VerifyError;
-use crate::field::{Integer, Scalar, WideSum};
+use crate::field::{Integer, Scalar};
 use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::messages::{Commitment, Proof};
+use crate::opening::{OpeningWeights, list_opening_challenges};
 use crate::parameters::Parameters;
-use crate::relation::{AuxiliaryLayout, OpeningWeights, build_generator_weights};
 use crate::stream::draw_weights;
+use crate::sums::add_elements;
 use crate::transcript::Challenges;
+use crate::unreduced::WideSum;
 
 /// A random combination of the two group equations of one proof, as terms that sum to the identity.
 pub struct GroupEquation {
     /// The points of this proof, and their coefficients.
     points: Vec<RistrettoPoint>,
     point_coefficients: Vec<Scalar>,
-    /// The coefficients of the column generators are the outer product of these two vectors.
+    /// The coefficients of the column generators are `opening_weight * opening + auxiliary`.
     opening: Vec<Integer>,
-    generator_weights: Vec<Scalar>,
-    /// The coefficients of the blinding generator, the column sum and the auxiliary generators.
-    generator_coefficients: Vec<Scalar>,
+    opening_weight: BigInt<2>,
+    auxiliary: Vec<Scalar>,
+    /// The coefficient of the blinding generator.
+    blinder: Scalar,
 }
 
 impl GroupEquation {
@@ -37,44 +40,29 @@ impl GroupEquation {
             header,
             announcement,
             response,
-            folds,
             opening,
             ..
         } = proof;
         let batch_weights = draw_weights(2);
-        let (auxiliary_weight, folded_weight) = (batch_weights[0], batch_weights[1]);
-        // A fold with challenge `e` turns the commitment `Z` to the opening into `e Z + L_0 + e^2 L_1`.
-        let mut opening_weight = folded_weight;
-        let mut fold_terms = Vec::new();
-        for (fold, challenge) in folds.iter().zip(&challenges.folds).rev() {
-            fold_terms.extend(
-                fold.cross_terms
-                    .iter()
-                    .zip([-opening_weight, -opening_weight * challenge.square()]),
-            );
-            opening_weight *= challenge;
-        }
-        let scale = -opening_weight * challenges.sigma;
-        let weights = OpeningWeights::new(parameters, &challenges.point, challenges.delta, scale);
+        let (auxiliary_weight, opening_weight) = (batch_weights[0], batch_weights[1]);
+        let weights =
+            OpeningWeights::new(parameters, &list_opening_challenges(parameters, challenges));
         let single_terms = [
             (&header.auxiliary, -auxiliary_weight * challenges.sigma),
             (&announcement.auxiliary_mask, -auxiliary_weight),
             (&announcement.opening_mask, -opening_weight),
         ];
-        let terms = commitment
-            .rows
-            .iter()
-            .zip(weights.rows)
-            .chain(header.planes.iter().zip(weights.planes));
-        let (encodings, point_coefficients): (Vec<_>, _) =
-            terms.chain(single_terms).chain(fold_terms).unzip();
+        let row_terms = (commitment.rows.iter().zip(weights.rows))
+            .chain(header.rows.iter().zip(weights.proof_rows))
+            .map(|(row, weight)| (row, -opening_weight * weight));
+        let (encodings, point_coefficients): (Vec<_>, _) = row_terms.chain(single_terms).unzip();
         let blinder = auxiliary_weight * response.auxiliary_blinder
             + opening_weight * response.opening_blinders.iter().sum::<Scalar>();
         let auxiliary = response
             .auxiliary
             .iter()
             .map(|value| auxiliary_weight * value);
-
+        let [low_limb, high_limb, ..] = opening_weight.into_bigint().0;
         Ok(Self {
             points: encodings
                 .into_iter()
@@ -82,14 +70,9 @@ impl GroupEquation {
                 .collect::<Result<_, _>>()?,
             point_coefficients,
             opening,
-            generator_weights: build_generator_weights(&challenges.folds)
-                .iter()
-                .map(|weight| folded_weight * weight)
-                .collect(),
-            generator_coefficients: [blinder, weights.column_sum]
-                .into_iter()
-                .chain(auxiliary)
-                .collect(),
+            opening_weight: BigInt([low_limb, high_limb]),
+            auxiliary: auxiliary.collect(),
+            blinder,
         })
     }
 }
@@ -122,31 +105,21 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
     let generators = Generators::get(parameters);
     let mut column_sums = vec![WideSum::default(); parameters.column_count];
-    let mut coefficients = vec![Scalar::ZERO; 2 + AuxiliaryLayout::new(parameters).len];
     for equation in equations {
-        for (sums, value) in column_sums
-            .chunks_mut(equation.generator_weights.len())
-            .zip(&equation.opening)
-        {
-            for (sum, weight) in sums.iter_mut().zip(&equation.generator_weights) {
-                sum.add_product(&weight.0, value);
-            }
-        }
-        for (sum, value) in coefficients
-            .iter_mut()
-            .zip(&equation.generator_coefficients)
-        {
-            *sum += value;
+        for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {
+            sum.add_product(value, &equation.opening_weight);
         }
     }
-    let column_coefficients: Vec<_> = column_sums.iter().map(WideSum::reduce).collect();
-    let other_generators = [&generators.blinding, &generators.column_sum]
-        .into_iter()
-        .chain(&generators.auxiliary);
-    let shared_terms = column_coefficients
+    let mut coefficients: Vec<_> = column_sums.iter().map(WideSum::reduce_integer).collect();
+    let mut blinder = Scalar::ZERO;
+    for equation in equations {
+        add_elements(&mut coefficients, &equation.auxiliary);
+        blinder += equation.blinder;
+    }
+    let shared_terms = coefficients
         .iter()
         .zip(&generators.columns)
-        .chain(coefficients.iter().zip(other_generators));
+        .chain([(&blinder, &generators.blinding)]);
     let proof_terms = equations
         .iter()
         .flat_map(|equation| equation.point_coefficients.iter().zip(&equation.points));

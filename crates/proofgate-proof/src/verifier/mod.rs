@@ -13,7 +13,7 @@ use crate::messages::{Commitment, LinkMessage, Proof};
 use crate::modulus::Modulus;
 use crate::multilinear::Evaluator;
 use crate::parameters::{Parameters, RoundContext};
-use crate::relation::{AuxiliaryLayout, Relation};
+use crate::relation::{AuxiliaryLayout, Relation, combine_evaluations};
 use crate::transcript::{Challenges, Transcript};
 use batch::{GroupEquation, find_failures};
 
@@ -159,20 +159,9 @@ fn check_relation(
     {
         return Err(VerifyError::BoundsEquation);
     }
-    let mut claim = sigma * (evaluations[0] + delta * evaluations[1])
-        + announcement.evaluation_mask
-        - layout.combine_evaluation_pads(&response.auxiliary, delta);
-    let (folded_point, remaining_point) = column_point.split_at(parameters.fold_count);
-    for ((fold, coordinate), challenge) in
-        proof.folds.iter().zip(folded_point).zip(&challenges.folds)
-    {
-        let [even, odd] = fold.evaluations;
-        if even + (odd - even) * coordinate != claim {
-            return Err(VerifyError::EvaluationEquation);
-        }
-        claim = even + odd * challenge;
-    }
-    if Evaluator::new(remaining_point).evaluate(&proof.opening, compute_integer_product) != claim {
+    let claim = sigma * combine_evaluations(evaluations, delta) + announcement.evaluation_mask
+        - combine_evaluations(&response.auxiliary[layout.evaluation_pads], delta);
+    if Evaluator::new(column_point).evaluate(&proof.opening, compute_integer_product) != claim {
         return Err(VerifyError::EvaluationEquation);
     }
     Ok(())

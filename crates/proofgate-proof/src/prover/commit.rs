@@ -1,16 +1,15 @@
-//! Commitments to the bit planes, which take most of the prover's time.
+//! Commitments to the rows of the leaf matrix, which take half of the prover's time.
 //!
 //! They consist of point additions only. This module alone uses `crrl`, whose ristretto255
 //! addition is 1.7 times as fast as the one that `curve25519-dalek` exposes.
 
 use std::iter::successors;
-use std::ops::Range;
 use std::sync::LazyLock;
 
 use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
-use super::witness::PackedWitness;
+use super::witness::Witness;
 use crate::field::{Scalar, encode_scalar};
 use crate::generators::{BLINDING_LABEL, COLUMN_LABEL, Cache, derive_generator_bytes};
 use crate::messages::PointBytes;
@@ -74,59 +73,76 @@ pub fn prepare_tables(parameters: &Parameters) {
     LazyLock::force(&BLINDING_TABLES);
 }
 
-/// Returns the row commitments and the commitments to the planes from 1 on.
-pub fn commit(
-    witness: &PackedWitness,
-    [row_blinders, plane_blinders]: [&[Scalar]; 2],
+/// One bit of every value of one row of the leaf matrix.
+#[derive(Clone, Copy)]
+struct BitVector {
+    row: usize,
+    bit: u32,
+}
+
+/// Returns the commitments `C_r`, and the commitments `A_r` to rows of the leaf matrix.
+pub fn commit_rows(
+    witness: &Witness,
+    [row_blinders, proof_blinders]: [&[Scalar]; 2],
 ) -> [Vec<PointBytes>; 2] {
-    let PackedWitness {
+    let Witness {
         parameters,
         executor,
         ..
     } = *witness;
     let generators = HalfGenerators::get(parameters);
-    let plane_count = parameters.get_plane_count();
-    // Bit vector `row * plane_count + plane` is one plane of one row.
-    let vector_count = parameters.get_row_count() * plane_count;
+    let sums = sum_leaf_rows(witness, generators);
+    let (low_sums, proof_sums) = sums.split_at(parameters.get_row_count());
+    let offset = generators.sum * (2 * u64::from(parameters.get_coordinate_bound()));
+    let rows = executor.map(
+        low_sums.iter().zip(row_blinders).enumerate(),
+        |(row, (low, blinder))| {
+            let mut sum = low.0 - offset;
+            if parameters.digits.count == 2 {
+                sum += proof_sums[row].0 * u64::from(parameters.digits.base);
+            }
+            blind_point(sum, blinder)
+        },
+    );
+    let proof_rows = executor.map(proof_sums.iter().zip(proof_blinders), |(sum, blinder)| {
+        blind_point(sum.0, blinder)
+    });
+    [rows, proof_rows]
+}
+
+/// Returns `<row, G>` for every row of the leaf matrix.
+fn sum_leaf_rows(witness: &Witness, generators: &HalfGenerators) -> Zeroizing<Vec<SecretPoint>> {
+    let parameters = witness.parameters;
+    let list_vectors = |row: usize| {
+        let table_len = parameters
+            .digits
+            .get_table_lens()
+            .get(row / parameters.get_row_count());
+        let largest_multiplicity = (parameters.get_row_count() * parameters.column_count) as u32;
+        let maximum = table_len.map_or(largest_multiplicity, |len| len - 1);
+        (0..u32::BITS - maximum.leading_zeros()).map(move |bit| BitVector { row, bit })
+    };
+    let vectors: Vec<_> = (0..parameters.get_leaf_row_count())
+        .flat_map(list_vectors)
+        .collect();
     let count_additions = |group_len: &usize| {
-        vector_count.div_ceil(*group_len) * (parameters.column_count + (1 << group_len))
+        vectors.len().div_ceil(*group_len) * (parameters.column_count + (1 << group_len))
     };
     let group_len = (1..16)
         .min_by_key(count_additions)
         .expect("the range is not empty");
-    let groups = executor.map((0..vector_count).step_by(group_len), |start| {
-        sum_bit_vectors(
-            witness,
-            generators,
-            start..vector_count.min(start + group_len),
-        )
+    let groups = witness.executor.map(vectors.chunks(group_len), |group| {
+        sum_bit_vectors(witness, generators, group)
     });
-    let sums: Vec<_> = groups
-        .iter()
-        .flat_map(|group| group.iter().map(|sum| &sum.0))
-        .collect();
-
-    let offset = generators.sum * (2 * u64::from(parameters.get_coordinate_bound()));
-    let rows = executor.map(
-        sums.chunks(plane_count).zip(row_blinders),
-        |(planes, blinder)| {
-            let (&top, lower) = planes.split_last().expect("there are at least two planes");
-            let lower_sum = lower
-                .iter()
-                .rfold(Point::NEUTRAL, |sum, &plane| sum.double() + plane);
-            blind_point(
-                lower_sum + top * u64::from(parameters.get_plane_weight(lower.len())) - offset,
-                blinder,
-            )
-        },
-    );
-    let planes = sums.chunks(plane_count).flat_map(|planes| &planes[1..]);
-    [
-        rows,
-        executor.map(planes.zip(plane_blinders), |(&&sum, blinder)| {
-            blind_point(sum, blinder)
-        }),
-    ]
+    let mut sums = Zeroizing::new(vec![
+        SecretPoint::default();
+        parameters.get_leaf_row_count()
+    ]);
+    let terms = groups.iter().flat_map(|group| group.iter()).rev();
+    for (vector, term) in vectors.iter().rev().zip(terms) {
+        sums[vector.row].0 = sums[vector.row].0.double() + term.0;
+    }
+    sums
 }
 
 /// Returns `<b, G>` for a group of bit vectors `b`, with one addition per column.
@@ -135,9 +151,9 @@ pub fn commit(
 /// those bits is set, the generator is negated and the bits are complemented, which halves the
 /// number of buckets. The number of additions does not depend on the update.
 fn sum_bit_vectors(
-    witness: &PackedWitness,
+    witness: &Witness,
     generators: &HalfGenerators,
-    vectors: Range<usize>,
+    vectors: &[BitVector],
 ) -> Zeroizing<Vec<SecretPoint>> {
     let last_bit = vectors.len() - 1;
     let mut buckets = Zeroizing::new(vec![SecretPoint::default(); 1 << last_bit]);
@@ -167,17 +183,15 @@ fn sum_bit_vectors(
 }
 
 /// Returns, per column, the bits of at most 15 bit vectors.
-fn gather_bits(witness: &PackedWitness, vectors: Range<usize>) -> Zeroizing<Vec<u16>> {
-    let plane_count = witness.parameters.get_plane_count();
+fn gather_bits(witness: &Witness, vectors: &[BitVector]) -> Zeroizing<Vec<u16>> {
     let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count]);
-    let mut start = vectors.start;
-    while start < vectors.end {
-        let (row, plane) = (start / plane_count, start % plane_count);
-        let bit_count = (plane_count - plane).min(vectors.end - start);
-        for (bits, word) in columns.iter_mut().zip(witness.get_word_row(row)) {
-            *bits |= (word >> plane & ((1 << bit_count) - 1)) << (start - vectors.start);
+    let mut offset = 0;
+    for run in vectors.chunk_by(|left, right| left.row == right.row) {
+        let BitVector { row, bit } = run[0];
+        for (bits, value) in columns.iter_mut().zip(witness.get_leaf_row(row)) {
+            *bits |= ((value >> bit & ((1 << run.len()) - 1)) << offset) as u16;
         }
-        start += bit_count;
+        offset += run.len();
     }
     columns
 }

@@ -1,0 +1,168 @@
+//! Sums of products of scalars that are reduced only once.
+
+use std::array;
+
+use ark_ff::{BigInt, BigInteger, MontConfig, PrimeField};
+
+use crate::field::{Integer, Scalar, ScalarConfig};
+
+/// The modulus is `2^252` plus its two low limbs.
+const MODULUS: [u64; 4] = Scalar::MODULUS.0;
+const TOP_LIMB_BITS: u32 = 60;
+
+/// The radix `2^256` of the Montgomery form, and its square.
+const RADIX: Scalar = Scalar::new(ScalarConfig::R);
+const SQUARED_RADIX: Scalar = Scalar::new(ScalarConfig::R2);
+
+/// Adds `limbs * word` to the low limbs of `sum`, and returns the carry.
+#[inline(always)]
+fn add_word_product<const N: usize>(sum: &mut [u64], limbs: &[u64; N], word: u64) -> u64 {
+    let mut carry = 0;
+    for (limb, value) in sum.iter_mut().zip(limbs) {
+        (*limb, carry) = value.carrying_mul_add(word, *limb, carry);
+    }
+    carry
+}
+
+/// Adds two integers whose sum has `N` limbs.
+#[inline(always)]
+fn add_limbs<const N: usize>(sum: &mut [u64; N], term: [u64; N]) {
+    let mut carry = false;
+    for (limb, term) in sum.iter_mut().zip(term) {
+        (*limb, carry) = limb.carrying_add(term, carry);
+    }
+}
+
+/// Reduces any 320-bit integer: `high * 2^252` is congruent to `-high * (modulus - 2^252)`.
+#[inline(always)]
+fn reduce_limbs(limbs: [u64; 5]) -> Scalar {
+    let high = (u128::from(limbs[4]) << 64 | u128::from(limbs[3])) >> TOP_LIMB_BITS;
+    let low = [
+        limbs[0],
+        limbs[1],
+        limbs[2],
+        limbs[3] % (1 << TOP_LIMB_BITS),
+    ];
+    let excess = [MODULUS[0], MODULUS[1]];
+    let mut product = [0; 4];
+    product[2] = add_word_product(&mut product, &excess, high as u64);
+    product[3] = add_word_product(&mut product[1..], &excess, (high >> 64) as u64);
+    Scalar::new_unchecked(BigInt(low)) - Scalar::new_unchecked(BigInt(product))
+}
+
+/// Returns an integer below twice the modulus that is congruent to `left - right`.
+#[inline(always)]
+pub fn subtract_unreduced(left: &Scalar, right: &Scalar) -> Integer {
+    let mut difference = left.0;
+    difference.add_with_carry(&Scalar::MODULUS);
+    difference.sub_with_borrow(&right.0);
+    difference
+}
+
+/// An unreduced sum of products of a scalar and a word. The words sum to less than `2^67`.
+#[derive(Clone, Copy, Default)]
+pub struct NarrowSum(pub [u64; 5]);
+
+impl NarrowSum {
+    #[inline(always)]
+    pub fn new(scalar: &Scalar) -> Self {
+        Self(array::from_fn(|index| *scalar.0.0.get(index).unwrap_or(&0)))
+    }
+
+    #[inline(always)]
+    pub fn add_multiple(&mut self, scalar: &Scalar, word: u64) {
+        let carry = add_word_product(&mut self.0, &scalar.0.0, word);
+        self.0[4] += carry;
+    }
+
+    #[inline(always)]
+    pub fn reduce(&self) -> Scalar {
+        reduce_limbs(self.0)
+    }
+}
+
+/// A factor of many products. Its multiples by `2^0`, `2^64`, `2^128` and `2^192` replace the
+/// Montgomery reduction.
+pub struct Multiplier([Scalar; 4]);
+
+impl Multiplier {
+    pub fn new(factor: Scalar) -> Self {
+        Self(array::from_fn(|limb| {
+            factor * Scalar::new_unchecked(BigInt(array::from_fn(|index| u64::from(index == limb))))
+        }))
+    }
+
+    /// Returns `term + factor * value`, for a `value` in Montgomery form.
+    #[inline(always)]
+    pub fn multiply_add(&self, value: &Integer, term: &Scalar) -> Scalar {
+        let mut sum = NarrowSum::new(term);
+        for (multiple, limb) in self.0.iter().zip(value.0) {
+            sum.add_multiple(multiple, limb);
+        }
+        sum.reduce()
+    }
+
+    /// Evaluates at the factor the line with the values `lower` at 0 and `upper` at 1.
+    #[inline(always)]
+    pub fn interpolate(&self, lower: &Scalar, upper: &Scalar) -> Scalar {
+        self.multiply_add(&subtract_unreduced(upper, lower), lower)
+    }
+}
+
+/// An unreduced sum of up to 2^63 products.
+#[derive(Clone, Copy, Default)]
+pub struct WideSum(pub [u64; 9]);
+
+impl WideSum {
+    #[inline(always)]
+    pub fn from_product<const N: usize>(left: &Integer, right: &BigInt<N>) -> Self {
+        let mut product = [0; 9];
+        for (offset, word) in right.0.into_iter().enumerate() {
+            product[offset + 4] = add_word_product(&mut product[offset..], &left.0, word);
+        }
+        Self(product)
+    }
+
+    #[inline(always)]
+    pub fn add_product<const N: usize>(&mut self, left: &Integer, right: &BigInt<N>) {
+        add_limbs(&mut self.0, Self::from_product(left, right).0);
+    }
+
+    /// The Montgomery reduction. The result is below the sum divided by the radix, plus the modulus.
+    #[inline(always)]
+    fn divide_by_radix(&self) -> [u64; 5] {
+        let mut limbs = self.0;
+        let mut carry = false;
+        for offset in 0..4 {
+            let multiple = limbs[offset].wrapping_mul(ScalarConfig::INV);
+            let high = add_word_product(&mut limbs[offset..], &MODULUS, multiple);
+            (limbs[offset + 4], carry) = limbs[offset + 4].carrying_add(high, carry);
+        }
+        limbs[8] += u64::from(carry);
+        array::from_fn(|index| limbs[index + 4])
+    }
+
+    /// Reduces a sum of products of two Montgomery forms.
+    #[inline(always)]
+    pub fn reduce_montgomery_product(&self) -> Scalar {
+        reduce_limbs(self.divide_by_radix())
+    }
+
+    /// Like [`Self::reduce_montgomery_product`], but the result can exceed the modulus. The sum must
+    /// be below `2^511`.
+    #[inline(always)]
+    pub fn reduce_partially(&self) -> Integer {
+        let limbs = self.divide_by_radix();
+        BigInt(array::from_fn(|index| limbs[index]))
+    }
+
+    /// Reduces a sum in Montgomery form.
+    pub fn reduce(&self) -> Scalar {
+        self.reduce_montgomery_product() * RADIX
+    }
+
+    /// Reduces a sum that is not in Montgomery form.
+    pub fn reduce_integer(&self) -> Scalar {
+        self.reduce_montgomery_product() * SQUARED_RADIX
+    }
+}
