@@ -17,17 +17,22 @@ mod aggregate;
 #[cfg(any(test, feature = "bench"))]
 pub mod bench;
 mod claim;
+mod combine;
+mod digits;
 #[cfg(any(test, feature = "dishonest"))]
 pub mod dishonest;
+mod encapsulation;
 mod encoding;
 mod error;
 mod field;
 mod generators;
 mod keys;
 mod link;
+mod lookup;
 mod messages;
 mod modulus;
 mod multilinear;
+mod opening;
 mod parallel;
 mod parameters;
 mod prover;
@@ -38,6 +43,7 @@ mod sums;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod unreduced;
 mod verifier;
 
 pub use aggregate::{Aggregate, audit, unmask};

@@ -2,8 +2,9 @@
 
 use zeroize::Zeroizing;
 
+use crate::encapsulation::{decapsulate_secret, encapsulate_secret};
 use crate::field::SecretScalars;
-use crate::keys::{SecretKey, encapsulate_secret};
+use crate::keys::SecretKey;
 use crate::modulus::Modulus;
 use crate::parameters::{Parameters, RoundContext};
 use crate::stream::{ResidueStream, Stream, StreamKey};
@@ -41,8 +42,7 @@ impl MaskSeed {
         encapsulation: &[u8; 32],
         key: &SecretKey,
     ) -> Option<Self> {
-        key.decapsulate_secret(encapsulation, &build_info(context, bank, subset))
-            .map(Self)
+        decapsulate_secret(key, encapsulation, &build_info(context, bank, subset)).map(Self)
     }
 
     pub fn derive_key(&self, purpose: Purpose, suffix: &[u8]) -> StreamKey {
@@ -69,14 +69,14 @@ impl MaskSeed {
             .read_scalars(parameters.get_row_count())
     }
 
-    /// The blinder shares `mu_j[A_{k,r}]` in the order of the proof, followed by `mu_j[S]`.
+    /// The blinder shares `mu_j[A_r]`, followed by `mu_j[S]`.
     pub fn derive_proof_blinders(
         &self,
         parameters: &Parameters,
         nonce: &[u8; 32],
     ) -> SecretScalars {
         let mut stream = self.derive_key(Purpose::ProofBlinders, nonce).open_stream();
-        stream.read_scalars(parameters.get_plane_commitment_count() + 1)
+        stream.read_scalars(parameters.get_proof_row_count() + 1)
     }
 
     /// The pads `kappa_j[m]`.

@@ -1,10 +1,10 @@
 //! The tests of the crate. Dishonest provers need its private items.
 
 mod arithmetic;
-mod dense;
-mod folds;
+mod encapsulation;
 mod independence;
 mod inputs;
+mod lookup;
 mod round_trip;
 mod soundness;
 mod sums;
