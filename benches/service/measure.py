@@ -16,6 +16,7 @@ import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
+from statistics import mean, median
 from typing import Any
 
 from history import RoundTimes, read_rounds
@@ -66,8 +67,12 @@ def format_round(figures: dict[str, Any], usage: dict[str, Any], times: RoundTim
 
 
 def format_stages(durations: dict[str, list[float]]) -> str:
+    """Formats each stage's median, and its mean over the slowest 1% of the receipts, in ms."""
+    totals = [sum(row) for row in zip(*durations.values(), strict=True)]
+    threshold = get_percentile(totals, 99)
+    slowest = [index for index, total in enumerate(totals) if total >= threshold]
     return "; ".join(
-        f"{stage} {get_percentile(values, 50) * 1e3:.1f} {get_percentile(values, 99) * 1e3:.1f}"
+        f"{stage} {median(values) * 1e3:.1f} {mean(values[index] for index in slowest) * 1e3:.1f}"
         for stage, values in durations.items()
     )
 
@@ -77,7 +82,7 @@ def main() -> int:
     parser.add_argument("workloads", type=Path, nargs="+")
     parser.add_argument("--binary", type=Path, default=Path("target/release/proofgate"))
     parser.add_argument("--verifier-cores", type=int, help="the cores that only verifiers use")
-    parser.add_argument("--stages", action="store_true", help="print each stage's p50 and p99")
+    parser.add_argument("--stages", action="store_true", help="divide the latency into stages")
     arguments = parser.parse_args()
     if arguments.stages:
         os.environ.update(TRACE_ENVIRONMENT)

@@ -9,9 +9,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use proofgate_core::CoordinatorId;
-use proofgate_transport::{Code, Endpoint, Status, split_into_chunks};
+use proofgate_transport::{Code, Endpoint, Status};
 use tokio::time::{sleep, sleep_until};
 
 use crate::{Error, Session, observation::Request};
@@ -208,7 +211,7 @@ impl Session {
         let result = match attached_bytes {
             None => client.call(endpoint, request.clone(), timeout).await,
             Some(bytes) => {
-                let chunks = split_into_chunks(bytes.clone());
+                let chunks = stream::iter([bytes.clone()]);
                 Box::pin(client.upload(endpoint, request.clone(), chunks, timeout)).await
             }
         };

@@ -21,9 +21,13 @@ pub enum DecodeError {
     },
 }
 
+/// Holds a header without a reallocation.
+const INITIAL_CAPACITY: usize = 256;
+
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every sequence in a proofgate type has a known length")
+    postcard::to_extend(value, Vec::with_capacity(INITIAL_CAPACITY))
+        .expect("every sequence in a proofgate type has a known length")
 }
 
 /// Decodes a value that occupies all of `bytes`.

@@ -94,8 +94,8 @@ pub struct Submit {
     pub min_log_index: u64,
     /// The longest to wait before answering [`Progress::Pending`].
     pub wait_ms: u32,
-    /// Whether the body follows in chunks, which saves an [`Upload`] and a log entry. A coordinator
-    /// may ignore them, and the header never waits long for them.
+    /// Whether the body follows as one chunk, which saves an [`Upload`] and a log entry. A coordinator
+    /// may ignore it, and the header never waits long for it.
     pub is_body_attached: bool,
 }
 

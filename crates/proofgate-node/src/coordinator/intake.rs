@@ -109,7 +109,7 @@ pub(super) async fn handle_submit(
         && find_attempt(&coordinator.applied.read(), round, id).is_some();
     if !is_known {
         match coordinator.log_header(&peer, submit, id, chunks).await? {
-            Ok(Some(attachment)) => attachment.finish(&coordinator).await,
+            Ok(Some(attachment)) => attachment.wait_until_received().await,
             Ok(None) => {}
             Err(refusal) => {
                 coordinator.node.monitor.metrics.record_refusal(&refusal);
@@ -201,7 +201,7 @@ impl Coordinator {
             commitment,
         }];
         let mut attachment = is_body_attached
-            .then(|| Attachment::start(self, &header, id, chunks))
+            .then(|| self.start_attachment(&header, id, chunks))
             .flatten();
         if let Some(attachment) = &mut attachment {
             commands.extend(attachment.wait_for_early_report().await);
@@ -242,7 +242,12 @@ impl Coordinator {
     async fn wait_for_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
         loop {
             let changed = self.applied.watch_bank(id.bank);
-            let progress = self.get_progress(round, id)?;
+            // In this order, a body that has left memory is found in the log.
+            let is_attached = self.attached_bodies.contains(id.bank);
+            let progress = match self.get_progress(round, id)? {
+                Progress::NeedsBody(_) if is_attached => Progress::Pending,
+                progress => progress,
+            };
             if matches!(progress, Progress::NeedsBody(_))
                 && self.applied.inspect_round(round, has_small_bodies) == Some(true)
             {

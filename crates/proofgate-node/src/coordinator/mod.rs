@@ -27,8 +27,8 @@ use proofgate_transport::{Endpoint, Router};
 use tokio::sync::watch;
 
 use self::{
-    blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader, mask_sums::MaskSums,
-    upload_grants::UploadGrants,
+    attachment::AttachedBodies, blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader,
+    mask_sums::MaskSums, upload_grants::UploadGrants,
 };
 use crate::{
     NodeConfig,
@@ -80,6 +80,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         keys,
         intake: Intake::default(),
+        attached_bodies: AttachedBodies::default(),
         upload_grants: UploadGrants::default(),
         mask_sums: MaskSums::default(),
         attestation: watch::Sender::new(None),
@@ -148,6 +149,7 @@ struct Coordinator {
     blobs: Arc<BlobStore>,
     keys: KeyRing,
     intake: Intake,
+    attached_bodies: AttachedBodies,
     upload_grants: UploadGrants,
     mask_sums: MaskSums,
     /// The latest round that this coordinator has audited and stored, with its result.

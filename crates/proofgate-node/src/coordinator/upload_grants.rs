@@ -5,7 +5,6 @@
 
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::BankId;
 use tokio::{
@@ -45,18 +44,16 @@ impl UploadGrants {
     /// Waits, in order of arrival, until `bank` has a grant. A bank has one at most.
     pub async fn acquire_grant(&self, bank: BankId) {
         if !self.grants.lock().contains_key(&bank) {
-            let permit = self.permits.clone().acquire_owned().await;
-            let grant = (
-                Instant::now(),
-                permit.expect("the semaphore is never closed"),
-            );
+            let permit = self.acquire_permit().await;
+            let grant = (Instant::now(), permit);
             self.grants.lock().entry(bank).or_insert(grant);
         }
     }
 
-    /// Returns whether `bank` has a grant, which it gets only if no other bank is waiting.
-    pub fn try_acquire_grant(&self, bank: BankId) -> bool {
-        self.acquire_grant(bank).now_or_never().is_some()
+    /// Waits in the same queue, for a body that is in memory already. The permit does not expire.
+    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        let permit = self.permits.clone().acquire_owned().await;
+        permit.expect("the semaphore is never closed")
     }
 
     pub fn release_grant(&self, bank: BankId) {
@@ -95,12 +92,17 @@ impl Coordinator {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
     fn grants_are_limited_and_each_bank_has_one() {
         let grants = UploadGrants::default();
-        let try_acquire = |id: usize| grants.try_acquire_grant(BankId(id as u32));
+        let try_acquire = |id: usize| {
+            let grant = grants.acquire_grant(BankId(id as u32));
+            grant.now_or_never().is_some()
+        };
         assert!((0..2 * GRANT_COUNT).all(|_| try_acquire(0)));
         grants.expire_grants(true);
         assert!(!grants.is_backlogged());

@@ -4,17 +4,14 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{
-    BankId, Body, Header, Principal, Refusal,
+    Body, Header, Principal, Refusal,
     state::{BodyReport, Holder, MAX_ATTEMPTS},
 };
 use proofgate_proto::bank::{Upload, Uploaded};
 use proofgate_transport::{ChunkReader, Peer, Status};
-use tokio::{
-    sync::{OwnedMutexGuard, oneshot},
-    time::timeout,
-};
+use tokio::{sync::oneshot, time::timeout};
 
-use super::{Ingest, budget::Reservation, store::RoundBodies};
+use super::{Ingest, store::RoundBodies};
 use crate::{
     failpoint,
     node::{run_computation, to_retry},
@@ -31,13 +28,6 @@ pub(super) struct BankUploads {
     latest: Option<oneshot::Sender<Infallible>>,
     /// Held until a body is stored, so that a bank occupies the memory of one body at most.
     slot: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// A body in memory, with the claims that are released when it is dropped.
-struct ReceivedBody {
-    bytes: Bytes,
-    _reservation: Reservation,
-    _slot: OwnedMutexGuard<()>,
 }
 
 /// A node that is cut off cannot copy or report a body, so it sends the bank to another node.
@@ -72,14 +62,32 @@ async fn receive_upload(
     if let Err(refusal) = Refusal::check_length("body", length, upload.length) {
         return Err(ingest.report_mismatch(&header, refusal).await);
     }
-    let received = ingest.receive_body(header.bank, chunks, length).await?;
+    // Replacing the bank's sender drops the previous one, which ends the previous upload.
+    let (sender, superseded) = oneshot::channel();
+    let slot = {
+        let mut uploads = ingest.bank_uploads.lock();
+        let upload = uploads.entry(header.bank).or_default();
+        upload.latest = Some(sender);
+        upload.slot.clone()
+    };
+    let receive = async {
+        (
+            slot.lock_owned().await,
+            ingest.upload_budget.receive(chunks, length).await,
+        )
+    };
+    let (slot, (body, reservation)) = tokio::select! {
+        (slot, received) = receive => (slot, received?),
+        _ = superseded => return Err(Status::aborted("a newer upload of this bank replaced this one")),
+    };
     // A received body is stored even if the bank disconnects.
     let monitored = ingest.clone();
     let store = async move {
-        let holders = match ingest.store_body(&bodies, &header, received).await? {
+        let holders = match ingest.store_body(&bodies, &header, body).await? {
             Ok(holders) => holders,
             Err(refusal) => return Err(ingest.report_mismatch(&header, refusal).await),
         };
+        drop((reservation, slot));
         let log_index = ingest
             .report_body(
                 header.round,
@@ -131,45 +139,9 @@ async fn check_body(bodies: &RoundBodies, header: &Header, body: &Bytes) -> Resu
 
 impl Ingest {
     /// Makes the body that came with `header` durable, and returns its holders for the caller to log.
-    pub async fn store_attached_body(
-        &self,
-        header: &Header,
-        chunks: ChunkReader,
-    ) -> Result<Vec<Holder>, Status> {
-        let bodies = self.open_round_for(header).await?;
-        let length = Body::get_length(&bodies.context.parameters);
-        let received = self.receive_body(header.bank, chunks, length).await?;
-        let stored = self.store_body(&bodies, header, received).await?;
-        stored.map_err(|refusal| Status::invalid_argument(refusal.to_string()))
-    }
-
-    async fn receive_body(
-        &self,
-        bank: BankId,
-        chunks: ChunkReader,
-        length: usize,
-    ) -> Result<ReceivedBody, Status> {
-        // Replacing the bank's sender drops the previous one, which ends the previous upload.
-        let (sender, superseded) = oneshot::channel();
-        let slot = {
-            let mut uploads = self.bank_uploads.lock();
-            let upload = uploads.entry(bank).or_default();
-            upload.latest = Some(sender);
-            upload.slot.clone()
-        };
-        let receive = async {
-            let _slot = slot.lock_owned().await;
-            let (bytes, _reservation) = self.upload_budget.receive(chunks, length).await?;
-            Ok(ReceivedBody {
-                bytes,
-                _reservation,
-                _slot,
-            })
-        };
-        tokio::select! {
-            received = receive => received,
-            _ = superseded => Err(Status::aborted("a newer upload of this bank replaced this one")),
-        }
+    pub async fn store_attached_body(&self, header: &Header, body: Bytes) -> Option<Vec<Holder>> {
+        let bodies = self.open_round_for(header).await.ok()?;
+        self.store_body(&bodies, header, body).await.ok()?.ok()
     }
 
     /// Returns the holders of the durable body, or how it differs from `header`.
@@ -177,17 +149,14 @@ impl Ingest {
         &self,
         bodies: &Arc<RoundBodies>,
         header: &Header,
-        body: ReceivedBody,
+        body: Bytes,
     ) -> Result<Result<Vec<Holder>, Refusal>, Status> {
-        let _timer = self.node.monitor.metrics.time_store(body.bytes.len());
-        if let Err(refusal) = check_body(bodies, header, &body.bytes).await {
+        let _timer = self.node.monitor.metrics.time_store(body.len());
+        if let Err(refusal) = check_body(bodies, header, &body).await {
             return Ok(Err(refusal));
         }
         failpoint::wait_while_armed("body_received").await;
-        let holders = self
-            .store_copies(bodies, header, body.bytes.clone(), &[])
-            .await?;
-        drop(body);
+        let holders = self.store_copies(bodies, header, body, &[]).await?;
         trace_stage("stored", header.round, [header.bank]);
         failpoint::trigger("body_stored");
         Ok(Ok(holders))

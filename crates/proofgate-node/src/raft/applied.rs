@@ -128,6 +128,11 @@ impl AppliedState {
         self.get_shard(bank).notified()
     }
 
+    /// Ends the futures of [`Self::watch_bank`].
+    pub fn wake_bank(&self, bank: BankId) {
+        self.get_shard(bank).notify_waiters();
+    }
+
     /// Applies the entry at `index`, then wakes those who wait.
     pub(super) fn apply_commands(&self, index: u64, commands: Vec<Command>) {
         let is_routine = commands.iter().all(is_routine);
@@ -182,7 +187,7 @@ impl AppliedState {
         changes
             .banks
             .into_iter()
-            .for_each(|bank| self.get_shard(bank).notify_waiters());
+            .for_each(|bank| self.wake_bank(bank));
     }
 
     pub(super) fn replace(&self, index: u64, replacement: ClusterState) {
