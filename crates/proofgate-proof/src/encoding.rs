@@ -1,7 +1,7 @@
 //! Fixed-length binary formats that start with a version byte.
 
 use crate::error::VerifyError;
-use crate::field::{Integer, Scalar, decode_integer, encode_scalar};
+use crate::field::{Integer, Scalar, convert_integer, decode_integer, encode_scalar};
 
 /// The version of every format in this crate.
 pub const FORMAT_VERSION: u8 = 1;
@@ -69,7 +69,7 @@ impl<'a> Reader<'a> {
         Ok(self
             .read_integers(count)?
             .into_iter()
-            .map(Scalar::new)
+            .map(convert_integer)
             .collect())
     }
 

@@ -10,7 +10,7 @@ use std::array;
 use ark_ff::{BigInt, BigInteger, Fp256, MontBackend, MontConfig, PrimeField};
 use zeroize::Zeroizing;
 
-use crate::unreduced::{NarrowSum, WideSum};
+use crate::unreduced::{NarrowSum, RADIX, WideSum};
 
 /// The parameters of the field of order `2^252 + 27742317777372353535851937790883648493`.
 #[derive(MontConfig)]
@@ -75,8 +75,13 @@ pub fn decode_integer(bytes: &[u8; 32]) -> Option<Integer> {
     (integer < Scalar::MODULUS).then_some(integer)
 }
 
+/// Like `Scalar::new`, whose multiplication is slower because it is `const`.
+pub fn convert_integer(integer: Integer) -> Scalar {
+    Scalar::new_unchecked(integer) * RADIX
+}
+
 pub fn decode_scalar(bytes: &[u8; 32]) -> Option<Scalar> {
-    decode_integer(bytes).map(Scalar::new)
+    decode_integer(bytes).map(convert_integer)
 }
 
 /// Reduces a 512-bit little-endian integer, which gives a uniform scalar for uniform `bytes`.

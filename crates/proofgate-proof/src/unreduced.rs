@@ -2,7 +2,7 @@
 
 use std::array;
 
-use ark_ff::{BigInt, BigInteger, MontConfig, PrimeField};
+use ark_ff::{BigInt, MontConfig, PrimeField};
 
 use crate::field::{Integer, Scalar, ScalarConfig};
 
@@ -11,7 +11,7 @@ const MODULUS: [u64; 4] = Scalar::MODULUS.0;
 const TOP_LIMB_BITS: u32 = 60;
 
 /// The radix `2^256` of the Montgomery form, and its square.
-const RADIX: Scalar = Scalar::new(ScalarConfig::R);
+pub const RADIX: Scalar = Scalar::new(ScalarConfig::R);
 const SQUARED_RADIX: Scalar = Scalar::new(ScalarConfig::R2);
 
 /// Adds `limbs * word` to the low limbs of `sum`, and returns the carry.
@@ -22,15 +22,6 @@ fn add_word_product<const N: usize>(sum: &mut [u64], limbs: &[u64; N], word: u64
         (*limb, carry) = value.carrying_mul_add(word, *limb, carry);
     }
     carry
-}
-
-/// Adds two integers whose sum has `N` limbs.
-#[inline(always)]
-fn add_limbs<const N: usize>(sum: &mut [u64; N], term: [u64; N]) {
-    let mut carry = false;
-    for (limb, term) in sum.iter_mut().zip(term) {
-        (*limb, carry) = limb.carrying_add(term, carry);
-    }
 }
 
 /// Reduces any 320-bit integer: `high * 2^252` is congruent to `-high * (modulus - 2^252)`.
@@ -50,25 +41,11 @@ fn reduce_limbs(limbs: [u64; 5]) -> Scalar {
     Scalar::new_unchecked(BigInt(low)) - Scalar::new_unchecked(BigInt(product))
 }
 
-/// Returns an integer below twice the modulus that is congruent to `left - right`.
-#[inline(always)]
-pub fn subtract_unreduced(left: &Scalar, right: &Scalar) -> Integer {
-    let mut difference = left.0;
-    difference.add_with_carry(&Scalar::MODULUS);
-    difference.sub_with_borrow(&right.0);
-    difference
-}
-
 /// An unreduced sum of products of a scalar and a word. The words sum to less than `2^67`.
 #[derive(Clone, Copy, Default)]
 pub struct NarrowSum(pub [u64; 5]);
 
 impl NarrowSum {
-    #[inline(always)]
-    pub fn new(scalar: &Scalar) -> Self {
-        Self(array::from_fn(|index| *scalar.0.0.get(index).unwrap_or(&0)))
-    }
-
     #[inline(always)]
     pub fn add_multiple(&mut self, scalar: &Scalar, word: u64) {
         let carry = add_word_product(&mut self.0, &scalar.0.0, word);
@@ -81,51 +58,21 @@ impl NarrowSum {
     }
 }
 
-/// A factor of many products. Its multiples by `2^0`, `2^64`, `2^128` and `2^192` replace the
-/// Montgomery reduction.
-pub struct Multiplier([Scalar; 4]);
-
-impl Multiplier {
-    pub fn new(factor: Scalar) -> Self {
-        Self(array::from_fn(|limb| {
-            factor * Scalar::new_unchecked(BigInt(array::from_fn(|index| u64::from(index == limb))))
-        }))
-    }
-
-    /// Returns `term + factor * value`, for a `value` in Montgomery form.
-    #[inline(always)]
-    pub fn multiply_add(&self, value: &Integer, term: &Scalar) -> Scalar {
-        let mut sum = NarrowSum::new(term);
-        for (multiple, limb) in self.0.iter().zip(value.0) {
-            sum.add_multiple(multiple, limb);
-        }
-        sum.reduce()
-    }
-
-    /// Evaluates at the factor the line with the values `lower` at 0 and `upper` at 1.
-    #[inline(always)]
-    pub fn interpolate(&self, lower: &Scalar, upper: &Scalar) -> Scalar {
-        self.multiply_add(&subtract_unreduced(upper, lower), lower)
-    }
-}
-
 /// An unreduced sum of up to 2^63 products.
 #[derive(Clone, Copy, Default)]
 pub struct WideSum(pub [u64; 9]);
 
 impl WideSum {
     #[inline(always)]
-    pub fn from_product<const N: usize>(left: &Integer, right: &BigInt<N>) -> Self {
+    pub fn add_product<const N: usize>(&mut self, left: &Integer, right: &BigInt<N>) {
         let mut product = [0; 9];
         for (offset, word) in right.0.into_iter().enumerate() {
             product[offset + 4] = add_word_product(&mut product[offset..], &left.0, word);
         }
-        Self(product)
-    }
-
-    #[inline(always)]
-    pub fn add_product<const N: usize>(&mut self, left: &Integer, right: &BigInt<N>) {
-        add_limbs(&mut self.0, Self::from_product(left, right).0);
+        let mut carry = false;
+        for (limb, term) in self.0.iter_mut().zip(product) {
+            (*limb, carry) = limb.carrying_add(term, carry);
+        }
     }
 
     /// The Montgomery reduction. The result is below the sum divided by the radix, plus the modulus.
@@ -146,14 +93,6 @@ impl WideSum {
     #[inline(always)]
     pub fn reduce_montgomery_product(&self) -> Scalar {
         reduce_limbs(self.divide_by_radix())
-    }
-
-    /// Like [`Self::reduce_montgomery_product`], but the result can exceed the modulus. The sum must
-    /// be below `2^511`.
-    #[inline(always)]
-    pub fn reduce_partially(&self) -> Integer {
-        let limbs = self.divide_by_radix();
-        BigInt(array::from_fn(|index| limbs[index]))
     }
 
     /// Reduces a sum in Montgomery form.

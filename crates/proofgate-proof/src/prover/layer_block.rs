@@ -1,20 +1,22 @@
-//! The sumcheck of one layer of the fraction tree, on a block of consecutive nodes.
+//! The sumcheck of one layer of the fraction tree, on the subtrees of up to eight rows.
 //!
 //! The summand is the numerator of the sum of two children, plus `lambda` times its denominator.
 
-use std::mem;
-
 use ark_ff::Field;
+use zeroize::Zeroizing;
 
-use super::row_tree::Fraction;
-use crate::field::{Integer, Scalar};
-use crate::unreduced::{Multiplier, NarrowSum, WideSum, subtract_unreduced};
+use super::packed::{Multiplier, Packed, PackedSum, multiply, multiply_crosswise, subtract};
+use crate::field::Scalar;
+use crate::messages::Children;
+
+/// A numerator and a denominator per lane.
+pub type Fraction = [Packed; 2];
 
 /// The weight of the denominators in the query to a layer.
 pub struct Lambda {
     pub value: Scalar,
-    inverse: Scalar,
-    multiplier: Multiplier,
+    pub inverse: Scalar,
+    pub multiplier: Multiplier,
 }
 
 impl Lambda {
@@ -27,175 +29,164 @@ impl Lambda {
     }
 }
 
-/// The challenge of a round.
-pub struct Challenge {
-    value: Scalar,
-    multiplier: Multiplier,
+/// The values that represent the two children of a node.
+#[derive(Clone, Copy)]
+pub enum NodeKind {
+    /// `n_0`, `d_0`, `n_1 + lambda d_1` and `d_1`. The summand is their crosswise product.
+    Fractions = 4,
+    /// `d_0 + 1 / lambda` and `d_1 + 1 / lambda`, for children whose numerators are 1. The summand
+    /// is `lambda` times their product, minus `1 / lambda`.
+    Factors = 2,
 }
 
-impl Challenge {
-    pub fn new(value: Scalar) -> Self {
-        Self {
-            value,
-            multiplier: Multiplier::new(value),
-        }
-    }
-}
+/// Writes the values of the node with an index.
+pub type NodeSource<'a> = Box<dyn FnMut(usize, &mut [Packed]) + Send + 'a>;
 
-/// The children of a power of two of nodes. Each round halves the block in place.
-pub enum Block<'a> {
-    /// Per node, `[p0, q0, p1 + lambda * q1, q1]`. The summand is a sum of two products of these.
-    Fractions(&'a mut [[Scalar; 4]]),
-    /// Leaves `1 / (theta - digit)` before the first round. `buffer` receives the factors.
-    Digits {
-        digits: &'a [u32],
-        theta: Scalar,
-        buffer: &'a mut [Fraction],
-    },
-    /// Per node, `q0 + 1 / lambda` and `q1 + 1 / lambda`, for children whose numerators are 1. The
-    /// summand is `lambda` times their product, minus `1 / lambda`.
-    Factors(&'a mut [[Scalar; 2]]),
+/// A power of two of nodes, which each round halves, with one weight per row.
+pub struct Block<'a> {
+    kind: NodeKind,
+    /// The nodes until the first variable is bound. Producing them twice is faster than storing them.
+    source: Option<NodeSource<'a>>,
+    /// The nodes from then on.
+    values: &'a mut [Packed],
+    /// The pair of nodes that is being read, unless it is read from `values`.
+    pair: Zeroizing<[Packed; 8]>,
+    /// Differences between the two nodes of a pair.
+    slopes: Zeroizing<[Packed; 4]>,
+    product: Zeroizing<Packed>,
+    row_weights: &'a [Scalar],
+    packed_row_weights: Packed,
+    lambda: &'a Lambda,
 }
 
 impl<'a> Block<'a> {
-    pub fn from_children(children: &'a mut [Fraction], lambda: &Lambda) -> Self {
-        let nodes = children.as_flattened_mut().as_chunks_mut().0;
-        for [_, _, numerator, denominator] in nodes.iter_mut() {
-            *numerator = lambda.multiplier.multiply_add(&denominator.0, numerator);
+    /// `buffer` has room for half of the nodes.
+    pub fn new(
+        kind: NodeKind,
+        source: NodeSource<'a>,
+        buffer: &'a mut [Fraction],
+        row_weights: &'a [Scalar],
+        lambda: &'a Lambda,
+    ) -> Self {
+        Self {
+            kind,
+            source: Some(source),
+            values: buffer.as_flattened_mut(),
+            pair: Default::default(),
+            slopes: Default::default(),
+            product: Default::default(),
+            row_weights,
+            packed_row_weights: Packed::new(row_weights),
+            lambda,
         }
-        Self::Fractions(nodes)
     }
 
-    /// Returns the leading coefficient in variable 0 of the sum with one weight per pair of nodes.
-    pub fn sum_leading(&self, weights: &[Scalar], lambda: &Lambda) -> Scalar {
-        match self {
-            Self::Fractions(nodes) => sum_weighted(nodes, weights, |[lower, upper]| {
-                multiply_crosswise(subtract_nodes(upper, lower))
-            }),
-            Self::Factors(nodes) => {
-                lambda.value
-                    * sum_weighted(nodes, weights, |[lower, upper]| {
-                        let [left, right] = subtract_nodes(upper, lower);
-                        WideSum::from_product(&left, &right)
-                    })
-            }
-            Self::Digits { digits, .. } => {
-                // The offset makes the products unsigned. The weights sum to 1.
-                const OFFSET: i64 = 1 << 40;
-                let mut sum = NarrowSum::default();
-                for (digits, weight) in digits.as_chunks::<4>().0.iter().zip(weights) {
-                    let [left, right] =
-                        [0, 1].map(|child| i64::from(digits[2 + child]) - i64::from(digits[child]));
-                    sum.add_multiple(weight, (left * right + OFFSET).cast_unsigned());
+    /// Binds the previous variable to `challenge`, and returns the constant and leading coefficients
+    /// of the sum in the next one. `weights` has one entry per pair of nodes and sums to 1. The first
+    /// round has no `challenge`, and omits the constant coefficient.
+    pub fn run_round(&mut self, challenge: Option<&Multiplier>, weights: &[Packed]) -> [Scalar; 2] {
+        let node_len = self.kind as usize;
+        let [mut constant, mut leading] = <[PackedSum; 2]>::default();
+        for (pair, weight) in weights.iter().enumerate() {
+            let nodes = if let Some(challenge) = challenge {
+                self.bind_node(2 * pair, challenge);
+                self.bind_node(2 * pair + 1, challenge);
+                let nodes = &self.values[2 * pair * node_len..];
+                multiply_children(&mut self.product, &nodes[..node_len]);
+                constant.add_product(&self.product, weight);
+                nodes
+            } else {
+                self.load_pair(pair);
+                &*self.pair
+            };
+            subtract_nodes(&mut self.slopes[..node_len], nodes);
+            multiply_children(&mut self.product, &self.slopes[..node_len]);
+            leading.add_product(&self.product, weight);
+        }
+        if challenge.is_some() {
+            self.source = None;
+        }
+        let [constant, leading] = [&constant, &leading].map(|sum| {
+            multiply(&mut self.product, &sum.reduce(), &self.packed_row_weights);
+            self.product.sum_lanes()
+        });
+        let Lambda { value, inverse, .. } = *self.lambda;
+        match self.kind {
+            NodeKind::Fractions => [constant, leading],
+            NodeKind::Factors => [
+                value * constant - inverse * self.row_weights.iter().sum::<Scalar>(),
+                value * leading,
+            ],
+        }
+    }
+
+    /// Binds the last variable, and returns the children of each row.
+    pub fn finish(
+        &mut self,
+        challenge: &Multiplier,
+    ) -> impl Iterator<Item = Children> + use<'_, 'a> {
+        self.bind_node(0, challenge);
+        (0..self.row_weights.len()).map(|lane| {
+            let get_value = |index: usize| self.values[index].get_lane(lane);
+            match self.kind {
+                NodeKind::Fractions => {
+                    let mut children = [0, 1, 2, 3].map(get_value);
+                    children[2] -= self.lambda.value * children[3];
+                    children
                 }
-                lambda.value * (sum.reduce() - Scalar::from(OFFSET))
-            }
-        }
-    }
-
-    /// Returns the constant coefficient of the same sum. The first round of a layer does not need it.
-    pub fn sum_constant(&self, weights: &[Scalar], lambda: &Lambda) -> Scalar {
-        match self {
-            Self::Fractions(nodes) => sum_weighted(nodes, weights, |[lower, _]| {
-                multiply_crosswise([lower[0].0, lower[1].0, lower[2].0, lower[3].0])
-            }),
-            Self::Factors(nodes) => {
-                let sum = sum_weighted(nodes, weights, |[[left, right], _]| {
-                    WideSum::from_product(&left.0, &right.0)
-                });
-                lambda.value * sum - lambda.inverse
-            }
-            Self::Digits { .. } => unreachable!("the first round turns digits into factors"),
-        }
-    }
-
-    /// Substitutes `challenge` for variable 0.
-    pub fn bind_variable(&mut self, challenge: &Challenge, lambda: &Lambda) {
-        match self {
-            Self::Fractions(nodes) => bind_nodes(nodes, &challenge.multiplier),
-            Self::Factors(nodes) => bind_nodes(nodes, &challenge.multiplier),
-            Self::Digits {
-                digits,
-                theta,
-                buffer,
-            } => {
-                let shift = NarrowSum::new(&(*theta + lambda.inverse));
-                let weights = [challenge.value - Scalar::ONE, -challenge.value];
-                let nodes = &mut mem::take(buffer)[..digits.len() / 4];
-                for (node, digits) in nodes.iter_mut().zip(digits.as_chunks::<4>().0) {
-                    for (child, factor) in node.iter_mut().enumerate() {
-                        let mut sum = shift;
-                        sum.add_multiple(&weights[0], digits[child].into());
-                        sum.add_multiple(&weights[1], digits[2 + child].into());
-                        *factor = sum.reduce();
-                    }
+                NodeKind::Factors => {
+                    let [left, right] = [0, 1].map(|index| get_value(index) - self.lambda.inverse);
+                    [Scalar::ONE, left, Scalar::ONE, right]
                 }
-                *self = Self::Factors(nodes);
             }
+        })
+    }
+
+    fn load_pair(&mut self, pair: usize) {
+        let node_len = self.kind as usize;
+        let nodes = &mut self.pair[..2 * node_len];
+        if let Some(source) = &mut self.source {
+            let (lower, upper) = nodes.split_at_mut(node_len);
+            source(2 * pair, lower);
+            source(2 * pair + 1, upper);
+        } else {
+            nodes.copy_from_slice(&self.values[2 * pair * node_len..][..2 * node_len]);
         }
     }
 
-    /// Returns the children of the one node that remains when all variables are bound.
-    pub fn get_children(&self, lambda: &Lambda) -> [Fraction; 2] {
-        match self {
-            Self::Fractions(nodes) => {
-                let [
-                    left_numerator,
-                    left_denominator,
-                    right_sum,
-                    right_denominator,
-                ] = nodes[0];
-                [
-                    [left_numerator, left_denominator],
-                    [
-                        right_sum - lambda.value * right_denominator,
-                        right_denominator,
-                    ],
-                ]
-            }
-            Self::Factors(nodes) => nodes[0].map(|factor| [Scalar::ONE, factor - lambda.inverse]),
-            Self::Digits { .. } => unreachable!("the first round turns digits into factors"),
+    /// Replaces node `pair` with the point at `challenge` between the two nodes of that pair.
+    fn bind_node(&mut self, pair: usize, challenge: &Multiplier) {
+        let node_len = self.kind as usize;
+        // Node 0 is its own input.
+        let (outputs, nodes) = if self.source.is_some() || pair == 0 {
+            self.load_pair(pair);
+            (&mut *self.values, &self.pair[..])
+        } else {
+            let (outputs, nodes) = self.values.split_at_mut(2 * pair * node_len);
+            (outputs, &*nodes)
+        };
+        subtract_nodes(&mut self.slopes[..node_len], nodes);
+        for index in 0..node_len {
+            challenge.multiply_add(
+                &mut outputs[pair * node_len + index],
+                &self.slopes[index],
+                &nodes[index],
+            );
         }
     }
 }
 
-#[inline(always)]
-fn subtract_nodes<const N: usize>(left: &[Scalar; N], right: &[Scalar; N]) -> [Integer; N] {
-    let mut differences = [Integer::zero(); N];
-    for index in 0..N {
-        differences[index] = subtract_unreduced(&left[index], &right[index]);
+fn multiply_children(output: &mut Packed, node: &[Packed]) {
+    match node.as_chunks().0 {
+        [left, right] => multiply_crosswise(output, left, right),
+        _ => multiply(output, &node[0], &node[1]),
     }
-    differences
 }
 
-#[inline(always)]
-fn multiply_crosswise(node: [Integer; 4]) -> WideSum {
-    let mut sum = WideSum::from_product(&node[0], &node[3]);
-    sum.add_product(&node[1], &node[2]);
-    sum
-}
-
-#[inline(always)]
-fn sum_weighted<T>(
-    nodes: &[T],
-    weights: &[Scalar],
-    compute_term: impl Fn(&[T; 2]) -> WideSum,
-) -> Scalar {
-    let mut sum = WideSum::default();
-    for (pair, weight) in nodes.as_chunks().0.iter().zip(weights) {
-        sum.add_product(&compute_term(pair).reduce_partially(), &weight.0);
+/// Writes the second of `nodes` minus the first.
+fn subtract_nodes(output: &mut [Packed], nodes: &[Packed]) {
+    let (lower, upper) = nodes.split_at(output.len());
+    for (slope, (lower, upper)) in output.iter_mut().zip(lower.iter().zip(upper)) {
+        subtract(slope, upper, lower);
     }
-    sum.reduce_montgomery_product()
-}
-
-#[inline(always)]
-fn bind_nodes<const N: usize>(nodes: &mut &mut [[Scalar; N]], challenge: &Multiplier) {
-    let pair_count = nodes.len() / 2;
-    for pair in 0..pair_count {
-        for index in 0..N {
-            nodes[pair][index] =
-                challenge.interpolate(&nodes[2 * pair][index], &nodes[2 * pair + 1][index]);
-        }
-    }
-    *nodes = &mut mem::take(nodes)[..pair_count];
 }

@@ -4,8 +4,9 @@ mod commit;
 mod gram;
 mod layer_block;
 mod lookup;
-mod row_tree;
+pub mod packed;
 pub mod stages;
+mod subtrees;
 mod sumcheck;
 pub mod witness;
 

@@ -9,7 +9,8 @@ use crate::field::*;
 use crate::modulus::{CHUNK_LEN, Modulus, multiply_residues};
 use crate::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::parallel::Executor;
-use crate::unreduced::{Multiplier, NarrowSum};
+use crate::prover::packed::*;
+use crate::unreduced::NarrowSum;
 
 /// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
 fn list_test_scalars() -> Vec<Scalar> {
@@ -73,20 +74,59 @@ fn narrow_reduction_is_exact_at_the_limb_boundaries() {
     }
 }
 
+fn capture_output(compute: impl FnOnce(&mut Packed)) -> Packed {
+    let mut output = Packed::default();
+    compute(&mut output);
+    output
+}
+
 #[test]
-fn multiplier_matches_field_arithmetic() {
-    let values = list_test_scalars();
-    for &factor in &values {
-        let multiplier = Multiplier::new(factor);
-        for (lower, upper) in values
-            .iter()
-            .flat_map(|lower| values.iter().map(move |upper| (lower, upper)))
-        {
-            assert_eq!(
-                multiplier.interpolate(lower, upper),
-                factor * (*upper - lower) + lower
-            );
+fn packed_arithmetic_matches_field_arithmetic() {
+    // The packed form has another factor of 32, and these values have extreme limbs in it.
+    let extremes = [1, 29, 58, 232, 252].map(|bit| Scalar::from(2).pow([bit]) - Scalar::ONE);
+    let extremes =
+        extremes.map(|value| Scalar::new_unchecked(value.into_bigint()) / Scalar::from(32));
+    let values = [&list_test_scalars()[..], &extremes].concat();
+    let unpack =
+        |packed: &Packed| Vec::from_iter((0..LANE_COUNT).map(|lane| packed.get_lane(lane)));
+    for lanes in values.windows(LANE_COUNT) {
+        let packed = Packed::new(lanes);
+        assert_eq!(packed.sum_lanes(), lanes.iter().sum());
+        for &value in &values {
+            let assert_lanes = |actual: Packed, compute_lane: &dyn Fn(Scalar) -> Scalar| {
+                assert_eq!(
+                    unpack(&actual),
+                    Vec::from_iter(lanes.iter().copied().map(compute_lane))
+                );
+            };
+            let other = Packed::broadcast(&value);
+            let difference = capture_output(|output| subtract(output, &packed, &other));
+            let product = capture_output(|output| multiply(output, &difference, &other));
+            assert_lanes(product, &|lane| (lane - value) * value);
+            let square_sum = capture_output(|output| {
+                multiply_crosswise(output, &[difference; 2], &[difference; 2])
+            });
+            assert_lanes(square_sum, &|lane| (lane - value).square().double());
+            let words = [[(1 << 29) - 1; LANE_COUNT], [-(1 << 29); LANE_COUNT]];
+            let image =
+                capture_output(|output| LinearMap::new([value; 2]).apply(output, &words, &packed));
+            assert_lanes(image, &|lane| lane - value);
+            // A block is bound at most 15 times, and each time its magnitude grows.
+            let multiplier = Multiplier::new(value);
+            let grown = (0..16).fold(packed, |term, _| {
+                capture_output(|output| multiplier.multiply_add(output, &difference, &term))
+            });
+            let square = capture_output(|output| multiply(output, &grown, &grown));
+            assert_lanes(square, &|lane| {
+                (lane + (lane - value) * value * Scalar::from(16)).square()
+            });
         }
+        let mut sum = PackedSum::default();
+        (0..1 << 14).for_each(|_| sum.add_product(&packed, &packed));
+        let expected = lanes
+            .iter()
+            .map(|lane| lane.square() * Scalar::from(1 << 14));
+        assert_eq!(unpack(&sum.reduce()), Vec::from_iter(expected));
     }
 }
 
