@@ -1,18 +1,25 @@
 //! The Pedersen generators, and multiscalar multiplication.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use curve25519_dalek::RistrettoPoint;
-use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::ristretto::{CompressedRistretto, VartimeRistrettoPrecomputation};
+use curve25519_dalek::traits::{VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul};
 
 use zeroize::Zeroizing;
 
 use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
+use crate::parallel::Executor;
 use crate::parameters::Parameters;
+
+/// Precomputed multiples take 10 kB per generator, and gain nothing once they leave the cache.
+const MAX_PRECOMPUTED_COLUMN_COUNT: usize = 256;
+
+/// With more terms that are not precomputed, the bucket method over all terms is faster.
+const MAX_PRECOMPUTED_TERM_COUNT: usize = 128;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
@@ -24,15 +31,59 @@ pub struct Generators {
     pub columns: Vec<RistrettoPoint>,
     /// `H`.
     pub blinding: RistrettoPoint,
+    /// Multiples of `H` and `G`, for narrow rows.
+    multiples: Option<VartimeRistrettoPrecomputation>,
 }
 
 impl Generators {
     pub fn get(parameters: &Parameters) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
-        CACHE.get_or_build(parameters.column_count, || Self {
-            columns: derive_points(COLUMN_LABEL, parameters.column_count),
-            blinding: derive_points(BLINDING_LABEL, 1)[0],
+        CACHE.get_or_build(parameters.column_count, || {
+            let columns = derive_points(COLUMN_LABEL, parameters.column_count);
+            let blinding = derive_points(BLINDING_LABEL, 1)[0];
+            let multiples = (columns.len() <= MAX_PRECOMPUTED_COLUMN_COUNT)
+                .then(|| VartimeRistrettoPrecomputation::new(once(&blinding).chain(&columns)));
+            Self {
+                columns,
+                blinding,
+                multiples,
+            }
         })
+    }
+
+    /// Returns `<values, G> + blinder * H` plus the sum of `scalar * point` over `terms`, in variable time.
+    pub fn commit_vector(
+        &self,
+        values: &[Scalar],
+        blinder: &Scalar,
+        terms: &[(&Scalar, &RistrettoPoint)],
+        executor: Executor,
+    ) -> RistrettoPoint {
+        if terms.len() <= MAX_PRECOMPUTED_TERM_COUNT
+            && let Some(multiples) = &self.multiples
+        {
+            let scalars = Zeroizing::new(Vec::from_iter(
+                once(blinder).chain(values).map(convert_scalar),
+            ));
+            return multiples.vartime_mixed_multiscalar_mul(
+                scalars.iter(),
+                terms.iter().map(|(scalar, _)| convert_scalar(scalar)),
+                terms.iter().map(|&(_, point)| point),
+            );
+        }
+        let partial_sums = executor.map_ranges(values.len(), |range| {
+            let is_first = range.start == 0;
+            let other_terms = once((blinder, &self.blinding))
+                .chain(terms.iter().copied())
+                .filter(|_| is_first);
+            sum_multiples(
+                values[range.clone()]
+                    .iter()
+                    .zip(&self.columns[range])
+                    .chain(other_terms),
+            )
+        });
+        partial_sums.iter().sum()
     }
 }
 
@@ -81,13 +132,15 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 }
 
 /// Returns the sum of `scalar * point` over `terms`, in variable time.
-pub fn sum_multiples<'a>(
-    terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
+fn sum_multiples<'a>(
+    terms: impl Iterator<Item = (&'a Scalar, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
-    let convert_scalar =
-        |scalar: &Scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar));
     let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
-        .map(|(scalar, point)| (convert_scalar(scalar.borrow()), point))
+        .map(|(scalar, point)| (convert_scalar(scalar), point))
         .unzip();
     RistrettoPoint::vartime_multiscalar_mul(Zeroizing::new(scalars).iter(), points)
+}
+
+fn convert_scalar(scalar: &Scalar) -> curve25519_dalek::Scalar {
+    curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar))
 }

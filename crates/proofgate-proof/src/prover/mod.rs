@@ -1,5 +1,6 @@
 //! The prover: masking, commitment and proof.
 
+mod bit_sums;
 mod commit;
 mod gram;
 mod layer_block;
