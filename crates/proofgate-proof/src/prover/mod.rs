@@ -1,11 +1,13 @@
 //! The prover: masking, commitment and proof.
 
+mod bit_sums;
 mod commit;
 mod gram;
 mod layer_block;
 mod lookup;
-mod row_tree;
+pub mod packed;
 pub mod stages;
+mod subtrees;
 mod sumcheck;
 pub mod witness;
 
