@@ -106,14 +106,19 @@ async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
     let (chunks, upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
     let encode = |response| wire::encode_message(response, MessageLimit::for_response::<R>());
+    let prefetch_bytes = get_profile(peer.principal.role).prefetch_bytes;
     tokio::select! {
         biased;
         response = &mut response => return encode(response?),
         Ok(()) = upload.start_receiver => {}
-        status = reader.prefetch(get_profile(peer.principal.role).prefetch_bytes) => return Err(status),
+        Err(status) = reader.prefetch(prefetch_bytes) => return Err(status),
         status = responder.wait_for_reset() => return Err(status),
     }
-    responder.open_body().map_err(wire::convert_stream_error)?;
+    // The headers ask the client for the rest of its upload, so a complete one saves that packet.
+    match reader.prefetch(prefetch_bytes).now_or_never() {
+        Some(result) => result?,
+        None => _ = responder.open_body().map_err(wire::convert_stream_error)?,
+    }
     let _ = upload.reader_sender.send(reader);
     tokio::select! {
         biased;

@@ -1,7 +1,7 @@
 //! Uploads: a request followed by raw chunks.
 //!
-//! The server sends its response headers when the handler first reads. Until then the client
-//! sends at most `Profile::prefetch_bytes`, so the data of a waiting upload stays at the sender.
+//! The server sends its response headers when the handler first reads an incomplete upload. Until then the
+//! client sends at most `Profile::prefetch_bytes`, so the data of a waiting upload stays at the sender.
 
 use std::pin::pin;
 

@@ -162,23 +162,20 @@ impl MessageReader {
         self.stream.trailers().await.map_err(convert_stream_error)
     }
 
-    /// Buffers incoming bytes. Returns only if the stream fails or exceeds `max_bytes`.
-    pub async fn prefetch(&mut self, max_bytes: usize) -> Status {
+    /// Buffers incoming bytes until the stream ends. More than `max_bytes` are an error.
+    pub async fn prefetch(&mut self, max_bytes: usize) -> Result<(), Status> {
         while self.unread.len() <= max_bytes {
-            match self.receive_frame().await {
-                Ok(Some(frame)) => {
-                    let mut buffer = Vec::from(std::mem::take(&mut self.unread));
-                    buffer.reserve_exact(frame.len());
-                    buffer.put(frame);
-                    self.unread = buffer.into();
-                }
-                Ok(None) => std::future::pending().await,
-                Err(status) => return status,
-            }
+            let Some(frame) = self.receive_frame().await? else {
+                return Ok(());
+            };
+            let mut buffer = Vec::from(std::mem::take(&mut self.unread));
+            buffer.reserve_exact(frame.len());
+            buffer.put(frame);
+            self.unread = buffer.into();
         }
-        Status::resource_exhausted(format!(
+        Err(Status::resource_exhausted(format!(
             "an upload may send at most {max_bytes} bytes before the response headers"
-        ))
+        )))
     }
 }
 

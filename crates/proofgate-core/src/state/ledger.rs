@@ -177,8 +177,10 @@ impl Ledger {
         }
     }
 
-    /// Lists the batches that a majority has not yet signed.
-    pub fn list_unsigned_batches(&self) -> impl Iterator<Item = &Endorsed<AcceptanceBatch>> {
+    /// Lists the batches that a majority has not yet signed, oldest first.
+    pub fn list_unsigned_batches(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &Endorsed<AcceptanceBatch>> {
         self.unsigned_batches
             .iter()
             .map(|&index| &self.batches[index as usize].endorsed)
