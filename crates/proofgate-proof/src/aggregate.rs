@@ -6,7 +6,7 @@ use crate::combine::combine_rows;
 use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
 use crate::error::{AuditError, SumError};
 use crate::field::{Scalar, compute_inner_product};
-use crate::generators::Generators;
+use crate::generators::{Generators, sum_multiples};
 use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
@@ -150,12 +150,13 @@ pub fn audit(
         Executor::SEQUENTIAL,
     );
     let blinder = compute_inner_product(&weights, &aggregate.row_blinders);
-    let negated_weights = Vec::from_iter(weights.iter().map(|&weight| -weight));
-    let terms = Vec::from_iter(negated_weights.iter().zip(&commitments.rows));
-    if !generators
-        .commit_vector(&columns, &blinder, &terms, Executor::SEQUENTIAL)
-        .is_identity()
-    {
+    let opened = sum_multiples(
+        columns
+            .iter()
+            .zip(&generators.columns)
+            .chain([(&blinder, &generators.blinding)]),
+    );
+    if !(opened - sum_multiples(weights.iter().zip(&commitments.rows))).is_identity() {
         return Err(AuditError::Mismatch);
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! The Pedersen generators, and multiscalar multiplication.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::iter::once;
 use std::sync::{Mutex, OnceLock, PoisonError};
@@ -15,11 +16,9 @@ use crate::field::{Scalar, encode_scalar};
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
 
-/// Precomputed multiples take 10 kB per generator, and gain nothing once they leave the cache.
+/// Precomputed multiples take 10 kB per generator, and gain nothing once they leave the cache. The
+/// verifier was no faster with them; see `journal/lookup-argument.md`.
 const MAX_PRECOMPUTED_COLUMN_COUNT: usize = 256;
-
-/// With more terms that are not precomputed, the bucket method over all terms is faster.
-const MAX_PRECOMPUTED_TERM_COUNT: usize = 128;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
@@ -31,56 +30,49 @@ pub struct Generators {
     pub columns: Vec<RistrettoPoint>,
     /// `H`.
     pub blinding: RistrettoPoint,
-    /// Multiples of `H` and `G`, for narrow rows.
-    multiples: Option<VartimeRistrettoPrecomputation>,
+    /// Multiples of `H` and `G`, for narrow rows. Only the prover builds them.
+    multiples: OnceLock<Option<VartimeRistrettoPrecomputation>>,
 }
 
 impl Generators {
     pub fn get(parameters: &Parameters) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
-        CACHE.get_or_build(parameters.column_count, || {
-            let columns = derive_points(COLUMN_LABEL, parameters.column_count);
-            let blinding = derive_points(BLINDING_LABEL, 1)[0];
-            let multiples = (columns.len() <= MAX_PRECOMPUTED_COLUMN_COUNT)
-                .then(|| VartimeRistrettoPrecomputation::new(once(&blinding).chain(&columns)));
-            Self {
-                columns,
-                blinding,
-                multiples,
-            }
+        CACHE.get_or_build(parameters.column_count, || Self {
+            columns: derive_points(COLUMN_LABEL, parameters.column_count),
+            blinding: derive_points(BLINDING_LABEL, 1)[0],
+            multiples: OnceLock::new(),
         })
     }
 
-    /// Returns `<values, G> + blinder * H` plus the sum of `scalar * point` over `terms`, in variable time.
+    pub fn get_multiples(&self) -> Option<&VartimeRistrettoPrecomputation> {
+        let points = once(&self.blinding).chain(&self.columns);
+        let build = || {
+            (self.columns.len() <= MAX_PRECOMPUTED_COLUMN_COUNT)
+                .then(|| VartimeRistrettoPrecomputation::new(points))
+        };
+        self.multiples.get_or_init(build).as_ref()
+    }
+
+    /// Returns `<values, G> + blinder * H`, in variable time.
     pub fn commit_vector(
         &self,
         values: &[Scalar],
         blinder: &Scalar,
-        terms: &[(&Scalar, &RistrettoPoint)],
         executor: Executor,
     ) -> RistrettoPoint {
-        if terms.len() <= MAX_PRECOMPUTED_TERM_COUNT
-            && let Some(multiples) = &self.multiples
-        {
+        if let Some(multiples) = self.get_multiples() {
             let scalars = Zeroizing::new(Vec::from_iter(
                 once(blinder).chain(values).map(convert_scalar),
             ));
-            return multiples.vartime_mixed_multiscalar_mul(
-                scalars.iter(),
-                terms.iter().map(|(scalar, _)| convert_scalar(scalar)),
-                terms.iter().map(|&(_, point)| point),
-            );
+            return multiples.vartime_multiscalar_mul(scalars.iter());
         }
         let partial_sums = executor.map_ranges(values.len(), |range| {
-            let is_first = range.start == 0;
-            let other_terms = once((blinder, &self.blinding))
-                .chain(terms.iter().copied())
-                .filter(|_| is_first);
+            let blinding_term = (range.start == 0).then_some((blinder, &self.blinding));
             sum_multiples(
                 values[range.clone()]
                     .iter()
                     .zip(&self.columns[range])
-                    .chain(other_terms),
+                    .chain(blinding_term),
             )
         });
         partial_sums.iter().sum()
@@ -132,11 +124,11 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 }
 
 /// Returns the sum of `scalar * point` over `terms`, in variable time.
-fn sum_multiples<'a>(
-    terms: impl Iterator<Item = (&'a Scalar, &'a RistrettoPoint)>,
+pub fn sum_multiples<'a>(
+    terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
     let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
-        .map(|(scalar, point)| (convert_scalar(scalar), point))
+        .map(|(scalar, point)| (convert_scalar(scalar.borrow()), point))
         .unzip();
     RistrettoPoint::vartime_multiscalar_mul(Zeroizing::new(scalars).iter(), points)
 }

@@ -19,6 +19,12 @@ use crate::transcript::Transcript;
 /// A link response `z_m` is below `2^241`, so it determines an integer and not only a scalar.
 pub const RESPONSE_BITS: u32 = 241;
 
+/// The number of bytes of a masked update that are hashed at once.
+const HASH_STEP_LEN: usize = 1 << 17;
+
+/// The rows that share one pass over the column factors. Their bytes stay in the second-level cache.
+const BAND_ROW_COUNT: usize = 8;
+
 /// All that a verifier needs of a masked update. It is valid for one submission only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projection {
@@ -42,15 +48,26 @@ pub fn project(
         masked_update,
         parameters.get_masked_update_len(),
     )?;
-    if blake3::hash(masked_update) != commitment.masked_update_digest {
+    let link_seed = Transcript::new(context, bank).absorb_header(&commitment, &header);
+    // Hashing runs just ahead of the projection, so that the bytes are read from memory once.
+    let mut hasher = blake3::Hasher::new();
+    let mut hash_until = |end: usize| {
+        let end = end.next_multiple_of(HASH_STEP_LEN).min(masked_update.len());
+        if let Some(bytes) = masked_update.get(hasher.count() as usize..end) {
+            hasher.update(bytes);
+        }
+    };
+    let residues = LinkTests::new(parameters, &link_seed).project_vector(|start, chunk| {
+        hash_until(parameters.modulus.get_packed_len(start + chunk.len()));
+        parameters.modulus.unpack(masked_update, start, chunk)
+    });
+    hash_until(masked_update.len());
+    if hasher.finalize() != commitment.masked_update_digest {
         return Err(VerifyError::Digest);
     }
-    let link_seed = Transcript::new(context, bank).absorb_header(&commitment, &header);
-    let residues = LinkTests::new(parameters, &link_seed)
-        .project_vector(|start, chunk| parameters.modulus.unpack(masked_update, start, chunk))?;
     Ok(Projection {
         link_seed,
-        residues,
+        residues: residues?,
     })
 }
 
@@ -126,18 +143,20 @@ impl LinkTests {
         let modulus = self.parameters.modulus;
         let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
         let mut sums = vec![0; self.tests.len()];
-        // Columns are the outer loop, so that their factors stay in the cache for all rows.
-        for column in (0..self.parameters.column_count).step_by(CHUNK_LEN) {
-            for row in 0..self.parameters.get_row_count() {
-                let range = self.parameters.get_row_range(row);
-                let Some(remaining) = range.len().checked_sub(column) else {
-                    break;
-                };
-                let chunk = &mut buffer[..remaining.min(CHUNK_LEN)];
-                fill_chunk(range.start + column, chunk)?;
-                for (sum, test) in sums.iter_mut().zip(&self.tests) {
-                    *sum += multiply_residues(chunk, &test.columns[column..])
-                        * u128::from(test.rows[row]);
+        let row_count = self.parameters.get_row_count();
+        for band in (0..row_count).step_by(BAND_ROW_COUNT) {
+            for column in (0..self.parameters.column_count).step_by(CHUNK_LEN) {
+                for row in band..row_count.min(band + BAND_ROW_COUNT) {
+                    let range = self.parameters.get_row_range(row);
+                    let Some(remaining) = range.len().checked_sub(column) else {
+                        break;
+                    };
+                    let chunk = &mut buffer[..remaining.min(CHUNK_LEN)];
+                    fill_chunk(range.start + column, chunk)?;
+                    for (sum, test) in sums.iter_mut().zip(&self.tests) {
+                        *sum += multiply_residues(chunk, &test.columns[column..])
+                            * u128::from(test.rows[row]);
+                    }
                 }
             }
         }

@@ -252,7 +252,7 @@ impl<'a> Prover<'a> {
     pub fn commit_vector(&self, values: &[Scalar], blinder: &Scalar) -> PointBytes {
         let generators = Generators::get(&self.context.parameters);
         generators
-            .commit_vector(values, blinder, &[], self.executor)
+            .commit_vector(values, blinder, self.executor)
             .compress()
             .0
     }

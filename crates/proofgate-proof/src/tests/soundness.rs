@@ -6,7 +6,7 @@ use super::support::{Outcome, Round, create_input, create_stream_key, run_after}
 use crate::VerifyError::*;
 use crate::dishonest::*;
 use crate::field::{Scalar, encode_scalar};
-use crate::generators::decompress_point;
+use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::link::{LinkTests, RESPONSE_BITS};
 
 use crate::opening::{OpeningWeights, list_opening_challenges};
@@ -186,7 +186,11 @@ fn commitment_to_another_update_is_rejected() {
     let large = Scalar::from(u128::MAX);
     let errors = [large, large * (-Scalar::ONE).sqrt().unwrap()];
     let alter = run_after(Stage::CommitRows, |prover| {
-        let error = decompress_point(&prover.commit_vector(&errors, &Scalar::ZERO)).unwrap();
+        let error = sum_multiples(
+            errors
+                .iter()
+                .zip(&Generators::get(&prover.context.parameters).columns),
+        );
         prover.commitment.rows[0] = (decompress_point(&prover.commitment.rows[0]).unwrap() + error)
             .compress()
             .0;

@@ -6,10 +6,9 @@ use curve25519_dalek::traits::IsIdentity;
 
 use crate::error::VerifyError;
 use crate::field::{Integer, Scalar};
-use crate::generators::{Generators, decompress_point};
+use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::messages::{Commitment, Proof};
 use crate::opening::{OpeningWeights, list_opening_challenges};
-use crate::parallel::Executor;
 use crate::parameters::Parameters;
 use crate::stream::draw_weights;
 use crate::sums::add_elements;
@@ -117,13 +116,12 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
         add_elements(&mut coefficients, &equation.auxiliary);
         blinder += equation.blinder;
     }
+    let shared_terms = coefficients
+        .iter()
+        .zip(&generators.columns)
+        .chain([(&blinder, &generators.blinding)]);
     let proof_terms = equations
         .iter()
         .flat_map(|equation| equation.point_coefficients.iter().zip(&equation.points));
-    generators.commit_vector(
-        &coefficients,
-        &blinder,
-        &Vec::from_iter(proof_terms),
-        Executor::SEQUENTIAL,
-    )
+    sum_multiples(shared_terms.chain(proof_terms))
 }
