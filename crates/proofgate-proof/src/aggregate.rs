@@ -156,7 +156,7 @@ pub fn audit(
             .zip(&generators.columns)
             .chain([(&blinder, &generators.blinding)]),
     );
-    if !(opened - sum_multiples(weights.iter().zip(&commitments.rows))).is_identity() {
+    if !(opened - sum_multiples(weights.iter().zip(&commitments.list_rows()))).is_identity() {
         return Err(AuditError::Mismatch);
     }
     Ok(())

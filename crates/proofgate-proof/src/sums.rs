@@ -1,10 +1,11 @@
 //! Running sums of masked updates, masks and commitments.
 
+use crrl::ristretto255::Point;
 use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
 use crate::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
-use crate::error::SumError;
+use crate::error::{SumError, VerifyError};
 use crate::field::{Scalar, SecretScalars};
 use crate::generators::decompress_point;
 use crate::keys::SecretKey;
@@ -189,7 +190,8 @@ impl MaskSum {
 #[derive(Clone)]
 pub struct CommitmentSum {
     pub(crate) parameters: Parameters,
-    pub(crate) rows: Vec<RistrettoPoint>,
+    /// Adding a commitment is mostly decompression, which is faster in `crrl`.
+    rows: Vec<Point>,
 }
 
 impl CommitmentSum {
@@ -197,7 +199,7 @@ impl CommitmentSum {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
             parameters: *parameters,
-            rows: vec![RistrettoPoint::default(); parameters.get_row_count()],
+            rows: vec![Point::NEUTRAL; parameters.get_row_count()],
         }
     }
 
@@ -207,7 +209,7 @@ impl CommitmentSum {
         let rows = commitment
             .rows
             .iter()
-            .map(decompress_point)
+            .map(|bytes| Point::decode(bytes).ok_or(VerifyError::InvalidPoint))
             .collect::<Result<Vec<_>, _>>()?;
         add_elements(&mut self.rows, &rows);
         Ok(())
@@ -220,6 +222,13 @@ impl CommitmentSum {
             "merged sums must have equal parameters"
         );
         add_elements(&mut self.rows, &other.rows);
+    }
+
+    pub(crate) fn list_rows(&self) -> Vec<RistrettoPoint> {
+        let convert = |row: &Point| {
+            decompress_point(&row.encode()).expect("both libraries implement RFC 9496")
+        };
+        self.rows.iter().map(convert).collect()
     }
 }
 
