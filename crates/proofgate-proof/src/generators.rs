@@ -2,23 +2,17 @@
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::iter::once;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use curve25519_dalek::RistrettoPoint;
-use curve25519_dalek::ristretto::{CompressedRistretto, VartimeRistrettoPrecomputation};
-use curve25519_dalek::traits::{VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul};
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 
 use zeroize::Zeroizing;
 
 use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
-use crate::parallel::Executor;
 use crate::parameters::Parameters;
-
-/// Precomputed multiples take 10 kB per generator, and gain nothing once they leave the cache. The
-/// verifier was no faster with them; see `journal/lookup-argument.md`.
-const MAX_PRECOMPUTED_COLUMN_COUNT: usize = 256;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
@@ -30,8 +24,6 @@ pub struct Generators {
     pub columns: Vec<RistrettoPoint>,
     /// `H`.
     pub blinding: RistrettoPoint,
-    /// Multiples of `H` and `G`, for narrow rows. Only the prover builds them.
-    multiples: OnceLock<Option<VartimeRistrettoPrecomputation>>,
 }
 
 impl Generators {
@@ -40,42 +32,7 @@ impl Generators {
         CACHE.get_or_build(parameters.column_count, || Self {
             columns: derive_points(COLUMN_LABEL, parameters.column_count),
             blinding: derive_points(BLINDING_LABEL, 1)[0],
-            multiples: OnceLock::new(),
         })
-    }
-
-    pub fn get_multiples(&self) -> Option<&VartimeRistrettoPrecomputation> {
-        let points = once(&self.blinding).chain(&self.columns);
-        let build = || {
-            (self.columns.len() <= MAX_PRECOMPUTED_COLUMN_COUNT)
-                .then(|| VartimeRistrettoPrecomputation::new(points))
-        };
-        self.multiples.get_or_init(build).as_ref()
-    }
-
-    /// Returns `<values, G> + blinder * H`, in variable time.
-    pub fn commit_vector(
-        &self,
-        values: &[Scalar],
-        blinder: &Scalar,
-        executor: Executor,
-    ) -> RistrettoPoint {
-        if let Some(multiples) = self.get_multiples() {
-            let scalars = Zeroizing::new(Vec::from_iter(
-                once(blinder).chain(values).map(convert_scalar),
-            ));
-            return multiples.vartime_multiscalar_mul(scalars.iter());
-        }
-        let partial_sums = executor.map_ranges(values.len(), |range| {
-            let blinding_term = (range.start == 0).then_some((blinder, &self.blinding));
-            sum_multiples(
-                values[range.clone()]
-                    .iter()
-                    .zip(&self.columns[range])
-                    .chain(blinding_term),
-            )
-        });
-        partial_sums.iter().sum()
     }
 }
 
@@ -127,12 +84,10 @@ pub fn decompress_point(bytes: &[u8; 32]) -> Result<RistrettoPoint, VerifyError>
 pub fn sum_multiples<'a>(
     terms: impl Iterator<Item = (impl Borrow<Scalar>, &'a RistrettoPoint)>,
 ) -> RistrettoPoint {
+    let convert_scalar =
+        |scalar: &Scalar| curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar));
     let (scalars, points): (Vec<_>, Vec<&RistrettoPoint>) = terms
         .map(|(scalar, point)| (convert_scalar(scalar.borrow()), point))
         .unzip();
     RistrettoPoint::vartime_multiscalar_mul(Zeroizing::new(scalars).iter(), points)
-}
-
-fn convert_scalar(scalar: &Scalar) -> curve25519_dalek::Scalar {
-    curve25519_dalek::Scalar::from_bytes_mod_order(encode_scalar(scalar))
 }

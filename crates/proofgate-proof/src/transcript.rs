@@ -33,7 +33,7 @@ pub struct Challenges {
 /// Selects the value `numerators(point) + lambda * denominators(point)` of one layer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Query {
-    /// `mu`, followed by the round challenges of the layer above.
+    /// `xi`, followed by the round challenges of the layer above.
     pub point: Vec<Scalar>,
     pub lambda: Scalar,
 }

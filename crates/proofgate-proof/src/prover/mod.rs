@@ -31,7 +31,7 @@ pub struct ProvenUpdate {
 
 /// Builds the generators and tables now, so that the first proof does not.
 pub fn prepare_prover(parameters: &Parameters) {
-    Generators::get(parameters).get_multiples();
+    Generators::get(parameters);
     commit::prepare_tables(parameters);
 }
 

@@ -3,6 +3,7 @@
 use std::mem;
 
 use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
 use super::ProvenUpdate;
@@ -14,7 +15,7 @@ use super::witness::Witness;
 use crate::claim::MaskClaim;
 use crate::error::ProveError;
 use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_word_product};
-use crate::generators::Generators;
+use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
 use crate::messages::{Announcement, Commitment, PointBytes, Proof};
 use crate::multilinear::build_equality_table;
@@ -251,10 +252,16 @@ impl<'a> Prover<'a> {
     /// Returns `<values, G> + blinder * H`.
     pub fn commit_vector(&self, values: &[Scalar], blinder: &Scalar) -> PointBytes {
         let generators = Generators::get(&self.context.parameters);
-        generators
-            .commit_vector(values, blinder, self.executor)
-            .compress()
-            .0
+        let partial_sums = self.executor.map_ranges(values.len(), |range| {
+            let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
+            sum_multiples(
+                values[range.clone()]
+                    .iter()
+                    .zip(&generators.columns[range])
+                    .chain(blinding_term),
+            )
+        });
+        partial_sums.iter().sum::<RistrettoPoint>().compress().0
     }
 
     fn prove_link(&mut self) {
