@@ -90,3 +90,21 @@ Cells are median (range).
 | | portable | 22.2 (20.9-26.9) | Plonky3 3.2 (2.9-4.2) |
 
 proofgate's verification includes hashing and projecting a 7.75 MB masked update at 2,000,000, which no peer has.
+
+## With the lookup argument
+
+proofgate at commit 9f51cbb. Two 8-core Zen 5 machines made five alternating runs each, with both builds and both sizes running at once on separate cores.
+Cells are the median on each machine, and the range of the ten runs.
+
+| | Build | proofgate | Best peer |
+|---|---|---|---|
+| Prove, 4,096 | native | 6.7, 5.8 (4.9-8.3) | Plonky3 7.3, 7.6 (5.8-9.0) |
+| | portable | 6.7, 6.0 (5.8-8.7) | Plonky3 12.0, 11.5 (10.3-16.7) |
+| Prove, 2,000,000 | native | 604, 741 (573-936) | Plonky3 3,395, 4,135 (3,190-5,025) |
+| | portable | 745, 986 (604-1,104) | Plonky3 6,848, 7,661 (5,226-7,986) |
+| Verify in a batch, 4,096 | native | 0.42, 0.36 (0.31-0.44) | halo2 1.07, 1.13 (0.88-1.27) |
+| | portable | 0.36, 0.35 (0.33-0.52) | halo2 1.17, 1.05 (0.88-1.36) |
+| Verify in a batch, 2,000,000 | native | 4.2, 4.5 (4.2-5.7) | Plonky3 2.7, 2.9 (2.5-4.0) |
+| | portable | 4.4, 4.6 (3.8-6.3) | Plonky3 2.8, 2.8 (2.6-4.4) |
+
+The batches at 2,000,000 had 16 to 26 distinct proofs. proofgate does not merge equal points, so a repetition costs as much as a new proof.

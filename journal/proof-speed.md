@@ -1,5 +1,7 @@
 # Speed of the prover and the verifier
 
+This entry is about the bit-plane argument, which `lookup-argument.md` replaced. The bucket method and the curve backends remain.
+
 ## Problem
 
 The goals, for 16-bit updates on one core, came from the fastest other system on each line (`proof-system.md`). The first
