@@ -101,10 +101,10 @@ Shares are rounded sums of the functions in a profile.
 
 | Prover, 2,000,000 | Share | Prover, 4,096 | Share | Batch, 2,000,000 | Share | Batch, 4,096 | Share |
 |---|--:|---|--:|---|--:|---|--:|
-| 3.4 M point additions | 58% | 660 multiplied points | 31% | hash and projection of 7 MB | 40% | decompress 38 points | 43% |
-| the tree | 26% | 11,000 additions | 32% | multiplication | 21% | multiplication | 21% |
-| the rest | 16% | the tree | 17% | decompression | 15% | transcript | 7% |
-| | | the rest | 20% | field work and parsing | 24% | field work and parsing | 29% |
+| 3.4 M point additions | 58% | 660 multiplied points | 27% | hash and projection of 7 MB | 40% | decompress 38 points | 43% |
+| the tree | 26% | 11,000 additions | 30% | multiplication | 21% | multiplication | 21% |
+| the rest | 16% | the tree | 14% | decompression | 15% | transcript | 7% |
+| | | the rest, with page faults | 29% | field work and parsing | 24% | field work and parsing | 29% |
 
 One addition in `crrl` is 1,790 instructions in the portable build and 1,400 with BMI2 and ADX. The IFMA addition of `curve25519-dalek` is reachable
 only through its multiscalar multiplication, whose recoding of each scalar costs about as much as the additions that it would save.
