@@ -5,6 +5,8 @@ use tokio::runtime::Builder;
 
 /// More workers cost wake-ups and memory, and gain no throughput: journal/service-speed.md.
 const MAX_NODE_WORKERS: usize = 4;
+#[cfg(target_os = "linux")]
+const TIME_SLICE_NS: u64 = 100_000;
 
 /// Runs `future` on the calling thread. Hundreds of such processes can share a machine.
 pub fn run_single_threaded<T>(
@@ -20,10 +22,35 @@ pub fn run_multi_threaded<T>(future: impl Future<Output = anyhow::Result<T>>) ->
 
 /// Runs a node. Its worker threads only pass messages: proofs, sums and disks use the blocking pool.
 pub fn run_node(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    request_short_time_slices();
     let core_count = std::thread::available_parallelism()?.get();
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(core_count.min(MAX_NODE_WORKERS));
     run_future(builder, future)
+}
+
+/// A receipt needs about 50 wake-ups. From Linux 6.12 on, a thread with a short time slice does not
+/// wait behind a busy thread of another process. Its share of the CPU stays the same, and new threads inherit it.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn request_short_time_slices() {
+    const SCHED_FLAG_KEEP_POLICY: u64 = 0x08;
+    let Ok(sched_nice) = rustix::process::getpriority_process(None) else {
+        return;
+    };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: SCHED_FLAG_KEEP_POLICY,
+        sched_nice,
+        sched_priority: 0,
+        sched_runtime: TIME_SLICE_NS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads `attributes.size` bytes of `attributes`. If it fails, nothing changes.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
 
 /// Runs `future` on the runtime of `builder`.
