@@ -1,6 +1,7 @@
 //! The configuration file of a bank or an operator.
 
 use std::{
+    net::IpAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -26,6 +27,8 @@ pub struct ClientConfig {
     pub state_directory: PathBuf,
     /// The `host:port` of an HTTP CONNECT proxy.
     pub proxy: Option<String>,
+    /// The local IP address of outgoing connections. By default the kernel selects it.
+    pub source_address: Option<IpAddr>,
     /// How a bank obtains a model that is too large to come with its certificate.
     pub model_delivery: ModelDelivery,
     /// When to stop retrying.
@@ -77,6 +80,7 @@ impl Default for ClientConfig {
             identity_directory: "identity".into(),
             state_directory: "state".into(),
             proxy: None,
+            source_address: None,
             model_delivery: ModelDelivery::default(),
             timeouts: Timeouts::default(),
         }

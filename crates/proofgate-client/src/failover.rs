@@ -1,7 +1,8 @@
 //! Calls the coordinators until one gives a valid answer.
 //!
 //! Slow calls are hedged and not cancelled, so a paused coordinator costs one hedge delay, and an
-//! overloaded one still gets to finish its work.
+//! overloaded one still gets to finish its work. A hedge can cost a TLS handshake, so an overload
+//! must not cause many: the delay grows when the coordinators or this process are slow.
 
 use std::{
     sync::atomic::Ordering::Relaxed,
@@ -29,13 +30,19 @@ const MIN_POLL_DURATION: Duration = Duration::from_millis(100);
 /// These retries take about a second. Later ones are up to 1 s apart, half of the default recovery window.
 const FAST_RETRY_COUNT: u32 = 8;
 const MAX_BACKOFF_FACTOR: u32 = 5;
+/// A hedge delay passes in this many sleeps, each of which a busy runtime of the caller prolongs.
+const HEDGE_STEP_COUNT: u32 = 4;
+/// A majority has a coordinator that is up, so the others are called only after this many more hedge delays.
+const MINORITY_DELAY_COUNT: u32 = 5;
+/// The most that a slow response adds to the hedge delay of the next call.
+const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(3);
 
 /// The timing of one call.
 #[derive(Clone, Copy)]
 pub(crate) struct Schedule {
     /// The time for which the request lets the coordinator wait.
     pub wait: Duration,
-    /// A second coordinator is called this long after `wait`, and all others twice as long after it.
+    /// A second coordinator is called at least this long after `wait`, and a majority twice as long after it.
     pub hedge_delay: Duration,
     /// The timeout of one attempt, after `wait`.
     pub attempt_timeout: Duration,
@@ -88,6 +95,16 @@ pub(crate) fn compute_backoff(failure_count: u32) -> Duration {
 fn compute_coordinator_backoff(failure_count: u32) -> Duration {
     let factor = failure_count.saturating_sub(FAST_RETRY_COUNT) + 1;
     compute_backoff(failure_count) * factor.min(MAX_BACKOFF_FACTOR)
+}
+
+/// Returns how many coordinators are called once `delay_count` hedge delays have passed.
+fn count_callees(delay_count: u32, coordinator_count: usize) -> usize {
+    match delay_count {
+        0 => 1,
+        1 => 2,
+        _ if delay_count < 2 + MINORITY_DELAY_COUNT => coordinator_count / 2 + 1,
+        _ => coordinator_count,
+    }
 }
 
 /// Returns whether repeating the call on the same node would fail in the same way.
@@ -162,7 +179,8 @@ impl Session {
         } else {
             1
         };
-        let mut hedge_time = Instant::now() + schedule.wait + schedule.hedge_delay;
+        let hedge_step = (schedule.hedge_delay + *self.0.hedge_extension.lock()) / HEDGE_STEP_COUNT;
+        let (mut step_time, mut step_count) = (Instant::now() + schedule.wait + hedge_step, 0);
         loop {
             while started_count < target_count.min(coordinators.len()) {
                 running.push(start_attempt(started_count, 0));
@@ -190,9 +208,9 @@ impl Session {
                         }
                     }
                 },
-                () = sleep_until(hedge_time.into()), if started_count < coordinators.len() => {
-                    target_count = if started_count == 1 { 2 } else { coordinators.len() };
-                    hedge_time += schedule.hedge_delay;
+                () = sleep_until(step_time.into()), if started_count < coordinators.len() => {
+                    (step_time, step_count) = (Instant::now() + hedge_step, step_count + 1);
+                    target_count = target_count.max(count_callees(step_count / HEDGE_STEP_COUNT, coordinators.len()));
                 }
             }
         }
@@ -217,6 +235,10 @@ impl Session {
         };
         self.observe(endpoint, started_at, request, &result);
         let response = result?;
+        // A poll that ends before its wait says nothing about the coordinator's speed.
+        if let Some(excess) = started_at.elapsed().checked_sub(schedule.wait) {
+            *self.0.hedge_extension.lock() = (2 * excess).min(MAX_HEDGE_EXTENSION);
+        }
         if let Err(cause) = check(&response) {
             self.record_cause(format!(
                 "the answer of {} was discarded: {cause}",

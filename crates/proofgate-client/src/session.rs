@@ -42,6 +42,8 @@ pub(crate) struct SessionState {
     pub preferred_index: AtomicUsize,
     /// Whether the latest round information ranked an ingest node first, so coordinators take no bodies.
     pub has_dedicated_ingest: AtomicBool,
+    /// What the latest response time of a coordinator adds to the next hedge delay.
+    pub hedge_extension: Mutex<Duration>,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
     directory: PathBuf,
@@ -86,12 +88,14 @@ impl Session {
         }
         let saved_position = get_position(&chain);
         Ok(Self(Arc::new(SessionState {
-            client: Client::new(&identity, config.proxy.as_deref()),
+            client: Client::new(&identity, config.proxy.as_deref())
+                .with_source_address(config.source_address),
             identity,
             timeouts: config.timeouts,
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),
             has_dedicated_ingest: AtomicBool::new(false),
+            hedge_extension: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
             directory,

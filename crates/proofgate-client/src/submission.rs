@@ -239,6 +239,8 @@ impl Session {
         attached_body: Option<Bytes>,
         options: SendOptions,
     ) -> Result<Progress, Error> {
+        // The deadline waits only briefly for a silent coordinator, however slow an earlier call was.
+        *self.0.hedge_extension.lock() = Duration::ZERO;
         let schedule = Schedule {
             first_coordinator: options.first_coordinator,
             wait: attached_body

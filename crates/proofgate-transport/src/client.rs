@@ -1,6 +1,6 @@
 //! The connection pool and the calls of a client.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -16,7 +16,7 @@ use tonic::{Code, Status};
 
 use crate::{
     Endpoint, Identity, Rpc,
-    connector::{BoxError, Connection, find_root_cause, open_connection},
+    connector::{BoxError, Connection, DialOptions, find_root_cause, open_connection},
     profile::{Profile, get_profile},
     upload::send_chunks,
     wire::{self, Message, MessageLimit, MessageReader},
@@ -31,7 +31,7 @@ type SharedConnection = Shared<BoxFuture<'static, Result<Arc<Connection>, String
 #[derive(Clone)]
 pub struct Client {
     identity: Identity,
-    proxy: Option<Arc<str>>,
+    dial_options: DialOptions,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
     node_runtime: Option<Handle>,
@@ -44,9 +44,18 @@ impl Client {
         Self {
             node_runtime: Handle::try_current().ok().filter(|_| is_node),
             identity: identity.clone(),
-            proxy: proxy.map(Arc::from),
+            dial_options: DialOptions {
+                proxy: proxy.map(Arc::from),
+                source_address: None,
+            },
             connections: Arc::default(),
         }
+    }
+
+    /// Opens connections from `source_address`, or from the address that the kernel selects.
+    pub fn with_source_address(mut self, source_address: Option<IpAddr>) -> Self {
+        self.dial_options.source_address = source_address;
+        self
     }
 
     /// Calls a procedure. `timeout` includes the time to connect.
@@ -151,10 +160,13 @@ impl Client {
                 Some(_) => {}
             }
         }
-        let (identity, proxy, target) =
-            (self.identity.clone(), self.proxy.clone(), endpoint.clone());
+        let (identity, options, target) = (
+            self.identity.clone(),
+            self.dial_options.clone(),
+            endpoint.clone(),
+        );
         let attempt = async move {
-            let connection = open_connection(&identity, proxy.as_deref(), &target);
+            let connection = open_connection(&identity, &options, &target);
             let describe = |error: BoxError| find_root_cause(&*error).to_string();
             connection.map_ok(Arc::new).await.map_err(describe)
         };

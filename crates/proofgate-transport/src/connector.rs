@@ -1,6 +1,6 @@
 //! The opening of a client connection: TCP, the optional proxy, TLS and HTTP/2.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{error::Error, net::IpAddr, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use http::{Uri, uri::Authority};
@@ -31,6 +31,14 @@ pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
 const DIAL_INTERVAL: Duration = Duration::from_secs(1);
 const DIAL_COUNT: u32 = 10;
 
+/// How a client's TCP connections leave its machine.
+#[derive(Clone)]
+pub(crate) struct DialOptions {
+    /// The `host:port` of an HTTP CONNECT proxy.
+    pub proxy: Option<Arc<str>>,
+    pub source_address: Option<IpAddr>,
+}
+
 /// An open connection. It closes when it is dropped and its calls have ended.
 pub(crate) struct Connection {
     pub sender: h2::client::SendRequest<Message>,
@@ -43,11 +51,11 @@ pub(crate) struct Connection {
 
 pub(crate) async fn open_connection(
     identity: &Identity,
-    proxy: Option<&str>,
+    options: &DialOptions,
     endpoint: &Endpoint,
 ) -> Result<Connection, BoxError> {
     let profile = get_profile(identity.get_principal().role);
-    let stream = configure_socket(dial_repeatedly(proxy, &endpoint.address).await?)?;
+    let stream = configure_socket(dial_repeatedly(options, &endpoint.address).await?)?;
     let activity = stream.activity.clone();
     let dns_name = format_dns_name(endpoint.principal);
     let authority = dns_name.parse()?;
@@ -92,10 +100,10 @@ pub(crate) async fn open_connection(
 }
 
 /// Returns the result of the first attempt that completes.
-async fn dial_repeatedly(proxy: Option<&str>, address: &str) -> Result<TcpStream, BoxError> {
+async fn dial_repeatedly(options: &DialOptions, address: &str) -> Result<TcpStream, BoxError> {
     let mut attempts = FuturesUnordered::new();
     for _ in 0..DIAL_COUNT {
-        attempts.push(dial_address(proxy, address));
+        attempts.push(dial_address(options, address));
         tokio::select! {
             biased;
             Some(result) = attempts.next() => return result,
@@ -105,9 +113,10 @@ async fn dial_repeatedly(proxy: Option<&str>, address: &str) -> Result<TcpStream
     Err(format!("no response within {:?}", DIAL_INTERVAL * DIAL_COUNT).into())
 }
 
-async fn dial_address(proxy: Option<&str>, address: &str) -> Result<TcpStream, BoxError> {
-    let (connector, target) = (HttpConnector::new(), parse_address(address)?);
-    let stream = match proxy {
+async fn dial_address(options: &DialOptions, address: &str) -> Result<TcpStream, BoxError> {
+    let (mut connector, target) = (HttpConnector::new(), parse_address(address)?);
+    connector.set_local_address(options.source_address);
+    let stream = match &options.proxy {
         None => connector.oneshot(target).await?,
         Some(proxy) => (Tunnel::new(parse_address(proxy)?, connector).oneshot(target))
             .await

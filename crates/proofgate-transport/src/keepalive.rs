@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    os::fd::AsFd,
     pin::Pin,
     sync::{
         Arc,
@@ -14,6 +15,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    runtime::Handle,
     sync::Notify,
 };
 
@@ -116,6 +118,15 @@ impl Drop for ActiveCall {
 pub(crate) struct MonitoredStream {
     pub socket: TcpStream,
     pub activity: Arc<Activity>,
+}
+
+impl MonitoredStream {
+    /// Has `runtime` poll the socket. Otherwise every read needs a wake-up from another runtime.
+    pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _context = runtime.enter();
+        self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
 }
 
 impl AsyncRead for MonitoredStream {

@@ -12,6 +12,7 @@ mod limits;
 pub mod pki;
 mod profile;
 mod router;
+mod runtimes;
 mod server;
 mod socket;
 mod upload;

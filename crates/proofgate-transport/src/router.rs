@@ -37,6 +37,7 @@ pub(crate) struct Route {
 pub struct Router {
     pub(crate) routes: HashMap<&'static str, Route>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
+    pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
 
 impl Router {
@@ -48,6 +49,12 @@ impl Router {
     /// Adds a `task` that runs on the threads that serve banks, and so shares their scheduling delay.
     pub fn add_bank_task(mut self, task: impl Future + Send + 'static) -> Self {
         self.bank_tasks.get_mut().push(task.map(drop).boxed());
+        self
+    }
+
+    /// Adds a `task` that runs on the threads of TLS handshakes.
+    pub fn add_handshake_task(mut self, task: impl Future + Send + 'static) -> Self {
+        self.handshake_tasks.get_mut().push(task.map(drop).boxed());
         self
     }
 

@@ -10,7 +10,7 @@ use futures::future::OptionFuture;
 use proofgate_core::Role;
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::{Builder, Handle, Runtime},
+    runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
     time::{sleep, timeout},
@@ -27,6 +27,7 @@ use crate::{
     pki::parse_certificate,
     profile::get_profile,
     router::{Responder, Route},
+    runtimes::{RuntimeGuard, Runtimes},
     socket::configure_socket,
     wire::{MAX_HEADER_BYTES, Message, MessageReader},
 };
@@ -49,34 +50,7 @@ struct Server {
     connections: ConnectionTable,
     authorizer: Authorizer,
     handshakes_saturated: Notify,
-    /// The caller's runtime, which serves nodes and operators.
-    node_runtime: Handle,
-}
-
-/// The runtime of handshakes and banks. A runtime polls its tasks in order of arrival, so on the
-/// caller's, a burst of banks would delay Raft's heartbeats until the leader is lost.
-struct BankRuntime(Option<Runtime>);
-
-impl BankRuntime {
-    fn start() -> Self {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(Handle::current().metrics().num_workers())
-            .thread_name("bank-server")
-            .enable_all()
-            .build();
-        Self(Some(runtime.expect("cannot start the server's threads")))
-    }
-
-    fn get_handle(&self) -> &Handle {
-        self.0.as_ref().expect("taken on drop").handle()
-    }
-}
-
-impl Drop for BankRuntime {
-    fn drop(&mut self) {
-        // Dropping a runtime would block the caller's.
-        self.0.take().expect("taken once").shutdown_background();
-    }
+    runtimes: Runtimes,
 }
 
 struct Session {
@@ -89,7 +63,7 @@ struct Session {
 
 /// Serves `router` on `listener`. The future never completes, and dropping it closes every connection.
 ///
-/// The call needs a Tokio runtime, and starts the threads that serve banks.
+/// The call needs a Tokio runtime, and starts the threads for handshakes and for banks.
 pub fn serve(
     listener: TcpListener,
     identity: Identity,
@@ -97,6 +71,7 @@ pub fn serve(
     limits: BankLimits,
     authorizer: Authorizer,
 ) -> impl Future<Output = ()> {
+    let (runtimes, guard) = Runtimes::start();
     let server = Arc::new(Server {
         identity,
         router,
@@ -104,14 +79,21 @@ pub fn serve(
         connections: ConnectionTable::new(),
         authorizer,
         handshakes_saturated: Notify::new(),
-        node_runtime: Handle::current(),
+        runtimes,
     });
-    accept_connections(listener, server, BankRuntime::start())
+    accept_connections(listener, server, guard)
 }
 
-async fn accept_connections(listener: TcpListener, server: Arc<Server>, bank_runtime: BankRuntime) {
-    for task in server.router.bank_tasks.lock().drain(..) {
-        bank_runtime.get_handle().spawn(task);
+async fn accept_connections(listener: TcpListener, server: Arc<Server>, _guard: RuntimeGuard) {
+    let (router, runtimes) = (&server.router, &server.runtimes);
+    for (tasks, runtime) in [
+        (&router.bank_tasks, &runtimes.banks),
+        (&router.handshake_tasks, &runtimes.handshakes),
+    ] {
+        tasks
+            .lock()
+            .drain(..)
+            .for_each(|task| drop(runtime.spawn(task)));
     }
     let handshakes = Arc::new(Semaphore::new(server.connections.max_handshakes));
     loop {
@@ -122,8 +104,8 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>, bank_run
         };
         match listener.accept().await {
             Ok((socket, address)) => {
-                bank_runtime
-                    .get_handle()
+                runtimes
+                    .handshakes
                     .spawn(server.clone().serve_socket(socket, address, permit));
             }
             Err(error) => {
@@ -157,30 +139,35 @@ impl Server {
             Ok(session) => session,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
         };
-        let runtime = match session.bank {
-            Some(_) => Handle::current(),
-            None => self.node_runtime.clone(),
-        };
+        let runtime = self.get_runtime(session.peer).clone();
         let serve = async move {
             // Until this task runs, the socket is not in the connection table.
             drop(handshake_permit);
             let reason = self.serve_session(&mut session).await;
             tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
         };
-        // The set cancels the session when the bank runtime ends.
+        // The set cancels the session when the runtime of handshakes ends.
         let mut task = JoinSet::new();
         task.spawn_on(serve, &runtime);
         task.join_next().await;
     }
 
+    fn get_runtime(&self, peer: Peer) -> &Handle {
+        match peer.principal.role {
+            Role::Bank => &self.runtimes.banks,
+            _ => &self.runtimes.nodes,
+        }
+    }
+
     async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
-        // This registers the socket with the current runtime.
-        let stream = configure_socket(TcpStream::from_std(socket.into_std()?)?)?;
+        let mut stream = configure_socket(socket)?;
+        stream.move_to_runtime(&self.runtimes.handshakes)?;
         let activity = stream.activity.clone();
         let acceptor = TlsAcceptor::from(self.identity.refresh_credentials().server_config);
-        let stream = acceptor.accept(stream).await?;
+        let mut stream = acceptor.accept(stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let (peer, certificate_expiry) = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
 
         let profile = get_profile(peer.principal.role);

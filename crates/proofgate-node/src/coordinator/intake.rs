@@ -1,6 +1,6 @@
 //! Logs banks' commitments and headers, and answers with their progress.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{
     BankId, BankSigned, Body, Digest, Outcome, Principal, Refusal, Statement, SubmissionId,
@@ -8,19 +8,19 @@ use proofgate_core::{
 };
 use proofgate_proto::bank::{Commit, MAX_WAIT_MS, Progress, Submit};
 use proofgate_transport::{ChunkReader, Endpoint, Peer, Status};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::{Coordinator, attachment::Attachment};
+use super::{
+    Coordinator,
+    attachment::Attachment,
+    scheduling_probe::{OVERLOAD_WINDOW, SchedulingProbe},
+};
 use crate::{
     failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders, stage::trace_stage,
 };
 
-/// A coordinator that takes this long to log a header, or to run its scheduling probe again, is overloaded.
+/// A coordinator that takes this long to log a header is overloaded.
 const SLOW_HEADER: Duration = Duration::from_millis(750);
-const SLOW_PROBE: Duration = Duration::from_millis(300);
-const SCHEDULING_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// An overload is reported for this long after its latest sign.
-const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
 const MAX_UPLOAD_TARGETS: usize = 4;
 /// A body up to this size goes to the coordinator that the bank is connected to, if that takes bodies.
 const SMALL_BODY_BYTES: usize = 256 * 1_024;
@@ -29,30 +29,16 @@ const SMALL_BODY_BYTES: usize = 256 * 1_024;
 pub(super) struct Intake {
     /// Held shared while a header is on its way to the log, so that taking it exclusively flushes them all.
     headers_in_flight: tokio::sync::RwLock<()>,
-    last_overload: RecentEvent,
-    last_probe: RecentEvent,
+    last_slow_header: RecentEvent,
+    pub bank_probe: Arc<SchedulingProbe>,
+    pub handshake_probe: Arc<SchedulingProbe>,
 }
 
 impl Intake {
     pub fn is_overloaded(&self) -> bool {
-        // Ticks and heartbeats run on other threads, and go on while the probe is overdue.
-        self.last_overload.is_within(OVERLOAD_WINDOW) || !self.last_probe.is_within(SLOW_PROBE)
-    }
-
-    /// Runs among the banks' tasks, and detects that headers wait before any handler sees them.
-    pub async fn watch_scheduling_delay(&self) -> Infallible {
-        loop {
-            let start = Instant::now();
-            self.last_probe.record_occurrence();
-            sleep(SCHEDULING_PROBE_INTERVAL).await;
-            self.observe_delay(start, SLOW_PROBE);
-        }
-    }
-
-    fn observe_delay(&self, start: Instant, limit: Duration) {
-        if start.elapsed() > limit {
-            self.last_overload.record_occurrence();
-        }
+        self.last_slow_header.is_within(OVERLOAD_WINDOW)
+            || self.bank_probe.is_overloaded()
+            || self.handshake_probe.is_overloaded()
     }
 
     /// Waits until the headers received so far are in the log, and returns whether this coordinator is overloaded.
@@ -208,7 +194,9 @@ impl Coordinator {
         }
         let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
-        self.intake.observe_delay(start, SLOW_HEADER);
+        if start.elapsed() > SLOW_HEADER {
+            self.intake.last_slow_header.record_occurrence();
+        }
         Ok(logged.map(|()| attachment))
     }
 
@@ -311,28 +299,5 @@ impl Coordinator {
                 .map(|target| target.endpoint.clone())
                 .collect(),
         ))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::timeout;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn overdue_probe_is_an_overload_before_it_runs_again() {
-        let intake = Intake::default();
-        let mut probe = Box::pin(intake.watch_scheduling_delay());
-        let run_until_idle = async {
-            while intake.is_overloaded() {
-                _ = timeout(SCHEDULING_PROBE_INTERVAL, &mut probe).await;
-            }
-        };
-        timeout(Duration::from_secs(60), run_until_idle)
-            .await
-            .unwrap();
-        sleep(SLOW_PROBE).await;
-        assert!(intake.is_overloaded());
     }
 }

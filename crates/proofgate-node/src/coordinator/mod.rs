@@ -12,6 +12,7 @@ mod leader;
 mod mask_sums;
 mod operator_api;
 mod rejoin;
+mod scheduling_probe;
 mod stand_in;
 mod status;
 mod upload_grants;
@@ -104,9 +105,9 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
-    let probed = coordinator.clone();
-    let router =
-        Router::new().add_bank_task(async move { probed.intake.watch_scheduling_delay().await });
+    let router = Router::new()
+        .add_bank_task(coordinator.intake.bank_probe.clone().watch_delay())
+        .add_handshake_task(coordinator.intake.handshake_probe.clone().watch_delay());
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {

@@ -10,7 +10,7 @@ mod operator;
 mod preparation;
 mod recorder;
 
-use std::{num::NonZeroUsize, path::Path, str::FromStr, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, num::NonZeroUsize, path::Path, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -38,6 +38,7 @@ use crate::{
 /// The caller decides when to stop waiting, so a client's own timeouts must not end a call.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const CONCURRENT_READ_COUNT: usize = 4;
+const FIRST_BANK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
 
 /// One of several equal parts of the banks, written `index/count` with `index` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,13 +76,15 @@ pub struct ShardOptions {
     pub model_delivery: ModelDelivery,
     /// The number of proofs that are made at once.
     pub proving_threads: NonZeroUsize,
+    /// Whether the cluster listens on the loopback interface, where each bank gets its own address.
+    pub is_cluster_local: bool,
 }
 
 /// What the banks of a process share.
 struct ShardState {
     workload: Workload,
     directory: ClusterDirectory,
-    model_delivery: ModelDelivery,
+    options: ShardOptions,
     roles: Vec<BankRole>,
     /// The index and the turns of the round that was scheduled last.
     turns: Mutex<(u32, Vec<Option<Turn>>)>,
@@ -93,8 +96,12 @@ struct ShardState {
 impl ShardState {
     fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
         let config = load_config(&self.directory.get_bank_config_path(bank))?;
+        // Past 14,000 connections between one pair of addresses, Linux takes milliseconds to find a port.
+        let own_address = (self.options.is_cluster_local && cfg!(target_os = "linux"))
+            .then(|| Ipv4Addr::from_bits(FIRST_BANK_ADDRESS.to_bits() + bank.0).into());
         Ok(Bank::open(&ClientConfig {
-            model_delivery: self.model_delivery,
+            model_delivery: self.options.model_delivery,
+            source_address: own_address.or(config.source_address),
             ..config
         })?)
     }
@@ -166,15 +173,12 @@ impl Shard {
             3,
         )?;
         proofgate_proof::prepare_prover(&parameters);
-        let (model_delivery, proving_permits) = (
-            options.model_delivery,
-            Semaphore::new(options.proving_threads.get()),
-        );
+        let proving_permits = Semaphore::new(options.proving_threads.get());
         let turns = Mutex::new((1, workload.schedule_round(&roles, 1)));
         let state = Arc::new(ShardState {
             workload,
             directory,
-            model_delivery,
+            options,
             roles,
             turns,
             proving_permits,

@@ -112,6 +112,7 @@ impl LoadOptions {
             shard: self.shard,
             model_delivery,
             proving_threads,
+            is_cluster_local: self.supervised,
         };
         let mut builder = match proving_threads.get() {
             1 => tokio::runtime::Builder::new_current_thread(),

@@ -1,0 +1,61 @@
+//! Detects that banks wait for a runtime, before any handler sees their headers.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep};
+
+use crate::recent_event::RecentEvent;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// A runtime that takes this long to run the probe again is overloaded.
+const SLOW_PROBE: Duration = Duration::from_millis(300);
+/// An overload is reported for this long after its latest sign.
+pub(super) const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(super) struct SchedulingProbe {
+    last_run: RecentEvent,
+    last_delay: RecentEvent,
+}
+
+impl SchedulingProbe {
+    pub fn is_overloaded(&self) -> bool {
+        // Ticks and heartbeats run on other threads, and go on while the probe is overdue.
+        self.last_delay.is_within(OVERLOAD_WINDOW) || !self.last_run.is_within(SLOW_PROBE)
+    }
+
+    /// Measures the runtime on which it is spawned.
+    pub async fn watch_delay(self: Arc<Self>) -> Infallible {
+        loop {
+            let start = Instant::now();
+            self.last_run.record_occurrence();
+            sleep(PROBE_INTERVAL).await;
+            if start.elapsed() > SLOW_PROBE {
+                self.last_delay.record_occurrence();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn overdue_probe_is_an_overload_before_it_runs_again() {
+        let probe = Arc::new(SchedulingProbe::default());
+        let mut watch = Box::pin(probe.clone().watch_delay());
+        let run_until_idle = async {
+            while probe.is_overloaded() {
+                _ = timeout(PROBE_INTERVAL, &mut watch).await;
+            }
+        };
+        timeout(Duration::from_secs(60), run_until_idle)
+            .await
+            .unwrap();
+        sleep(SLOW_PROBE).await;
+        assert!(probe.is_overloaded());
+    }
+}
