@@ -1,10 +1,12 @@
 //! The tests of the crate. Dishonest provers need its private items.
 
 mod arithmetic;
+mod edge_cases;
 mod encapsulation;
 mod independence;
 mod inputs;
 mod lookup;
+mod reference;
 mod round_trip;
 mod soundness;
 mod sums;
