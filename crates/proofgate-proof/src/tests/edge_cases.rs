@@ -122,6 +122,21 @@ fn every_row_commitment_changes_theta() {
     }
 }
 
+/// Two messages with one pad would reveal their difference, and the proof would still be accepted.
+#[test]
+fn every_auxiliary_entry_has_exactly_one_purpose() {
+    let layout = AuxiliaryLayout::new(&create_round().context.parameters);
+    let parts = [
+        layout.slack_bits,
+        layout.link_pads,
+        layout.round_pads,
+        layout.children_pads,
+        layout.evaluation_pads,
+    ];
+    let indices = parts.into_iter().flatten().chain([layout.relation_pad]);
+    assert_eq!(Vec::from_iter(indices), Vec::from_iter(0..layout.len));
+}
+
 /// `P` and `C*` share their generators, so these errors would cancel in the sum of both equations.
 #[test]
 fn value_moved_between_the_group_equations_is_rejected() {
