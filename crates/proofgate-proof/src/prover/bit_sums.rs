@@ -1,11 +1,17 @@
-//! Sums of the generators that bit vectors select, which take half of the prover's time.
+//! The inner products of the rows of the leaf matrix with the generators, which take half of the
+//! prover's time.
 //!
 //! They consist of point additions only, and their number does not depend on the update. They use
 //! `crrl`, whose ristretto255 addition is 1.7 times as fast as the one that `curve25519-dalek` exposes.
 
+use std::iter::successors;
+use std::mem;
+
 use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
+use super::prefetch::prefetch;
+use super::subset_sums::SubsetSums;
 use super::witness::Witness;
 use crate::generators::{COLUMN_LABEL, Cache, derive_generator_bytes};
 use crate::parameters::Parameters;
@@ -14,10 +20,20 @@ use crate::parameters::Parameters;
 const MAX_TABULATED_COLUMN_COUNT: usize = 512;
 
 /// The number of columns per table of subset sums.
-const TABLE_COLUMN_COUNT: usize = 8;
+const TABLE_COLUMN_COUNT: usize = 10;
 
-/// A sum of generators that depends on the update. Erased on drop in a `Zeroizing`.
+/// The number of stored multiples of each generator of a wide row.
+const MAX_WINDOW_LEN: usize = 4;
+
+/// A larger group has more than 512 KiB of buckets, which do not stay in the second-level cache.
+const MAX_GROUP_LEN: usize = 13;
+
+/// The number of additions between the prefetch of a point and its use.
+pub const PREFETCH_DISTANCE: usize = 4;
+
+/// A sum of generators that depends on the update. It occupies exactly two cache lines.
 #[derive(Clone, Copy)]
+#[repr(align(64))]
 pub struct SecretPoint(pub Point);
 
 impl Default for SecretPoint {
@@ -28,20 +44,27 @@ impl Default for SecretPoint {
 
 impl zeroize::DefaultIsZeroes for SecretPoint {}
 
-/// One bit of every value of one row of the leaf matrix.
+/// Points that are erased on drop.
+pub type SecretPoints = Zeroizing<Vec<SecretPoint>>;
+
+/// Consecutive bits of every value of one row of the leaf matrix, from bit `shift` up.
 #[derive(Clone, Copy)]
-pub struct BitVector {
-    pub row: usize,
-    pub bit: u32,
+struct Window {
+    row: usize,
+    shift: usize,
 }
 
 /// The column generators, in the forms that the sums need.
 pub struct ColumnTables {
-    /// The generators divided by two.
-    halves: Vec<Point>,
+    /// The sum of the generators, divided by two.
     pub half_sum: Point,
-    /// The subset sums of each run of generators. Empty for wide rows.
-    subset_sums: Vec<Vec<Point>>,
+    method: Method,
+}
+
+enum Method {
+    Tables(SubsetSums),
+    /// Entry `bit` holds the generators times `2^(bit - 1)`.
+    Buckets(Vec<Vec<Point>>),
 }
 
 impl ColumnTables {
@@ -49,86 +72,115 @@ impl ColumnTables {
         static CACHE: Cache<usize, ColumnTables> = Cache::new();
         CACHE.get_or_build(parameters.column_count, || {
             let halves = derive_half_generators(COLUMN_LABEL, parameters.column_count);
-            let is_narrow = halves.len() <= MAX_TABULATED_COLUMN_COUNT;
-            let runs = halves.chunks(TABLE_COLUMN_COUNT).filter(|_| is_narrow);
-            Self {
-                half_sum: halves.iter().fold(Point::NEUTRAL, |sum, point| sum + point),
-                subset_sums: runs.map(list_subset_sums).collect(),
-                halves,
+            let half_sum = halves.iter().fold(Point::NEUTRAL, |sum, point| sum + point);
+            let double =
+                |points: &Vec<Point>| Vec::from_iter(points.iter().map(|point| point.double()));
+            let method = if halves.len() <= MAX_TABULATED_COLUMN_COUNT {
+                Method::Tables(SubsetSums::new(&double(&halves), TABLE_COLUMN_COUNT))
+            } else {
+                let multiples = successors(Some(halves), |points| Some(double(points)));
+                Method::Buckets(multiples.take(MAX_WINDOW_LEN).collect())
+            };
+            Self { half_sum, method }
+        })
+    }
+
+    /// Returns `<row, G>` for every row of the leaf matrix.
+    pub fn sum_leaf_rows(&self, witness: &Witness) -> SecretPoints {
+        let parameters = witness.parameters;
+        let (window_len, groups) = match &self.method {
+            Method::Tables(tables) => {
+                let sums = tables.sum_subsets(&list_windows(parameters, 1), |window, columns| {
+                    let values = witness.get_leaf_row(window.row)[columns].iter();
+                    values.rfold(0, |subset, value| 2 * subset + (value >> window.shift & 1))
+                });
+                (1, vec![sums])
             }
-        })
-    }
-
-    /// Returns `<b, G>` for each of the bit vectors `b`, in groups.
-    pub fn sum_bit_vectors(
-        &self,
-        witness: &Witness,
-        vectors: &[BitVector],
-    ) -> Vec<Zeroizing<Vec<SecretPoint>>> {
-        if !self.subset_sums.is_empty() {
-            let sums = vectors
-                .iter()
-                .map(|&vector| self.sum_from_tables(witness, vector));
-            return vec![Zeroizing::new(sums.collect())];
-        }
-        let count_additions = |group_len: &usize| {
-            vectors.len().div_ceil(*group_len) * (self.halves.len() + (1 << group_len))
+            Method::Buckets(multiples) => {
+                let (window_len, group_len) = select_bucket_layout(parameters);
+                let windows = list_windows(parameters, window_len);
+                let groups = witness.executor.map(windows.chunks(group_len), |group| {
+                    self.sum_in_buckets(witness, group, &multiples[..window_len])
+                });
+                (window_len, groups)
+            }
         };
-        let group_len = (1..16)
-            .min_by_key(count_additions)
-            .expect("the range is not empty");
-        witness.executor.map(vectors.chunks(group_len), |group| {
-            self.sum_in_buckets(witness, group)
-        })
+        let mut sums = Zeroizing::new(vec![
+            SecretPoint::default();
+            parameters.get_leaf_row_count()
+        ]);
+        let terms = groups.iter().flat_map(|group| group.iter()).rev();
+        for (window, term) in list_windows(parameters, window_len).iter().rev().zip(terms) {
+            sums[window.row].0 = sums[window.row].0.xdouble(window_len as u32) + term.0;
+        }
+        sums
     }
 
-    fn sum_from_tables(&self, witness: &Witness, BitVector { row, bit }: BitVector) -> SecretPoint {
-        let runs = witness.get_leaf_row(row).chunks(TABLE_COLUMN_COUNT);
-        let terms = runs.zip(&self.subset_sums).map(|(values, table)| {
-            table[values
-                .iter()
-                .rfold(0, |subset, value| 2 * subset + (value >> bit & 1))
-                as usize]
-        });
-        // Loading all terms before the first addition overlaps their cache misses.
-        let terms = Zeroizing::new(Vec::from_iter(terms.map(SecretPoint)));
-        let mut sum = terms[0];
-        terms[1..].iter().for_each(|term| sum.0 += &term.0);
-        sum
-    }
-
-    /// Sums a group of bit vectors with one addition per column.
+    /// Returns `<window, G>` for a group of windows, with one addition per entry of `multiples`.
     ///
-    /// Each generator goes into the bucket that the group's bits in its column select. If the last of
-    /// those bits is set, the generator is negated and the bits are complemented, which halves the
-    /// number of buckets.
+    /// Each multiple goes into the bucket that the group's bits for it select. If the last of those
+    /// bits is set, the multiple is negated and the bits are complemented, which halves the number of
+    /// buckets.
     fn sum_in_buckets(
         &self,
         witness: &Witness,
-        vectors: &[BitVector],
-    ) -> Zeroizing<Vec<SecretPoint>> {
-        let last_bit = vectors.len() - 1;
-        let mut buckets = Zeroizing::new(vec![SecretPoint::default(); 1 << last_bit]);
-        for (&bits, &generator) in gather_bits(witness, vectors).iter().zip(&self.halves) {
-            let negation_mask = u32::from(bits >> last_bit).wrapping_neg();
-            let mut term = generator;
-            term.set_condneg(negation_mask);
-            buckets[(u32::from(bits) ^ negation_mask) as usize & ((1 << last_bit) - 1)].0 += &term;
-        }
-        let mut sums = Zeroizing::new(vec![SecretPoint::default(); last_bit + 1]);
-        for bit in (0..last_bit).rev() {
-            let (without_bit, with_bit) = buckets[..2 << bit].split_at_mut(1 << bit);
-            for (merged, bucket) in without_bit.iter_mut().zip(with_bit) {
-                merged.0 += &bucket.0;
-                sums[bit].0 += &bucket.0;
+        windows: &[Window],
+        multiples: &[Vec<Point>],
+    ) -> SecretPoints {
+        let last_bit = windows.len() - 1;
+        let get_negation_mask = |bits: u32| (bits >> last_bit).wrapping_neg();
+        let get_index = |bits: u32| (bits ^ get_negation_mask(bits)) as usize % (1 << last_bit);
+        let mut buckets = Buckets::new(1 << last_bit);
+        for (bit, points) in multiples.iter().enumerate() {
+            let columns = gather_bits(witness, windows, bit);
+            for (column, (&bits, &point)) in columns.iter().zip(points).enumerate() {
+                let ahead = (column + PREFETCH_DISTANCE).min(columns.len() - 1);
+                prefetch(&buckets.sums[get_index(columns[ahead])..][..1]);
+                prefetch(&points[ahead..=ahead]);
+                let mut term = point;
+                term.set_condneg(get_negation_mask(bits));
+                buckets.add_point(get_index(bits), &term);
             }
         }
-        // The buckets total `self.half_sum` minus twice the negated half generators.
-        let last_sum = self.half_sum - buckets[0].0;
+        let mut sums = Zeroizing::new(vec![SecretPoint::default(); windows.len()]);
+        for index in (1..buckets.sums.len()).rev() {
+            let (top_bit, bucket) = (index.ilog2() as usize, buckets.sums[index].0);
+            sums[top_bit].0 += &bucket;
+            if buckets.is_occupied[index] {
+                buckets.add_point(index - (1 << top_bit), &bucket);
+            }
+        }
+        // Bucket 0 now holds the sum of all multiples, minus twice the negated ones.
+        let total = self.half_sum.xdouble(multiples.len() as u32) - self.half_sum;
+        let last_sum = total - buckets.sums[0].0;
         for sum in sums.iter_mut() {
             sum.0 = sum.0.double() + last_sum;
         }
         sums
+    }
+}
+
+/// Sums whose first term is copied instead of added. Merging `n` points into one bucket takes
+/// `n - 1` additions, whichever buckets they pass through.
+struct Buckets {
+    sums: SecretPoints,
+    is_occupied: Zeroizing<Vec<bool>>,
+}
+
+impl Buckets {
+    fn new(len: usize) -> Self {
+        Self {
+            sums: vec![SecretPoint::default(); len].into(),
+            is_occupied: vec![false; len].into(),
+        }
+    }
+
+    fn add_point(&mut self, index: usize, point: &Point) {
+        if mem::replace(&mut self.is_occupied[index], true) {
+            self.sums[index].0 += point;
+        } else {
+            self.sums[index].0 = *point;
+        }
     }
 }
 
@@ -139,26 +191,43 @@ pub fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
         .collect()
 }
 
-fn list_subset_sums(halves: &[Point]) -> Vec<Point> {
-    let mut sums = vec![Point::NEUTRAL];
-    for generator in halves.iter().map(|half| half.double()) {
-        for index in 0..sums.len() {
-            sums.push(sums[index] + generator);
-        }
-    }
-    sums
+/// Covers the largest possible value of each row with windows of `window_len` bits.
+fn list_windows(parameters: &Parameters, window_len: usize) -> Vec<Window> {
+    let row_count = parameters.get_row_count();
+    let largest_multiplicity = (row_count * parameters.column_count) as u32;
+    let list_row_windows = |row: usize| {
+        let table_len = parameters.digits.get_table_lens().get(row / row_count);
+        let maximum = table_len.map_or(largest_multiplicity, |len| len - 1);
+        let shifts = (0..(u32::BITS - maximum.leading_zeros()) as usize).step_by(window_len);
+        shifts.map(move |shift| Window { row, shift })
+    };
+    (0..parameters.get_leaf_row_count())
+        .flat_map(list_row_windows)
+        .collect()
 }
 
-/// Returns, per column, the bits of at most 15 bit vectors.
-fn gather_bits(witness: &Witness, vectors: &[BitVector]) -> Zeroizing<Vec<u16>> {
-    let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count]);
-    let mut offset = 0;
-    for run in vectors.chunk_by(|left, right| left.row == right.row) {
-        let BitVector { row, bit } = run[0];
-        for (bits, value) in columns.iter_mut().zip(witness.get_leaf_row(row)) {
-            *bits |= ((value >> bit & ((1 << run.len()) - 1)) << offset) as u16;
+/// Returns the bits per window and the windows per group that take the fewest additions.
+fn select_bucket_layout(parameters: &Parameters) -> (usize, usize) {
+    let layouts = (1..=MAX_WINDOW_LEN).flat_map(|window_len| {
+        let window_count = list_windows(parameters, window_len).len();
+        (1..=MAX_GROUP_LEN).map(move |group_len| {
+            let group_cost = window_len * parameters.column_count + (1 << (group_len - 1));
+            (
+                window_count.div_ceil(group_len) * group_cost,
+                (window_len, group_len),
+            )
+        })
+    });
+    layouts.min().expect("the ranges are not empty").1
+}
+
+/// Returns, per column, bit `bit` of each of `windows`.
+fn gather_bits(witness: &Witness, windows: &[Window], bit: usize) -> Zeroizing<Box<[u32]>> {
+    let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count].into_boxed_slice());
+    for window in windows.iter().rev() {
+        for (bits, value) in columns.iter_mut().zip(witness.get_leaf_row(window.row)) {
+            *bits = *bits << 1 | value >> (window.shift + bit) & 1;
         }
-        offset += run.len();
     }
     columns
 }
