@@ -6,6 +6,7 @@ use ark_ff::Field;
 use zeroize::Zeroizing;
 
 use super::packed::{Multiplier, Packed, PackedSum, multiply, multiply_crosswise, subtract};
+use super::prefetch::prefetch;
 use crate::field::Scalar;
 use crate::messages::Children;
 
@@ -157,11 +158,13 @@ impl<'a> Block<'a> {
     /// Replaces node `pair` with the point at `challenge` between the two nodes of that pair.
     fn bind_node(&mut self, pair: usize, challenge: &Multiplier) {
         let node_len = self.kind as usize;
+        prefetch_node(self.values, pair, node_len);
         // Node 0 is its own input.
         let (outputs, nodes) = if self.source.is_some() || pair == 0 {
             self.load_pair(pair);
             (&mut *self.values, &self.pair[..])
         } else {
+            prefetch_node(self.values, pair, 2 * node_len);
             let (outputs, nodes) = self.values.split_at_mut(2 * pair * node_len);
             (outputs, &*nodes)
         };
@@ -173,6 +176,13 @@ impl<'a> Block<'a> {
                 &nodes[index],
             );
         }
+    }
+}
+
+/// Prefetches the run of `len` values that is two runs after the one at `index`.
+pub fn prefetch_node(values: &[Packed], index: usize, len: usize) {
+    if let Some(run) = values.get((index + 2) * len..(index + 3) * len) {
+        prefetch(run);
     }
 }
 

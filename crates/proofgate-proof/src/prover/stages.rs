@@ -1,6 +1,8 @@
 //! The protocol steps of the prover.
 
+use std::iter::repeat_n;
 use std::mem;
+use std::ops::Range;
 
 use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use curve25519_dalek::RistrettoPoint;
@@ -27,6 +29,10 @@ use crate::seed::MaskSeed;
 use crate::stream::Stream;
 use crate::sums::add_elements;
 use crate::transcript::Transcript;
+
+/// `curve25519-dalek` switches from Straus's method to Pippenger's at the end of this range, but
+/// Pippenger's is faster from its start. Zero terms pad a multiplication up to the switch.
+const PADDED_TERM_COUNTS: Range<usize> = 120..190;
 
 /// One step of the prover. A stage absorbs the previous message only when it starts, so a
 /// dishonest prover can alter that message between two stages.
@@ -254,11 +260,18 @@ impl<'a> Prover<'a> {
         let generators = Generators::get(&self.context.parameters);
         let partial_sums = self.executor.map_ranges(values.len(), |range| {
             let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
+            let term_count = range.len() + blinding_term.iter().len();
+            let padding_len = if PADDED_TERM_COUNTS.contains(&term_count) {
+                PADDED_TERM_COUNTS.end - term_count
+            } else {
+                0
+            };
             sum_multiples(
                 values[range.clone()]
                     .iter()
                     .zip(&generators.columns[range])
-                    .chain(blinding_term),
+                    .chain(blinding_term)
+                    .chain(repeat_n((&Scalar::ZERO, &generators.blinding), padding_len)),
             )
         });
         partial_sums.iter().sum::<RistrettoPoint>().compress().0

@@ -6,7 +6,7 @@ use std::ops::Range;
 use ark_ff::{AdditiveGroup, Field};
 use zeroize::Zeroizing;
 
-use super::layer_block::{Block, Fraction, Lambda, NodeKind, NodeSource};
+use super::layer_block::{Block, Fraction, Lambda, NodeKind, NodeSource, prefetch_node};
 use super::packed::{LANE_COUNT, LinearMap, Packed, Words, multiply, multiply_crosswise};
 use super::witness::Witness;
 use crate::field::Scalar;
@@ -120,6 +120,7 @@ impl<'a> Subtrees<'a> {
             _ => (
                 NodeKind::Fractions,
                 Box::new(move |index, node| {
+                    prefetch_node(layer.as_flattened(), index, node.len());
                     let children = layer[2 * index..][..2].as_flattened();
                     node.copy_from_slice(children);
                     lambda
