@@ -37,8 +37,10 @@ impl Executor {
         if self.thread_count == 1 {
             return items.into_iter().map(run_task).collect();
         }
+        // Each item is its own job, so that an idle thread can steal it.
         Vec::from_iter(items)
             .into_par_iter()
+            .with_max_len(1)
             .map(run_task)
             .collect()
     }

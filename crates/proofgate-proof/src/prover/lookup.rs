@@ -27,20 +27,16 @@ type Layer = Zeroizing<Vec<Children>>;
 
 /// Sends the rounds and the children of every layer.
 pub fn prove_lookup(witness: &Witness, sender: &mut Sender) {
-    let Witness {
-        parameters,
-        executor,
-        ..
-    } = *witness;
+    let executor = witness.executor;
     let thetas = &sender.transcript.challenges.thetas;
-    let mut trees = executor.map(list_row_groups(parameters), |rows| {
+    let mut trees = executor.map(list_row_groups(witness), |rows| {
         Subtrees::new(witness, rows, thetas)
     });
-    let mut top_layers = build_top_layers(&trees, parameters.get_leaf_row_count());
+    let mut top_layers = build_top_layers(&trees);
     let row_variable_count = top_layers.len() - 1;
     let mut children = Zeroizing::new(top_layers.pop().expect("the root is a layer")[0]);
     sender.send_children(*children);
-    for _ in 1..parameters.get_layer_count() {
+    for _ in 1..witness.parameters.get_layer_count() {
         let mut sumcheck = LayerSumcheck::new(sender, &children);
         let layer = top_layers
             .pop()
@@ -53,7 +49,8 @@ pub fn prove_lookup(witness: &Witness, sender: &mut Sender) {
 }
 
 /// Returns the layers from the roots of the subtrees up to the root.
-fn build_top_layers(trees: &[Subtrees], row_count: usize) -> Vec<Layer> {
+fn build_top_layers(trees: &[Subtrees]) -> Vec<Layer> {
+    let row_count = trees.iter().map(|tree| tree.rows.len()).sum();
     let mut roots = Zeroizing::new(Vec::with_capacity(row_count));
     roots.extend(trees.iter().flat_map(Subtrees::list_root_children));
     let build_parents = |layer: &Layer| {

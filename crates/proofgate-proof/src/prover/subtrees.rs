@@ -1,4 +1,7 @@
-//! The subtrees of the fraction tree whose leaves are one row of the leaf matrix each.
+//! The subtrees of the fraction tree whose leaves are one row each.
+//!
+//! In this module and its callers, a row of the leaf matrix that is longer than [`MAX_ROW_LEN`] counts
+//! as several rows.
 
 use std::array;
 use std::ops::Range;
@@ -13,6 +16,9 @@ use crate::field::Scalar;
 use crate::messages::Children;
 use crate::parameters::Parameters;
 
+/// Shorter rows fill the lanes and balance the threads, but leave more nodes to scalar arithmetic.
+const MAX_ROW_LEN: usize = 4096;
+
 /// The subtrees of up to eight rows, one per lane.
 ///
 /// For rows of digits, the two lowest layers are not stored: they are recomputed from the digits.
@@ -23,15 +29,33 @@ pub struct Subtrees<'a> {
     digit_rows: Option<DigitRows<'a>>,
 }
 
+/// The leaves, reshaped into one row per subtree.
+#[derive(Clone, Copy)]
+struct Shape {
+    row_len: usize,
+    rows_per_digit: usize,
+}
+
+impl Shape {
+    fn new(parameters: &Parameters) -> Self {
+        let row_len = parameters.column_count.min(MAX_ROW_LEN);
+        Self {
+            row_len,
+            rows_per_digit: parameters.get_row_count() * parameters.column_count / row_len,
+        }
+    }
+}
+
 /// Splits the rows of each digit, and those of the multiplicities, into groups for [`Subtrees`].
-pub fn list_row_groups(parameters: &Parameters) -> Vec<Range<usize>> {
-    let row_count = parameters.get_row_count();
-    (0..parameters.digits.count)
-        .map(|digit| (digit * row_count, (digit + 1) * row_count))
-        .chain([(
-            parameters.get_digit_row_count(),
-            parameters.get_leaf_row_count(),
-        )])
+pub fn list_row_groups(witness: &Witness) -> Vec<Range<usize>> {
+    let Shape {
+        row_len,
+        rows_per_digit,
+    } = Shape::new(witness.parameters);
+    let digit_count = witness.parameters.digits.count;
+    (0..digit_count)
+        .map(|digit| (digit * rows_per_digit, (digit + 1) * rows_per_digit))
+        .chain([(digit_count * rows_per_digit, witness.leaves.len() / row_len)])
         .flat_map(|(start, end)| {
             (start..end)
                 .step_by(LANE_COUNT)
@@ -43,13 +67,17 @@ pub fn list_row_groups(parameters: &Parameters) -> Vec<Range<usize>> {
 impl<'a> Subtrees<'a> {
     pub fn new(witness: &'a Witness, rows: Range<usize>, thetas: &[Scalar]) -> Self {
         let parameters = witness.parameters;
+        let Shape {
+            row_len,
+            rows_per_digit,
+        } = Shape::new(parameters);
         // The lanes after the last row repeat it, and their results are ignored.
-        let lane_rows = array::from_fn(|lane| (rows.start + lane).min(rows.end - 1));
-        let values = lane_rows.map(|row| witness.get_leaf_row(row));
+        let starts = array::from_fn(|lane| (rows.start + lane).min(rows.end - 1) * row_len);
+        let values = starts.map(|start| &witness.leaves[start..][..row_len]);
         let digit_rows = thetas
-            .get(rows.start / parameters.get_row_count())
+            .get(rows.start / rows_per_digit)
             .map(|&theta| DigitRows::new(values, theta));
-        let len = parameters.column_count / if digit_rows.is_some() { 4 } else { 1 };
+        let len = row_len / if digit_rows.is_some() { 4 } else { 1 };
         let mut nodes = Zeroizing::new(vec![Fraction::default(); 2 * len].into_boxed_slice());
         if let Some(digits) = &digit_rows {
             let mut children = Zeroizing::new([Fraction::default(); 2]);
@@ -61,7 +89,7 @@ impl<'a> Subtrees<'a> {
                 add_fractions(node, &*children);
             }
         } else {
-            write_table_leaves(parameters, lane_rows, values, thetas, &mut nodes[len..]);
+            write_table_leaves(parameters, starts, values, thetas, &mut nodes[len..]);
         }
         for index in (2..len).rev() {
             let (parents, children) = nodes.split_at_mut(2 * index);
@@ -159,13 +187,14 @@ fn read_column(rows: &[&[u32]; LANE_COUNT], column: usize) -> Words {
 /// Writes the leaves `multiplicity / (entry - theta)`. After the last table, the denominator is 1.
 fn write_table_leaves(
     parameters: &Parameters,
-    rows: [usize; LANE_COUNT],
+    starts: [usize; LANE_COUNT],
     multiplicities: [&[u32]; LANE_COUNT],
     thetas: &[Scalar],
     leaves: &mut [Fraction],
 ) {
     let digits = &parameters.digits;
-    let starts = rows.map(|row| (row - parameters.get_digit_row_count()) * parameters.column_count);
+    let starts =
+        starts.map(|start| start - parameters.get_digit_row_count() * parameters.column_count);
     let [first_end, last_end] = [1, digits.count].map(|digit| digits.get_table_start(digit));
     let numerator_map = LinearMap::new([Scalar::ONE]);
     let denominator_map = LinearMap::new([Scalar::ONE, -thetas[0], -thetas[digits.count - 1]]);
