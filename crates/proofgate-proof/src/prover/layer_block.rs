@@ -2,10 +2,16 @@
 //!
 //! The summand is the numerator of the sum of two children, plus `lambda` times its denominator.
 
+use std::array;
+use std::sync::LazyLock;
+
 use ark_ff::Field;
 use zeroize::Zeroizing;
 
-use super::packed::{Multiplier, Packed, PackedSum, multiply, multiply_crosswise, subtract};
+use super::packed::{
+    LANE_COUNT, LinearMap, Multiplier, Packed, PackedSum, Words, multiply, multiply_crosswise,
+    subtract,
+};
 use super::prefetch::prefetch;
 use crate::field::Scalar;
 use crate::messages::Children;
@@ -32,7 +38,7 @@ impl Lambda {
 
 /// The values that represent the two children of a node.
 #[derive(Clone, Copy)]
-pub enum NodeKind {
+enum NodeKind {
     /// `n_0`, `d_0`, `n_1 + lambda d_1` and `d_1`. The summand is their crosswise product.
     Fractions = 4,
     /// `d_0 + 1 / lambda` and `d_1 + 1 / lambda`, for children whose numerators are 1. The summand
@@ -41,7 +47,17 @@ pub enum NodeKind {
 }
 
 /// Writes the values of the node with an index.
-pub type NodeSource<'a> = Box<dyn FnMut(usize, &mut [Packed]) + Send + 'a>;
+type NodeWriter<'a> = Box<dyn FnMut(usize, &mut [Packed]) + Send + 'a>;
+
+/// The nodes of a layer before any variable is bound.
+pub enum NodeSource<'a> {
+    Fractions(NodeWriter<'a>),
+    /// The factors `shift - digit`, whose first round needs only products with words.
+    Digits {
+        rows: &'a [&'a [u32]; LANE_COUNT],
+        shift: Scalar,
+    },
+}
 
 /// A power of two of nodes, which each round halves, with one weight per row.
 pub struct Block<'a> {
@@ -63,14 +79,16 @@ pub struct Block<'a> {
 impl<'a> Block<'a> {
     /// `buffer` has room for half of the nodes.
     pub fn new(
-        kind: NodeKind,
         source: NodeSource<'a>,
         buffer: &'a mut [Fraction],
         row_weights: &'a [Scalar],
         lambda: &'a Lambda,
     ) -> Self {
         Self {
-            kind,
+            kind: match source {
+                NodeSource::Fractions(_) => NodeKind::Fractions,
+                NodeSource::Digits { .. } => NodeKind::Factors,
+            },
             source: Some(source),
             values: buffer.as_flattened_mut(),
             pair: Default::default(),
@@ -88,14 +106,25 @@ impl<'a> Block<'a> {
     pub fn run_round(&mut self, challenge: Option<&Multiplier>, weights: &[Packed]) -> [Scalar; 2] {
         let node_len = self.kind as usize;
         let [mut constant, mut leading] = <[PackedSum; 2]>::default();
+        let digit_map = challenge.and_then(|challenge| self.create_digit_map(challenge));
         for (pair, weight) in weights.iter().enumerate() {
             let nodes = if let Some(challenge) = challenge {
-                self.bind_node(2 * pair, challenge);
-                self.bind_node(2 * pair + 1, challenge);
+                for node in [2 * pair, 2 * pair + 1] {
+                    match &digit_map {
+                        Some(map) => {
+                            map.bind_node(&mut self.values[node * node_len..][..node_len], node)
+                        }
+                        None => self.bind_node(node, challenge),
+                    }
+                }
                 let nodes = &self.values[2 * pair * node_len..];
                 multiply_children(&mut self.product, &nodes[..node_len]);
                 constant.add_product(&self.product, weight);
                 nodes
+            } else if let Some(NodeSource::Digits { rows, .. }) = self.source {
+                multiply_digit_slopes(&mut self.product, rows, pair);
+                leading.add_product(&self.product, weight);
+                continue;
             } else {
                 self.load_pair(pair);
                 &*self.pair
@@ -143,10 +172,22 @@ impl<'a> Block<'a> {
         })
     }
 
+    /// Returns `None` unless `challenge` binds the first variable of a layer of digits.
+    fn create_digit_map(&self, challenge: &Multiplier) -> Option<DigitMap<'a>> {
+        let Some(NodeSource::Digits { rows, shift }) = self.source else {
+            return None;
+        };
+        Some(DigitMap {
+            rows,
+            map: LinearMap::new([challenge.factor - Scalar::ONE, -challenge.factor]),
+            shift: Packed::broadcast(&shift),
+        })
+    }
+
     fn load_pair(&mut self, pair: usize) {
         let node_len = self.kind as usize;
         let nodes = &mut self.pair[..2 * node_len];
-        if let Some(source) = &mut self.source {
+        if let Some(NodeSource::Fractions(source)) = &mut self.source {
             let (lower, upper) = nodes.split_at_mut(node_len);
             source(2 * pair, lower);
             source(2 * pair + 1, upper);
@@ -177,6 +218,41 @@ impl<'a> Block<'a> {
             );
         }
     }
+}
+
+/// Maps two digits to the point at a challenge between their factors. A layer of digits has at least
+/// two rounds, so [`Block::finish`] never binds its first variable.
+struct DigitMap<'a> {
+    rows: &'a [&'a [u32]; LANE_COUNT],
+    map: LinearMap<2>,
+    shift: Packed,
+}
+
+impl DigitMap<'_> {
+    fn bind_node(&self, node: &mut [Packed], pair: usize) {
+        for (child, factor) in node.iter_mut().enumerate() {
+            let digits = [0, 2].map(|offset| read_column(self.rows, 4 * pair + offset + child));
+            self.map.apply(factor, &digits, &self.shift);
+        }
+    }
+}
+
+/// Writes the product of the two differences between the nodes of a pair of digit factors.
+fn multiply_digit_slopes(output: &mut Packed, rows: &[&[u32]; LANE_COUNT], pair: usize) {
+    static JOIN_HALVES: LazyLock<LinearMap<2>> =
+        LazyLock::new(|| LinearMap::new([Scalar::ONE, Scalar::from(1 << 16)]));
+    let mut halves = [Words::default(); 2];
+    for (lane, row) in rows.iter().enumerate() {
+        let digits = &row[4 * pair..][..4];
+        let get_slope = |child: usize| i64::from(digits[2 + child]) - i64::from(digits[child]);
+        let product = get_slope(0) * get_slope(1);
+        (halves[0][lane], halves[1][lane]) = (product as i32 & 0xffff, (product >> 16) as i32);
+    }
+    JOIN_HALVES.apply(output, &halves, &Packed::default());
+}
+
+pub fn read_column(rows: &[&[u32]; LANE_COUNT], column: usize) -> Words {
+    array::from_fn(|lane| rows[lane][column].cast_signed())
 }
 
 /// Prefetches the run of `len` values that is two runs after the one at `index`.

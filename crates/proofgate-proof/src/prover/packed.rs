@@ -287,15 +287,21 @@ fn apply_map<const N: usize>(
 }
 
 /// A factor of many products. As a linear map of the limbs, it needs two reduction steps of nine.
-pub struct Multiplier(LinearMap<LIMB_COUNT>);
+pub struct Multiplier {
+    pub factor: Scalar,
+    map: LinearMap<LIMB_COUNT>,
+}
 
 impl Multiplier {
     pub fn new(factor: Scalar) -> Self {
-        Self(LinearMap::new(LIMB_WEIGHTS.map(|weight| weight * factor)))
+        Self {
+            factor,
+            map: LinearMap::new(LIMB_WEIGHTS.map(|weight| weight * factor)),
+        }
     }
 
     /// Computes `term + factor * value`.
     pub fn multiply_add(&self, output: &mut Packed, value: &Packed, term: &Packed) {
-        self.0.apply(output, &value.0, term);
+        self.map.apply(output, &value.0, term);
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ark_ff::{AdditiveGroup, Field};
 use zeroize::Zeroizing;
 
-use super::layer_block::{Block, Fraction, Lambda, NodeKind, NodeSource, prefetch_node};
+use super::layer_block::{Block, Fraction, Lambda, NodeSource, prefetch_node, read_column};
 use super::packed::{LANE_COUNT, LinearMap, Packed, Words, multiply, multiply_crosswise};
 use super::witness::Witness;
 use crate::field::Scalar;
@@ -112,58 +112,32 @@ impl<'a> Subtrees<'a> {
     ) -> Block<'b> {
         let stored_len = self.nodes.len();
         let (buffer, layer) = self.nodes.split_at_mut(len.min(stored_len));
-        let (kind, source): (_, NodeSource) = match &self.digit_rows {
-            Some(digits) if len > stored_len => {
-                let (map, shift) = (
-                    LinearMap::new([-Scalar::ONE]),
-                    Packed::broadcast(&(digits.theta + lambda.inverse)),
-                );
-                (
-                    NodeKind::Factors,
-                    Box::new(move |index, node| {
-                        for (child, factor) in node.iter_mut().enumerate() {
-                            map.apply(
-                                factor,
-                                &[read_column(&digits.values, 2 * index + child)],
-                                &shift,
-                            );
-                        }
-                    }),
-                )
-            }
+        let source = match &self.digit_rows {
+            Some(digits) if len > stored_len => NodeSource::Digits {
+                rows: &digits.values,
+                shift: digits.theta + lambda.inverse,
+            },
             Some(digits) if len == stored_len => {
                 let mut numerator = Zeroizing::new(Packed::default());
-                (
-                    NodeKind::Fractions,
-                    Box::new(move |index, node| {
-                        let [left_numerator, left_denominator, sum, denominator] = node else {
-                            unreachable!("a node of fractions has four values")
-                        };
-                        digits.add_leaves([left_numerator, left_denominator], 2 * index);
-                        digits.add_leaves([&mut numerator, denominator], 2 * index + 1);
-                        lambda.multiplier.multiply_add(sum, denominator, &numerator);
-                    }),
-                )
+                NodeSource::Fractions(Box::new(move |index, node| {
+                    let [left_numerator, left_denominator, sum, denominator] = node else {
+                        unreachable!("a node of fractions has four values")
+                    };
+                    digits.add_leaves([left_numerator, left_denominator], 2 * index);
+                    digits.add_leaves([&mut numerator, denominator], 2 * index + 1);
+                    lambda.multiplier.multiply_add(sum, denominator, &numerator);
+                }))
             }
-            _ => (
-                NodeKind::Fractions,
-                Box::new(move |index, node| {
-                    prefetch_node(layer.as_flattened(), index, node.len());
-                    let children = layer[2 * index..][..2].as_flattened();
-                    node.copy_from_slice(children);
-                    lambda
-                        .multiplier
-                        .multiply_add(&mut node[2], &children[3], &children[2]);
-                }),
-            ),
+            _ => NodeSource::Fractions(Box::new(move |index, node| {
+                prefetch_node(layer.as_flattened(), index, node.len());
+                let children = layer[2 * index..][..2].as_flattened();
+                node.copy_from_slice(children);
+                lambda
+                    .multiplier
+                    .multiply_add(&mut node[2], &children[3], &children[2]);
+            })),
         };
-        Block::new(
-            kind,
-            source,
-            buffer,
-            &row_weights[self.rows.clone()],
-            lambda,
-        )
+        Block::new(source, buffer, &row_weights[self.rows.clone()], lambda)
     }
 
     /// Returns, per row, the children of its root.
@@ -178,10 +152,6 @@ impl<'a> Subtrees<'a> {
 fn add_fractions([numerator, denominator]: &mut Fraction, children: &[Fraction]) {
     multiply_crosswise(numerator, &children[0], &children[1]);
     multiply(denominator, &children[0][1], &children[1][1]);
-}
-
-fn read_column(rows: &[&[u32]; LANE_COUNT], column: usize) -> Words {
-    array::from_fn(|lane| rows[lane][column].cast_signed())
 }
 
 /// Writes the leaves `multiplicity / (entry - theta)`. After the last table, the denominator is 1.
