@@ -167,7 +167,11 @@ impl<'a> Prover<'a> {
     fn mask_update(&mut self) {
         let parameters = &self.context.parameters;
         let modulus = parameters.modulus;
-        let packed_rows = self.executor.map(0..parameters.get_row_count(), |row| {
+        self.masked_update = vec![0; parameters.get_masked_update_len()];
+        let packed_rows = self
+            .masked_update
+            .chunks_mut(modulus.get_packed_len(parameters.column_count));
+        self.executor.map(packed_rows.enumerate(), |(row, packed)| {
             let range = parameters.get_row_range(row);
             let mut residues = Vec::from_iter(
                 self.witness.update[range.clone()]
@@ -179,9 +183,8 @@ impl<'a> Prover<'a> {
                 seed.open_mask_stream(modulus).fill(range.start, &mut mask);
                 modulus.add_vector(&mut residues, &mask);
             }
-            modulus.pack(&residues)
+            packed.copy_from_slice(&modulus.pack(&residues));
         });
-        self.masked_update = packed_rows.concat();
     }
 
     fn commit_rows(&mut self) {
