@@ -1,20 +1,16 @@
 //! Software prefetching.
 
-use multiversion::multiversion;
-use multiversion::target::match_target;
-
 /// Starts loading `values` into the cache, without waiting. Does nothing on CPUs other than x86-64.
-///
-/// `multiversion` supplies the `target_feature` attribute under which the intrinsic is safe to call.
-#[multiversion(targets("x86_64+sse3"))]
+#[inline]
+#[allow(unsafe_code)]
 pub fn prefetch<T>(values: &[T]) {
-    match_target! {
-        "x86_64+sse3" => {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            for offset in (0..size_of_val(values)).step_by(64) {
-                _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<i8>().wrapping_add(offset));
-            }
-        }
-        _ => { let _ = values; }
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(values)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let address = values.as_ptr().cast::<i8>().wrapping_add(offset);
+        // SAFETY: the intrinsic accepts any address and requires only SSE, which every x86-64 CPU has.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
     }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = values;
 }
