@@ -1,6 +1,8 @@
 //! The protocol steps of the prover.
 
+use std::iter::repeat_n;
 use std::mem;
+use std::ops::Range;
 
 use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use curve25519_dalek::RistrettoPoint;
@@ -27,6 +29,10 @@ use crate::seed::MaskSeed;
 use crate::stream::Stream;
 use crate::sums::add_elements;
 use crate::transcript::Transcript;
+
+/// `curve25519-dalek` switches from Straus's method to Pippenger's at the end of this range, but
+/// Pippenger's is faster from its start. Zero terms pad a multiplication up to the switch.
+const PADDED_TERM_COUNTS: Range<usize> = 120..190;
 
 /// One step of the prover. A stage absorbs the previous message only when it starts, so a
 /// dishonest prover can alter that message between two stages.
@@ -161,7 +167,11 @@ impl<'a> Prover<'a> {
     fn mask_update(&mut self) {
         let parameters = &self.context.parameters;
         let modulus = parameters.modulus;
-        let packed_rows = self.executor.map(0..parameters.get_row_count(), |row| {
+        self.masked_update = vec![0; parameters.get_masked_update_len()];
+        let packed_rows = self
+            .masked_update
+            .chunks_mut(modulus.get_packed_len(parameters.column_count));
+        self.executor.map(packed_rows.enumerate(), |(row, packed)| {
             let range = parameters.get_row_range(row);
             let mut residues = Vec::from_iter(
                 self.witness.update[range.clone()]
@@ -173,9 +183,8 @@ impl<'a> Prover<'a> {
                 seed.open_mask_stream(modulus).fill(range.start, &mut mask);
                 modulus.add_vector(&mut residues, &mask);
             }
-            modulus.pack(&residues)
+            packed.copy_from_slice(&modulus.pack(&residues));
         });
-        self.masked_update = packed_rows.concat();
     }
 
     fn commit_rows(&mut self) {
@@ -254,11 +263,18 @@ impl<'a> Prover<'a> {
         let generators = Generators::get(&self.context.parameters);
         let partial_sums = self.executor.map_ranges(values.len(), |range| {
             let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
+            let term_count = range.len() + blinding_term.iter().len();
+            let padding_len = if PADDED_TERM_COUNTS.contains(&term_count) {
+                PADDED_TERM_COUNTS.end - term_count
+            } else {
+                0
+            };
             sum_multiples(
                 values[range.clone()]
                     .iter()
                     .zip(&generators.columns[range])
-                    .chain(blinding_term),
+                    .chain(blinding_term)
+                    .chain(repeat_n((&Scalar::ZERO, &generators.blinding), padding_len)),
             )
         });
         partial_sums.iter().sum::<RistrettoPoint>().compress().0
