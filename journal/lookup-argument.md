@@ -85,7 +85,7 @@ fifth more bytes. At 2,000,000 the wider rows halve the commitment, which is rep
 |---|---|---|
 | HPKE on the X25519 of `aws-lc-rs`, with the public key cached | b2c2694 | `MaskSum::add` 64 to 26 us and a mask claim 78 to 38 us at 4,096, measured together with the next two rows; the same bytes |
 | Lookup argument, scalar prover | 2a787af | all of the verifier's gain but the rows below; prover 5.4 to 6.9 at 4,096 |
-| Link error `2^-128` instead of `2^-149` | 2a787af | 5 tests instead of 6; not timed alone |
+| Link error `2^-128` instead of `2^-149` | 2a787af | 5 tests instead of 6; not timed alone. Reverted after the review, since speed work must not lower the security level |
 | Eight rows at once, in 29-bit limbs that the compiler vectorizes | 295f60c | the tree's time relative to the point additions at 2,000,000: 0.79 to 0.49; 6.9 to 6.7 at 4,096 |
 | Subset sums of the generators for narrow rows | 3300eed | 6.7 / 9.0 to 6.1 / 8.1 (best / median) |
 | Hashing just ahead of the projection | d077f25 | unpacking fell from about 8% to 2.5% of a batch at 2,000,000; not separable in the total |

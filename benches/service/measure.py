@@ -10,11 +10,12 @@ import argparse
 import json
 import math
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
@@ -83,12 +84,17 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=Path("target/release/proofgate"))
     parser.add_argument("--verifier-cores", type=int, help="the cores that only verifiers use")
     parser.add_argument("--stages", action="store_true", help="divide the latency into stages")
+    # For minutes after many files were deleted, ext4 without a journal is slow to create others.
+    parser.add_argument("--keep", action="store_true", help="keep the files of each run")
     arguments = parser.parse_args()
     if arguments.stages:
         os.environ.update(TRACE_ENVIRONMENT)
     exit_code = 0
     for workload in arguments.workloads:
-        with tempfile.TemporaryDirectory() as directory:
+        with ExitStack() as cleanup:
+            directory = tempfile.mkdtemp()
+            if not arguments.keep:
+                cleanup.callback(shutil.rmtree, directory)
             report_path, history_path = Path(directory, "report"), Path(directory, "history")
             outputs: list[str | Path] = ["--report", report_path, "--history", history_path]
             cluster_directory = Path(directory, "cluster")

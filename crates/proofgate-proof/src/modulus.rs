@@ -11,8 +11,8 @@ pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
 /// The number of residues that a pass handles at once, so that they stay in the first-level cache.
 pub const CHUNK_LEN: usize = 1024;
 
-/// The link tests accept a wrong masked update with probability at most 2^-128.
-const LINK_SOUNDNESS_BITS: u32 = 128;
+/// The link tests accept a wrong masked update with probability at most 2^-149.
+const LINK_SOUNDNESS_BITS: u32 = 149;
 
 /// A smaller modulus would save few bytes and need many more link tests.
 const MIN_BIT_LEN: u32 = 16;

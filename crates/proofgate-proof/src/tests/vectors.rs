@@ -49,11 +49,11 @@ fn submissions_and_sums_match_their_frozen_hashes() {
         );
     }
     let expected = [
-        "932864b2b564e92e 545b5be2640c1552 bf2b192d36a12834 8f89af8abd0ec18d",
-        "2c055376f529cf73 93e3ba2105316f04 c121a2479d3a4c96 6bdd9abc8dd6315a",
-        "a52d6cd7c4569e1f aef47db38e73e3db 0e5cc416025f32e1 581833dfed021242",
-        "029d5a160c67a991 abfe47efc3da487d f3be0859accfc4ec c1d369ede2b956e9",
-        "702c8ba3f6393719 2b178325c3ce4db0 b5c10432e5c020e5 df79dc4dcdd0994c",
+        "932864b2b564e92e 40599f0a60f8faba ce736c44307ee105 8f89af8abd0ec18d",
+        "2c055376f529cf73 abb5d15419fe57c7 f768751b0d2dd0a1 6bdd9abc8dd6315a",
+        "a52d6cd7c4569e1f f71da7b0ab53338d ec91ad41fe8ebda9 581833dfed021242",
+        "029d5a160c67a991 c3ec237d628c3597 097f5cc46ea2d471 c1d369ede2b956e9",
+        "702c8ba3f6393719 3911e0d4d4627ead baede5e4621e01cd df79dc4dcdd0994c",
     ];
     assert_eq!(hashes, expected);
 }
