@@ -1,20 +1,42 @@
 //! Paused, failing, stale and lying nodes, and replaced coordinators.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use proofgate_client::{Bank, Error, Operator, SendOptions};
 use proofgate_core::{BankId, Principal, Refusal, Role, Statement, state::Operation};
 use proofgate_transport::{Code, Status};
 
-use crate::mock_cluster::{Cluster, Fault};
+use crate::mock_cluster::{Cluster, Fault, wait_until};
 
 const LARGE_DIMENSION: usize = 300_000;
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A response that takes this long extends the next hedge delay by twice as much.
+const SLOW_RESPONSE: Duration = Duration::from_secs(1);
 
 fn count_received_bodies(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes[..3]
         .iter()
         .map(|node| *node.received_body_count.lock())
         .collect()
+}
+
+fn count_attached_bodies(cluster: &Cluster) -> Vec<usize> {
+    cluster.nodes[..3]
+        .iter()
+        .map(|node| *node.attached_body_count.lock())
+        .collect()
+}
+
+/// Gives `bank` a slow response from node 0. Afterwards node 0 is paused, and only node 1 answers.
+async fn receive_slow_response(cluster: &Cluster, bank: &Bank) {
+    cluster.set_fault(0, Fault::Slow(SLOW_RESPONSE));
+    (1..3).for_each(|index| cluster.set_fault(index, Fault::Paused));
+    bank.get_session().get_round().await.unwrap();
+    cluster.set_fault(0, Fault::Paused);
+    cluster.set_fault(1, Fault::None);
 }
 
 #[tokio::test]
@@ -60,6 +82,80 @@ async fn a_bank_stays_with_the_coordinator_that_answered() {
     }
     // A loaded machine may cause a few hedges.
     assert!((1..10).contains(&cluster.nodes[1].calls.lock().len()));
+}
+
+#[tokio::test]
+async fn hedges_go_to_a_majority_first() {
+    let cluster = Cluster::start(1).await;
+    (0..2).for_each(|index| cluster.set_fault(index, Fault::Paused));
+    let (bank, start) = (cluster.open_bank(0), Instant::now());
+    bank.get_session().get_round().await.unwrap();
+    let elapsed = start.elapsed();
+    assert!(elapsed >= 7 * HEDGE_DELAY, "{elapsed:?}");
+    wait_until(|| !cluster.nodes[1].calls.lock().is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_slow_response_delays_the_next_hedge() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    receive_slow_response(&cluster, &bank).await;
+    let start = Instant::now();
+    bank.get_session().get_round().await.unwrap();
+    let elapsed = start.elapsed();
+    assert!(elapsed >= HEDGE_DELAY + 2 * SLOW_RESPONSE, "{elapsed:?}");
+}
+
+/// An extended hedge delay is never early, so one early hedge suffices. A slow machine may need several attempts.
+#[tokio::test]
+async fn a_slow_response_does_not_delay_the_hedge_of_a_header() {
+    const MAX_ATTEMPT_COUNT: usize = 10;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let cluster = Cluster::start(1).await;
+        let bank = cluster.open_bank(0);
+        let round = bank.await_next_round().await.unwrap();
+        let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+        receive_slow_response(&cluster, &bank).await;
+        let start = Instant::now();
+        tokio::select! {
+            result = bank.send(&prepared) => drop(result.unwrap()),
+            () = wait_until(|| cluster.nodes[1].calls.lock().contains(&"Submit")) => {}
+        }
+        if start.elapsed() < 2 * SLOW_RESPONSE {
+            return;
+        }
+    }
+    panic!("the hedge was delayed in all {MAX_ATTEMPT_COUNT} attempts");
+}
+
+#[tokio::test]
+async fn only_the_first_attempt_has_the_body_attached() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    (0..3).for_each(|index| {
+        cluster.set_fault(index, Fault::Failing(Status::unavailable("no leader")))
+    });
+    let recover = async {
+        // More calls than coordinators include both a hedge and a retry.
+        wait_until(|| cluster.count_calls("Submit") > 6).await;
+        (0..3).for_each(|index| cluster.set_fault(index, Fault::None));
+    };
+    tokio::join!(bank.send(&prepared), recover).0.unwrap();
+    assert_eq!(count_attached_bodies(&cluster).iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn no_body_is_attached_while_ingest_nodes_take_the_bodies() {
+    let cluster = Cluster::start(1).await;
+    let mut info = cluster.lock_service().get_round_info(0);
+    info.sources[0].principal.role = Role::Ingest;
+    (0..3).for_each(|index| cluster.set_fault(index, Fault::Stale(Box::new(info.clone()))));
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16]).await.unwrap();
+    assert_eq!(count_attached_bodies(&cluster), [0, 0, 0]);
 }
 
 #[tokio::test]
@@ -258,7 +354,7 @@ async fn a_slow_upload_that_advances_is_not_hedged() {
         disconnect_after_upload: true,
         ..SendOptions::default()
     };
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     bank.send_with_options(&prepared, options).await.unwrap();
     assert!(start.elapsed() > Duration::from_millis(3_900));
     assert_eq!(cluster.count_calls("Upload"), 1);

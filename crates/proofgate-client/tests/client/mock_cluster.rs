@@ -21,6 +21,8 @@ pub enum Fault {
     None,
     /// Never answers.
     Paused,
+    /// Answers every call after this delay.
+    Slow(Duration),
     /// Answers every call with this status.
     Failing(Status),
     /// Answers `GetRound` with this, and `AwaitCertificate` with `Pending`.
@@ -42,6 +44,8 @@ pub struct Node {
     pub calls: Mutex<Vec<&'static str>>,
     pub blob_reads: Mutex<Vec<BlobRef>>,
     pub received_body_count: Mutex<usize>,
+    /// The number of `Submit` calls with `is_body_attached`. Their bodies are ignored.
+    pub attached_body_count: Mutex<usize>,
 }
 
 pub struct Cluster {
@@ -104,6 +108,7 @@ impl Cluster {
                 calls: Mutex::default(),
                 blob_reads: Mutex::default(),
                 received_body_count: Mutex::default(),
+                attached_body_count: Mutex::default(),
             });
             servers.spawn(serve(
                 listener,
@@ -244,6 +249,10 @@ impl Node {
         let fault = self.fault.lock().clone();
         match fault {
             Fault::Paused => std::future::pending().await,
+            Fault::Slow(delay) => {
+                sleep(delay).await;
+                Ok(Fault::None)
+            }
             Fault::Failing(status) => Err(status),
             fault => Ok(fault),
         }
@@ -260,6 +269,7 @@ impl Node {
     }
 
     async fn submit(self: Arc<Self>, _: Peer, request: Submit) -> Result<Progress, Status> {
+        *self.attached_body_count.lock() += usize::from(request.is_body_attached);
         let fault = self.begin_call("Submit").await?;
         let (header, mut service) = (&request.header.statement, self.service.lock());
         let key = (header.round, header.bank);

@@ -13,6 +13,7 @@ macro_rules! define_tests {
     )*};
 }
 
+mod attached_bodies;
 mod banks;
 mod clocks;
 mod corruption;
