@@ -42,7 +42,7 @@ const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(3);
 pub(crate) struct Schedule {
     /// The time for which the request lets the coordinator wait.
     pub wait: Duration,
-    /// A second coordinator is called at least this long after `wait`, and a majority twice as long after it.
+    /// A second coordinator is called at least this long after `wait`, and a majority this long after the second.
     pub hedge_delay: Duration,
     /// The timeout of one attempt, after `wait`.
     pub attempt_timeout: Duration,
@@ -179,8 +179,13 @@ impl Session {
         } else {
             1
         };
-        let hedge_step = (schedule.hedge_delay + *self.0.hedge_extension.lock()) / HEDGE_STEP_COUNT;
-        let (mut step_time, mut step_count) = (Instant::now() + schedule.wait + hedge_step, 0);
+        let extended_delay = schedule.hedge_delay + *self.0.hedge_extension.lock();
+        let compute_step = |step_count: u32| match step_count / HEDGE_STEP_COUNT {
+            // A poll must reach a majority within the body window, which has time for one extension.
+            1 => schedule.hedge_delay / HEDGE_STEP_COUNT,
+            _ => extended_delay / HEDGE_STEP_COUNT,
+        };
+        let (mut step_time, mut step_count) = (Instant::now() + schedule.wait + compute_step(0), 0);
         loop {
             while started_count < target_count.min(coordinators.len()) {
                 running.push(start_attempt(started_count, 0));
@@ -209,7 +214,8 @@ impl Session {
                     }
                 },
                 () = sleep_until(step_time.into()), if started_count < coordinators.len() => {
-                    (step_time, step_count) = (Instant::now() + hedge_step, step_count + 1);
+                    step_count += 1;
+                    step_time = Instant::now() + compute_step(step_count);
                     target_count = target_count.max(count_callees(step_count / HEDGE_STEP_COUNT, coordinators.len()));
                 }
             }

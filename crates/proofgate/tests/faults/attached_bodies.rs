@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -13,8 +13,11 @@ use futures::{Stream, StreamExt, stream};
 use proofgate_client::{Answer, SendOptions};
 use proofgate_core::{Outcome, Principal};
 use proofgate_proto::bank::{MAX_WAIT_MS, Progress, Submit};
+use tokio::sync::Notify;
 
-use crate::support::{ANY_NODE, Cluster, HONEST_BANKS, Proven, Round, Setup, wait_for};
+use crate::support::{
+    ANY_NODE, Cluster, HONEST_BANKS, Proven, Round, Setup, choose_coordinator, wait_for,
+};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ROUND_COUNT: usize = 10;
@@ -189,4 +192,48 @@ async fn coordinator_ignores_an_attached_body_while_ingest_nodes_take_the_bodies
         matches!(progress, Progress::NeedsBody(_))
     };
     run_rounds_until_observed(&cluster, "a request to upload", submit).await;
+}
+
+/// The body is lost with the first coordinator, and the bank learns this only from the fourth. Its
+/// slow first response gives the poll the longest hedge delay, while the body window runs.
+#[tokio::test]
+async fn bank_with_a_slow_response_passes_three_paused_coordinators_within_the_body_window() {
+    const SLOW_RESPONSE: Duration = Duration::from_millis(1_600);
+    let cluster = Cluster::start(Setup::new(7, 0)).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[1..]).await;
+    let (leader, coordinators) = (cluster.wait_for_leader().await, cluster.list_coordinators());
+    let from_leader = coordinators
+        .iter()
+        .cycle()
+        .skip_while(|&&node| node != leader);
+    let paused: Vec<_> = from_leader.skip(1).take(3).copied().collect();
+    cluster.arm_failpoint(paused[0], "body_received", "fail");
+
+    let has_response = Arc::new(Notify::new());
+    let (notifier, first_response) = (has_response.clone(), Once::new());
+    let session = cluster.get_session(honest[0].bank);
+    session.set_observer(Arc::new(move |observation| {
+        if matches!(observation.answer, Answer::Submit(..)) {
+            first_response.call_once(|| {
+                // The client counts the time in its observer as response time.
+                std::thread::sleep(SLOW_RESPONSE);
+                notifier.notify_one();
+            });
+        }
+    }));
+    let pause_coordinators = async {
+        has_response.notified().await;
+        paused
+            .iter()
+            .for_each(|&node| cluster.nodes.pause_node(node));
+        cluster.release_clock();
+    };
+    tokio::join!(
+        round.expect_receipt(&honest[0], choose_coordinator(paused[0])),
+        pause_coordinators
+    );
+    round.expect_publication().await;
+    cluster.assert_no_exits();
 }
