@@ -7,6 +7,9 @@ their time; [docs/](../docs) has the current ones.
 |---|---|
 | [proof-system.md](proof-system.md) | Which proof bounds an update and links it to the masked sum |
 | [proof-speed.md](proof-speed.md) | What each optimization of the prover and the verifier gained |
+| [lookup-argument.md](lookup-argument.md) | How to verify fewer points per proof, and what the prover pays for it |
+| [lookup-review.md](lookup-review.md) | What a model review of the lookup argument found |
+| [prover-speed.md](prover-speed.md) | What made the lookup prover faster without changing a byte of the proof |
 | [masking-modulus.md](masking-modulus.md) | How few bits a masked coordinate needs |
 | [proof-review-protocol.md](proof-review-protocol.md) | What a model's review of the proof crate found |
 | [peer-benchmarks.md](peer-benchmarks.md) | How each other proof system was configured and measured |
@@ -18,6 +21,8 @@ their time; [docs/](../docs) has the current ones.
 | [operations.md](operations.md) | What testing as an operator found |
 | [baseline.md](baseline.md) | The first working version, against which speed is measured |
 | [service-speed.md](service-speed.md) | What limits the burst and the accepted updates per second |
+| [receipt-latency.md](receipt-latency.md) | Which steps of a receipt can be merged, and what made its tail |
+| [overload.md](overload.md) | Why 10,000 updates a second collapsed the service, and what limits it now |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
 | [history-checker.md](history-checker.md) | How to check the promises without the service's code |
 | [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
@@ -26,3 +31,4 @@ their time; [docs/](../docs) has the current ones.
 | [full-size.md](full-size.md) | What limits 3,000 banks with 2,000,000 parameters |
 | [machine-faults.md](machine-faults.md) | What faults on separate machines cost |
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
+| [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |

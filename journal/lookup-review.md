@@ -19,7 +19,7 @@ Result: no break of soundness, zero knowledge or completeness was found. The fin
 | Digits | `len_0 - 1 + w (len_1 - 1) = 2B` and `len_0 >= w` for every `B`, so the sums are exactly `0..=2B`. The tail of the last row is range-checked too, so the link's `x = 0 mod q` means `x = 0`. |
 | Zero knowledge | Every round coefficient, child and evaluation has its own pad, and the pad row and `S` have separate blinders. |
 | Mask claims | `delta` and `u_row` isolate the blinder of each `C_r`, whatever the blinders of `A_r` are. No accepted update can fail the audit. |
-| Link | The weakest modulus has 27 bits and 5 tests, with an error of about `2^-130`; before, it was `2^-150`. Each attempt costs a hash of the header, so a forgery takes more work than the `2^126` of a discrete logarithm. For `2^80` attempts the success probability rises from `2^-70` to `2^-50`. A forged link fails the audit and stalls the round; it cannot move the model. |
+| Link | The weakest modulus has 27 bits and 5 tests, with an error of about `2^-130`; before, it was `2^-150`. Each attempt costs a hash of the header, so a forgery takes more work than the `2^126` of a discrete logarithm. For `2^80` attempts the success probability rises from `2^-70` to `2^-50`. A forged link fails the audit and stalls the round; it cannot move the model. The sixth test was restored after this review. |
 | `unreduced.rs`, `combine.rs` | Exact for all canonical inputs, not only random ones. The verifier's sums have at most `2^16` terms per proof. |
 | `prover/packed.rs` | At 65,536 columns, 15 bindings keep a value below `2^257`, a column below `27 * 2^58`, and a sum of `2^14` products below `2^520`. Wider rows need a new analysis. |
 | HPKE | Labels, suite identifiers and the key schedule are those of RFC 9180. An all-zero shared secret is refused on both sides. `aws-lc-rs` erases its copy of the shared secret. |

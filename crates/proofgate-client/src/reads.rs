@@ -10,7 +10,7 @@ use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, R
 use proofgate_model::Model;
 use proofgate_proto::{
     bank::{
-        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd,
+        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_INLINE_MODEL_BYTES, MAX_WAIT_MS, RoundEnd,
         RoundInfo,
     },
     download_blob,
@@ -348,6 +348,11 @@ impl Session {
     /// Downloads `blob` from `sources` and checks its hash. Retries use fresh sources.
     pub async fn download(&self, sources: &[Endpoint], blob: BlobRef) -> Result<Bytes, Error> {
         let (mut sources, mut failure_count) = (sources.to_vec(), 0);
+        if blob.length <= MAX_INLINE_MODEL_BYTES as u64 {
+            // A handshake with another node would cost more than the download.
+            let (_, connected) = self.list_coordinators(None).swap_remove(0);
+            sources.sort_by_key(|source| *source != connected);
+        }
         let start = Instant::now();
         loop {
             let status = match Box::pin(download_blob(&self.0.client, &sources, blob)).await {

@@ -18,6 +18,8 @@ use crate::keepalive::Activity;
 /// Handshakes and the node each get this fraction of the limit, within `RESERVE_RANGE`.
 const RESERVE_DIVISOR: usize = 16;
 const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
+/// The newest connections, this fraction of all, may only be waiting for their first call and do not count as idle.
+const GRACE_DIVISOR: usize = 64;
 
 /// The open connections of all banks.
 pub(crate) struct ConnectionTable {
@@ -52,16 +54,14 @@ impl ConnectionTable {
         }
     }
 
-    /// Registers a connection. If the table is full, it evicts the oldest one without a call, or else the oldest.
+    /// Registers a connection. If the table is full, it evicts the newest one without a call, or else the oldest.
     pub fn add_connection(&self, activity: Arc<Activity>) -> TableEntry<'_> {
         let (sender, evicted) = oneshot::channel();
         let key = self.next_key.fetch_add(1, Relaxed);
         let mut connections = self.connections.lock();
         if connections.len() >= self.max_connections {
-            // The newest connections may only be waiting for their first call.
-            let mut candidates = connections
-                .iter()
-                .take(connections.len() - connections.len() / 8);
+            // A bank's first connection is the one that it will use again; later ones served a hedge or a download.
+            let mut candidates = connections.iter().rev().skip(connections.len() / GRACE_DIVISOR);
             let idle = candidates.find(|(_, (other, _))| other.is_idle());
             match idle.map(|(&idle_key, _)| idle_key) {
                 Some(idle_key) => drop(connections.remove(&idle_key)),

@@ -133,7 +133,7 @@ impl Coordinator {
     async fn sum_round(&self, number: u64) -> anyhow::Result<SealedSums> {
         let keys = self.get_round_keys(number)?;
         let parameters = &keys.context.parameters;
-        // The audit needs the generators, which take 0.3 s to derive at 2,000,000 coordinates.
+        // The audit needs the generators, which are slow to derive at 2,000,000 coordinates.
         let audited = *parameters;
         run_blocking(move || prepare_verifier(&audited)).await;
         let masks = keys
