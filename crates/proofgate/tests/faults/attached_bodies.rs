@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, stream};
 use proofgate_client::{Answer, SendOptions};
 use proofgate_core::{Outcome, Principal};
 use proofgate_proto::bank::{MAX_WAIT_MS, Progress, Submit};
+use proofgate_transport::Code;
 use tokio::sync::Notify;
 
 use crate::support::{
@@ -22,7 +23,7 @@ use crate::support::{
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ROUND_COUNT: usize = 10;
 
-/// Sends the header of `proven` and then `chunks` to `coordinator`, until a call succeeds.
+/// Sends the header of `proven` and then `chunks` to `coordinator`, and retries while it is unavailable.
 async fn submit_with_chunks<S: Stream<Item = Bytes> + Send + 'static>(
     cluster: &Cluster,
     coordinator: Principal,
@@ -41,7 +42,9 @@ async fn submit_with_chunks<S: Stream<Item = Bytes> + Send + 'static>(
     let endpoint = cluster.get_endpoint(coordinator);
     wait_for("a response to Submit", async || {
         let call = client.upload(&endpoint, request.clone(), create_chunks(), CALL_TIMEOUT);
-        call.await.ok()
+        call.await
+            .inspect_err(|status| assert_eq!(status.code(), Code::Unavailable, "{status}"))
+            .ok()
     })
     .await
 }
@@ -148,6 +151,12 @@ async fn unusable_attached_body_leaves_its_header_on_time() {
     round.expect_receipts(uploading).await;
     round.finish().await;
     round.expect_refusal(absent, "body_missing").await;
+    // A wrong body that was stored would be found by the first read.
+    let alarms = cluster.operator.get_status().await.unwrap().alarms;
+    assert!(
+        alarms.iter().all(|alarm| alarm.kind != "corrupt_body"),
+        "{alarms:?}"
+    );
     cluster.assert_no_exits();
 }
 
