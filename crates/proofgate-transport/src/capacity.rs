@@ -19,14 +19,17 @@ use crate::keepalive::Activity;
 const RESERVE_DIVISOR: usize = 16;
 const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
 
+/// Dropping the sender closes the connection.
+type OpenConnection = (Arc<Activity>, oneshot::Sender<()>);
+
 /// The open connections of all banks.
 pub(crate) struct ConnectionTable {
     /// The number of sockets whose handshake may be in progress.
     pub max_handshakes: usize,
     max_connections: usize,
     next_key: AtomicU64,
-    /// Dropping a sender closes its connection. The oldest is first.
-    connections: Mutex<BTreeMap<u64, (Arc<Activity>, oneshot::Sender<()>)>>,
+    /// The oldest is first.
+    connections: Mutex<BTreeMap<u64, OpenConnection>>,
 }
 
 /// The entry of one connection. It is removed on drop.
