@@ -34,8 +34,9 @@ const MAX_BACKOFF_FACTOR: u32 = 5;
 const HEDGE_STEP_COUNT: u32 = 4;
 /// A majority has a coordinator that is up, so the others are called only after this many more hedge delays.
 const MINORITY_DELAY_COUNT: u32 = 5;
-/// The most that a slow response adds to the hedge delay of the next call.
-const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(3);
+/// The most that a slow response adds to the hedge delay of the next call. With it, a poll still
+/// reaches a majority within the shortest body window, 4 s.
+const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(2);
 
 /// The timing of one call.
 #[derive(Clone, Copy)]
