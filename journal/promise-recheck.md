@@ -40,7 +40,7 @@ extension earlier.
 
 | Risk | Condition |
 |---|---|
-| A poll is hedged after up to 4.2 s, and an unpaused body window is 4 s | After a slow response at the deadline, the bank's own path to its coordinator drops packets, and the body is not stored |
+| A poll is hedged after up to 4.2 s, and an unpaused body window is 4 s | After a slow response at the deadline, the bank's own path to its coordinator drops packets, and the body is not stored. The extension has since been limited to 2 s, which closes this gap |
 | A masked update reaches a coordinator despite dedicated ingest nodes. The coordinator drops it | A `Session` sends before it has read any round information |
 | Attached bodies use more memory than `upload_memory_mib` | Their budget is separate from that of uploads. It counts the expected length, while a chunk may have 16 MiB for 500 ms, one per bank |
 | Nodes reconnect slowly, and deadlines are extended | The CPU is saturated. Nodes' handshakes and one overload probe run on the low-priority threads |

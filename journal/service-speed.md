@@ -1,5 +1,7 @@
 # The speed of the service
 
+The first pass. `receipt-latency.md` and `overload.md` continue it.
+
 ## Problem
 
 The first burst took 110 CPU seconds per 3,000 updates and 660 MB per coordinator. The working machine had load averages of 100 to 900, so

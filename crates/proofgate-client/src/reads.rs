@@ -10,8 +10,8 @@ use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, R
 use proofgate_model::Model;
 use proofgate_proto::{
     bank::{
-        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_INLINE_MODEL_BYTES, MAX_WAIT_MS, RoundEnd,
-        RoundInfo,
+        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_INLINE_MODEL_BYTES,
+        MAX_WAIT_MS, RoundEnd, RoundInfo,
     },
     download_blob,
 };

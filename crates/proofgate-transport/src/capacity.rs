@@ -64,7 +64,10 @@ impl ConnectionTable {
         let mut connections = self.connections.lock();
         if connections.len() >= self.max_connections {
             // A bank's first connection is the one that it will use again; later ones served a hedge or a download.
-            let mut candidates = connections.iter().rev().skip(connections.len() / GRACE_DIVISOR);
+            let mut candidates = connections
+                .iter()
+                .rev()
+                .skip(connections.len() / GRACE_DIVISOR);
             let idle = candidates.find(|(_, (other, _))| other.is_idle());
             match idle.map(|(&idle_key, _)| idle_key) {
                 Some(idle_key) => drop(connections.remove(&idle_key)),

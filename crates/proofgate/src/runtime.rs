@@ -30,8 +30,9 @@ pub fn run_node(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Res
     run_future(builder, future)
 }
 
-/// A receipt needs about 50 wake-ups. From Linux 6.12 on, a thread with a short time slice does not
-/// wait behind a busy thread of another process. Its share of the CPU stays the same, and new threads inherit it.
+/// A receipt waits for dozens of wake-ups: journal/receipt-latency.md. From Linux 6.12 on, a thread
+/// with a short time slice does not wait behind a busy thread of another process. Its share of the
+/// CPU stays the same, and new threads inherit the slice.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn request_short_time_slices() {
