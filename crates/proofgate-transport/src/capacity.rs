@@ -88,3 +88,26 @@ impl Drop for TableEntry<'_> {
         self.table.connections.lock().remove(&self.key);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    #[test]
+    fn full_table_evicts_the_newest_idle_connection_past_its_grace() {
+        let table = ConnectionTable {
+            max_connections: GRACE_DIVISOR,
+            ..ConnectionTable::new()
+        };
+        let activities: Vec<Arc<Activity>> = (0..=GRACE_DIVISOR).map(|_| Arc::default()).collect();
+        let _call = activities[GRACE_DIVISOR - 2].start_call();
+        let add_connection = |activity| table.add_connection(activity);
+        let mut entries: Vec<_> = activities.iter().cloned().map(add_connection).collect();
+        let evicted_indices: Vec<_> = (0..entries.len())
+            .filter(|&index| entries[index].evicted.try_recv() == Err(TryRecvError::Closed))
+            .collect();
+        assert_eq!(evicted_indices, [GRACE_DIVISOR - 3]);
+    }
+}
