@@ -16,7 +16,7 @@ With that fixed, offering 10,000 updates/s still collapsed the rate to 700-2,800
 | Hedges' handshakes ran on the threads of connected banks, whose calls then got slower and were hedged | 7 cores in the banks' runtime, 0.3 in verifiers | Handshakes on their own threads, at niceness 5 | A still collapsed |
 | Every slow call was hedged to every coordinator, also when the bank's own process was slow | | Hedge to a majority, count the delay in steps, extend it after a slow answer | 20 cores of B: 3,678 to 4,547/s. All of B no longer collapsed; A gave 711-1,311/s (three runs) |
 | Two thirds of the banks held a second connection from the first model download, so the table was full. Evicting the **oldest** idle connection then closed the first connection of a bank that was about to send | 13,000 evictions for 9,000 banks | Evict the newest idle connection | 8 cores of B: 1,483 to 1,742/s, and 14,773 to 2,504 evictions |
-| The same | 15,000 connections even with hedging off | Read a small model from the connected coordinator | 2,126/s and no eviction, against 1,913/s with hedging off. A: @SATJ@ |
+| The same | 15,000 connections even with hedging off | Read a small model from the connected coordinator | 2,126/s and no eviction, against 1,913/s with hedging off. A: 2,870, 4,063 and 4,716/s with both |
 
 Wrong guess: that hedges alone were the load. With the last two rows, longer hedge delays (1 s for polls, 0.4 s for headers) gained nothing.
 

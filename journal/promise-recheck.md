@@ -59,3 +59,5 @@ ingest nodes still cover `Upload`.
 ## Not checked
 
 Separate machines, power loss, the saturation workload, and the eviction of connections under load.
+
+After the later changes to eviction, small downloads and the hedge extension, seeds 80001-80040 all passed on 167828c.

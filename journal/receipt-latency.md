@@ -40,3 +40,8 @@ updates/s with 7 idle cores. Keeping it in memory until its turn gave 5,175/s, a
 | Syncing the write counter in parallel with the log | About 1 ms per receipt, by estimate. A power loss between the two would look like a rollback |
 | Pipelined AppendEntries | It needs ordered delivery, which the transport's one task per call does not give |
 | Reusing a mask claim's seed for the mask sum | 2.4% of the saturated machine, by the profile, for a cache of secrets |
+
+## On a busy host
+
+With the host withholding about 40% of the requested CPU time, machine B's burst p99 was 62-136 ms on the final code. Three alternating runs at 171/s gave a
+p50 of 21-28 ms and a p99 of 152-156 ms for c09b729, against 15-19 ms and 91-111 ms, with 36 against 25 CPU seconds.
