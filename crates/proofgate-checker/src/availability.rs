@@ -28,6 +28,8 @@ impl Downtime {
 pub(crate) struct Availability {
     /// The number of coordinators in a majority.
     pub majority: usize,
+    /// The fewest failed coordinators that leave no majority. A body has as many copies.
+    outage_size: usize,
     /// The uncertainty of a recorded fault time or deadline.
     pub uncertainty_s: f64,
     certain: Vec<Downtime>,
@@ -42,12 +44,13 @@ impl Availability {
     /// `events` are sorted by time.
     pub fn new(run: &Run, events: &[&Event]) -> Self {
         let majority = run.coordinator_count as usize / 2 + 1;
+        let outage_size = run.coordinator_count as usize + 1 - majority;
         let uncertainty_s = RECORDING_DELAY_S + run.tolerances.clock_skew_s;
         let recorded = collect_downtimes(events);
 
         let mut certain = recorded.clone();
         certain.retain(|downtime| downtime.action != FaultAction::Degrade);
-        extend_fatal_disk_losses(&mut certain, majority);
+        extend_fatal_disk_losses(&mut certain, outage_size);
 
         let mut held = recorded.clone();
         for downtime in &mut held {
@@ -57,7 +60,7 @@ impl Availability {
                 downtime.end_s += run.tolerances.recovery_s;
             }
         }
-        let mut majority_losses = find_outages(majority, &held);
+        let mut majority_losses = find_outages(outage_size, &held);
 
         let mut possible = recorded;
         for downtime in &mut possible {
@@ -65,7 +68,7 @@ impl Availability {
             downtime.end_s += run.tolerances.recovery_s;
         }
         // A coordinator without its disk rejoins only after the outage that prevents it has ended.
-        for (start_s, end_s) in find_outages(majority, &possible) {
+        for (start_s, end_s) in find_outages(outage_size, &possible) {
             for downtime in possible
                 .iter_mut()
                 .filter(|downtime| downtime.is_disk_lost())
@@ -75,14 +78,15 @@ impl Availability {
                 }
             }
         }
-        extend_fatal_disk_losses(&mut possible, majority);
-        let mut outages = find_outages(majority, &possible);
+        extend_fatal_disk_losses(&mut possible, outage_size);
+        let mut outages = find_outages(outage_size, &possible);
         if run.has_unlisted_outages {
             outages.push((f64::NEG_INFINITY, f64::INFINITY));
             majority_losses.push((f64::NEG_INFINITY, f64::INFINITY));
         }
         Self {
             majority,
+            outage_size,
             uncertainty_s,
             certain,
             possible,
@@ -97,7 +101,7 @@ impl Availability {
             downtime.start_s + self.uncertainty_s < start_s
                 && end_s + self.uncertainty_s < downtime.end_s
         });
-        count_nodes(covering, is_coordinator) >= self.majority
+        count_nodes(covering, is_coordinator) >= self.outage_size
     }
 
     /// Whether the service was possibly unavailable at some time in the interval.
@@ -117,7 +121,7 @@ impl Availability {
             .iter()
             .filter(|downtime| downtime.start_s <= end_s && start_s <= downtime.end_s);
         self.has_outage(start_s, end_s)
-            || count_nodes(overlapping, can_hold_bodies) >= self.majority
+            || count_nodes(overlapping, can_hold_bodies) >= self.outage_size
     }
 }
 
@@ -184,12 +188,12 @@ fn collect_downtimes(events: &[&Event]) -> Vec<Downtime> {
         .collect()
 }
 
-/// Coordinators that have lost their disks never rejoin if they are a majority at the same time.
-fn extend_fatal_disk_losses(downtimes: &mut Vec<Downtime>, majority: usize) {
+/// Coordinators that have lost their disks never rejoin if the others are no majority.
+fn extend_fatal_disk_losses(downtimes: &mut Vec<Downtime>, outage_size: usize) {
     let mut losses = downtimes.clone();
     losses.retain(|downtime| downtime.is_disk_lost() && is_coordinator(&downtime.node));
     for loss in &losses {
-        if count_nodes(select_active(&losses, loss.start_s), is_coordinator) >= majority {
+        if count_nodes(select_active(&losses, loss.start_s), is_coordinator) >= outage_size {
             let active = select_active(&losses, loss.start_s);
             downtimes.extend(active.map(|downtime| Downtime {
                 end_s: f64::INFINITY,
@@ -199,15 +203,16 @@ fn extend_fatal_disk_losses(downtimes: &mut Vec<Downtime>, majority: usize) {
     }
 }
 
-/// Finds the intervals in which a majority of coordinators is down.
-fn find_outages(majority: usize, downtimes: &[Downtime]) -> Vec<(f64, f64)> {
+/// Finds the intervals in which no majority of coordinators is up.
+fn find_outages(outage_size: usize, downtimes: &[Downtime]) -> Vec<(f64, f64)> {
     let mut times: Vec<f64> = downtimes
         .iter()
         .flat_map(|downtime| [downtime.start_s, downtime.end_s])
         .collect();
     times.sort_by(f64::total_cmp);
-    let is_outage =
-        |pair: &&[f64]| count_nodes(select_active(downtimes, pair[0]), is_coordinator) >= majority;
+    let is_outage = |pair: &&[f64]| {
+        count_nodes(select_active(downtimes, pair[0]), is_coordinator) >= outage_size
+    };
     times
         .windows(2)
         .filter(is_outage)

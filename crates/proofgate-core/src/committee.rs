@@ -1,5 +1,7 @@
 //! The coordinators, their subsets, and the signed chain of changes to them.
 
+use std::ops::RangeInclusive;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +44,7 @@ pub enum ConsortiumError {
     #[error("format_version is {0}; this release reads version 1")]
     UnsupportedVersion(u32),
     /// The number of coordinators is not supported.
-    #[error("a committee has 3, 5 or 7 coordinators; found {0}")]
+    #[error("a committee has 3 to 7 coordinators; found {0}")]
     InvalidSize(usize),
     /// Two coordinators share a value that must be unique.
     #[error("two coordinators have the same {0}")]
@@ -111,9 +113,23 @@ impl Statement for Committee {
 }
 
 impl Committee {
+    /// The supported numbers of members.
+    pub const SIZES: RangeInclusive<usize> = 3..=7;
+
+    /// Returns the quorum of a committee of `member_count` members.
+    pub const fn compute_majority(member_count: usize) -> usize {
+        member_count / 2 + 1
+    }
+
+    /// Returns `member_count - majority + 1`: the fewest members that intersect every majority.
+    /// That many failures stop the committee, and one fewer do not.
+    pub const fn compute_subset_size(member_count: usize) -> usize {
+        member_count + 1 - Self::compute_majority(member_count)
+    }
+
     /// Checks the size, and that ids, addresses and keys are unique.
     pub fn validate(&self) -> Result<(), ConsortiumError> {
-        if ![3, 5, 7].contains(&self.members.len()) {
+        if !Self::SIZES.contains(&self.members.len()) {
             return Err(ConsortiumError::InvalidSize(self.members.len()));
         }
         let members = || self.members.iter();
@@ -138,9 +154,15 @@ impl Committee {
         }
     }
 
-    /// Returns the size of a majority, `f + 1`. It is also the number of copies of a body.
+    /// Returns the size of a majority, which is the quorum of Raft and of every signed statement.
     pub fn get_majority(&self) -> usize {
-        self.members.len() / 2 + 1
+        Self::compute_majority(self.members.len())
+    }
+
+    /// Returns the number of members that hold each subset key, which is also the number of copies
+    /// of a body. Every majority includes a holder of each key, and no smaller set does.
+    pub fn get_subset_size(&self) -> usize {
+        Self::compute_subset_size(self.members.len())
     }
 
     /// Returns the member with `id`.
@@ -148,18 +170,18 @@ impl Committee {
         self.members.iter().find(|member| member.id == id)
     }
 
-    /// Returns the number of subsets of `f + 1` members.
+    /// Returns the number of subsets.
     pub fn count_subsets(&self) -> usize {
-        (0..self.get_majority()).fold(1, |count, chosen| {
+        (0..self.get_subset_size()).fold(1, |count, chosen| {
             count * (self.members.len() - chosen) / (chosen + 1)
         })
     }
 
-    /// Lists every subset of `f + 1` members. A subset's index in this list is its id.
+    /// Lists every set of [`Self::get_subset_size`] members. A subset's index in this list is its id.
     pub fn list_subsets(&self) -> Vec<Vec<&Member>> {
         self.members
             .iter()
-            .combinations(self.get_majority())
+            .combinations(self.get_subset_size())
             .collect()
     }
 }

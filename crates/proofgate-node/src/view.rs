@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::{Announcement, BlobRef, Endorsed, Principal, Role, state::Holder};
+use proofgate_core::{Announcement, BlobRef, Committee, Endorsed, Principal, Role, state::Holder};
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 use rand::seq::SliceRandom;
@@ -68,9 +68,9 @@ pub(crate) fn is_up(silent_ms: u64) -> bool {
 }
 
 impl View {
-    /// Returns the number of copies of a body, `f + 1`.
+    /// Returns the number of copies of a body.
     pub(crate) fn get_copy_count(&self) -> usize {
-        self.coordinators.len() / 2 + 1
+        Committee::compute_subset_size(self.coordinators.len()).max(1)
     }
 
     /// Returns the ingest role of `node` if it is up.

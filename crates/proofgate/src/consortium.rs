@@ -13,7 +13,7 @@ use crate::{client_options::ClientOptions, files::write_file, output::print_line
 pub enum ConsortiumCommand {
     /// Print the consortium.toml of a new cluster, with a random cluster id
     Create {
-        /// The outputs of `identity describe-coordinator` of 3, 5 or 7 coordinators
+        /// The outputs of `identity describe-coordinator` of 3 to 7 coordinators
         #[arg(required = true)]
         descriptions: Vec<PathBuf>,
     },

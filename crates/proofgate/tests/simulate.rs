@@ -264,8 +264,8 @@ fn bad_workloads_get_an_error_that_names_the_cause() {
     for (line, expected) in [
         ("round = { duration = 5 }", "unknown field `duration`"),
         (
-            "cluster = { coordinators = 4 }",
-            "coordinators is 4; expected 3, 5 or 7",
+            "cluster = { coordinators = 8 }",
+            "coordinators is 8; expected 3 to 7",
         ),
         (
             "round = { dimension = 4194305 }",

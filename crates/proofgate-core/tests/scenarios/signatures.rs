@@ -154,8 +154,26 @@ fn chain_accepts_only_the_next_version_signed_by_the_latest_committee() {
 }
 
 #[test]
+fn exactly_the_majorities_hold_every_subset_key() {
+    for size in 3..=7 {
+        let committee = create_consortium(size).to_committee();
+        for coalition in 0u32..1 << size {
+            let is_in_coalition = |member: &&Member| coalition >> (member.id.0 - 1) & 1 == 1;
+            let subsets = committee.list_subsets();
+            assert_eq!(
+                subsets
+                    .iter()
+                    .all(|subset| subset.iter().any(is_in_coalition)),
+                coalition.count_ones() as usize >= committee.get_majority(),
+                "coalition {coalition:b} of {size}"
+            );
+        }
+    }
+}
+
+#[test]
 fn committee_has_a_supported_size_and_unique_members() {
-    for (coordinator_count, subset_count) in [(3, 3), (5, 10), (7, 35)] {
+    for (coordinator_count, subset_count) in [(3, 3), (4, 6), (5, 10), (6, 20), (7, 35)] {
         let committee = create_consortium(coordinator_count).to_committee();
         assert_eq!(
             (
@@ -166,10 +184,12 @@ fn committee_has_a_supported_size_and_unique_members() {
             (Ok(()), subset_count, subset_count)
         );
     }
-    assert_eq!(
-        create_consortium(4).validate(),
-        Err(ConsortiumError::InvalidSize(4))
-    );
+    for size in [2, 8] {
+        assert_eq!(
+            create_consortium(size).validate(),
+            Err(ConsortiumError::InvalidSize(size as usize))
+        );
+    }
     assert_eq!(
         Consortium {
             format_version: 2,

@@ -66,9 +66,9 @@ impl World {
         })
     }
 
-    /// Checks the body of request `index` on a random node, and stores it on `f + 1` nodes.
+    /// Checks the body of request `index` on a random node, and stores it on as many nodes as a subset has members.
     pub fn upload_body(&mut self, index: usize) {
-        let copy_count = self.head.committees.get_latest().get_majority();
+        let copy_count = self.head.committees.get_latest().get_subset_size();
         let nodes: Vec<_> = self
             .disks
             .keys()

@@ -84,7 +84,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let coordinator_count = [3, 5, 7][seed as usize % 3];
+        let coordinator_count = 3 + (seed % 5) as u32;
         let consortium = create_consortium(coordinator_count);
         let head = ClusterState::new(&consortium);
         Self {

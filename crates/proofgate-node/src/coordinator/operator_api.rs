@@ -135,22 +135,25 @@ impl Coordinator {
                 .filter(|&voter| is_up_without(voter.into(), leaver))
                 .count()
         };
-        let (remaining_count, kind) = match *operation {
+        let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());
+        let (remaining_count, required_count, kind) = match *operation {
             Operation::LoadModel { .. } => {
                 return Err(
                     "a model is loaded with the LoadModel RPC, which stores its bytes".into(),
                 );
             }
-            Operation::ReplaceCoordinator { old, .. } => {
-                (count_voters_without(old.into()), "voting coordinators")
-            }
+            Operation::ReplaceCoordinator { old, .. } => (
+                count_voters_without(old.into()),
+                majority,
+                "voting coordinators",
+            ),
             Operation::Revoke(node)
                 if view
                     .coordinators
                     .iter()
                     .any(|member| member.principal == node) =>
             {
-                (count_voters_without(node), "voting coordinators")
+                (count_voters_without(node), majority, "voting coordinators")
             }
             Operation::Drain(node) if view.find_ingest(node).is_some() => (
                 view.ingest
@@ -159,11 +162,11 @@ impl Coordinator {
                         !other.is_drained && is_up_without(other.endpoint.principal, node)
                     })
                     .count(),
+                view.get_copy_count(),
                 "ingest roles",
             ),
             _ => return Ok(()),
         };
-        let required_count = view.get_copy_count();
         if remaining_count < required_count {
             return Err(format!(
                 "cannot {operation}: {remaining_count} {kind} would be up, and {required_count} are needed"

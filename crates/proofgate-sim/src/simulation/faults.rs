@@ -71,13 +71,13 @@ impl<'a> FaultInjector<'a> {
         coordinators
     }
 
-    /// Returns whether a majority of coordinators is down or has lost a disk at some time.
+    /// Returns whether too many coordinators for a majority are down or have lost a disk at some time.
     pub fn may_lack_majority(&self) -> bool {
         let nodes = self.nodes.lock();
         let failed = nodes.iter().filter(|(node, faults)| {
             node.role == Role::Coordinator && (faults.has_lost_disk || !faults.active.is_empty())
         });
-        failed.count() as u32 > self.workload.cluster.coordinators / 2
+        failed.count() as u32 > self.workload.cluster.count_tolerated_failures()
     }
 
     fn is_healthy(&self, node: Principal) -> bool {

@@ -49,7 +49,7 @@ pub struct Workload {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Topology {
-    /// 3, 5 or 7.
+    /// 3 to 7.
     pub coordinators: u32,
     /// With too few, coordinators run stand-in verifiers.
     pub verifiers: u32,

@@ -48,7 +48,7 @@ impl Workload {
             generator.random_range(20..=50),
         );
         let cluster = Topology {
-            coordinators: choose(generator, &[3, 3, 5, 7]),
+            coordinators: choose(generator, &[3, 4, 4, 5, 6, 7]),
             verifiers: choose(generator, &[0, 1, 2, 3, 4, 4]),
             threads_per_verifier: 1,
             ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
@@ -138,7 +138,7 @@ impl Workload {
             .filter(|fault| matches!(fault.action, Wipe | Rollback))
             .count() as u32;
         let may_lose_disk = matches!(target, Leader | Follower | Ingest)
-            && disk_loss_count < self.cluster.coordinators / 2;
+            && disk_loss_count < self.cluster.count_tolerated_failures();
         let actions: &[_] = if may_lose_disk {
             &[Kill, Pause, Partition, Wipe, Rollback]
         } else {

@@ -26,11 +26,16 @@ fn check_range<T: PartialOrd + Debug>(
 }
 
 impl Topology {
+    /// Returns the number of coordinators that can fail while a majority remains.
+    pub fn count_tolerated_failures(&self) -> u32 {
+        proofgate_core::Committee::compute_subset_size(self.coordinators as usize) as u32 - 1
+    }
+
     /// Checks the numbers of nodes and threads.
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(
-            [3, 5, 7].contains(&self.coordinators),
-            "coordinators is {}; expected 3, 5 or 7",
+            proofgate_core::Committee::SIZES.contains(&(self.coordinators as usize)),
+            "coordinators is {}; expected 3 to 7",
             self.coordinators
         );
         check_range("verifiers", self.verifiers, 0..=256)?;

@@ -30,7 +30,7 @@ struct ContentOptions {
     /// Take the nodes, banks, dimension and settings from a workload file
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
-    /// The number of coordinators: 3, 5 or 7 [default: 3]
+    /// The number of coordinators: 3 to 7 [default: 3]
     #[arg(long, value_name = "COUNT")]
     coordinators: Option<u32>,
     /// The number of verifiers [default: 4]

@@ -233,7 +233,7 @@ impl Cluster {
             self.wait_until_caught_up(coordinator).await;
         }
         let mut others = self.list_leader_first().await;
-        let tolerated_count = others.len() / 2;
+        let tolerated_count = (others.len() - 1) / 2;
         others.retain(|coordinator| !recovered.contains(coordinator));
         // A voter that has not stored the end of a membership change still needs the old majority.
         for &coordinator in &others {
