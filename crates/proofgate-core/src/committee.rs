@@ -189,8 +189,8 @@ impl Committee {
 /// The founding committee and its verified successors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitteeChain {
-    founding: Committee,
-    changes: Vec<Endorsed<Committee>>,
+    pub(crate) founding: Committee,
+    pub(crate) changes: Vec<Endorsed<Committee>>,
 }
 
 impl CommitteeChain {

@@ -12,6 +12,7 @@ mod signed;
 pub mod state;
 mod statements;
 mod submission;
+pub mod v1;
 
 pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
 pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role};

@@ -16,13 +16,13 @@ const MAX_BACKLOG_MS: u64 = 600_000;
 /// The time of one round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundClock {
-    duration_ms: u64,
-    recovery_window_ms: u64,
-    elapsed_ms: u64,
-    extension_ms: u64,
-    body_window_ms: u64,
-    body_elapsed_ms: u64,
-    backlog_ms: u64,
+    pub(crate) duration_ms: u64,
+    pub(crate) recovery_window_ms: u64,
+    pub(crate) elapsed_ms: u64,
+    pub(crate) extension_ms: u64,
+    pub(crate) body_window_ms: u64,
+    pub(crate) body_elapsed_ms: u64,
+    pub(crate) backlog_ms: u64,
 }
 
 impl RoundClock {

@@ -17,23 +17,24 @@ use crate::{
 /// What the banks sent in one round, and what became of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
-    banks: BTreeMap<BankId, BankRecord>,
+    pub(crate) banks: BTreeMap<BankId, BankRecord>,
     /// The submissions with a body, in the order in which their first copies were recorded.
-    stored: Vec<SubmissionId>,
+    pub(crate) stored: Vec<SubmissionId>,
     /// The accepted submissions, in order of acceptance.
-    accepted: Vec<SubmissionId>,
-    batches: Vec<Batch>,
-    unsigned_batches: BTreeSet<u32>,
-    pending_count: u32,
-    refusal_counts: BTreeMap<String, u32>,
+    pub(crate) accepted: Vec<SubmissionId>,
+    pub(crate) batches: Vec<Batch>,
+    pub(crate) unsigned_batches: BTreeSet<u32>,
+    pub(crate) pending_count: u32,
+    pub(crate) refusal_counts: BTreeMap<String, u32>,
 }
 
+/// What one bank sent in a round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct BankRecord {
-    commitment_digest: Option<Digest>,
+pub struct BankRecord {
+    pub(crate) commitment_digest: Option<Digest>,
     /// Dropped when the round is archived.
-    commitment: Option<Arc<BankSigned<Commitment>>>,
-    attempts: Vec<Attempt>,
+    pub(crate) commitment: Option<Arc<BankSigned<Commitment>>>,
+    pub(crate) attempts: Vec<Attempt>,
 }
 
 /// One header in the log.
@@ -47,7 +48,7 @@ pub struct Attempt {
     pub holders: Vec<Holder>,
     /// Whether it has been decided. Only `Pending` ever changes.
     pub status: AttemptStatus,
-    mismatch_reporter: Option<Principal>,
+    pub(crate) mismatch_reporter: Option<Principal>,
 }
 
 /// The state of an [`Attempt`].
@@ -66,12 +67,13 @@ pub enum AttemptStatus {
     Refused(Box<Refusal>),
 }
 
+/// The acceptances that are signed together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Batch {
-    endorsed: Endorsed<AcceptanceBatch>,
-    leaves: Arc<Vec<Acceptance>>,
+pub struct Batch {
+    pub(crate) endorsed: Endorsed<AcceptanceBatch>,
+    pub(crate) leaves: Arc<Vec<Acceptance>>,
     #[serde(skip)]
-    tree: OnceLock<Arc<AcceptanceTree>>,
+    pub(crate) tree: OnceLock<Arc<AcceptanceTree>>,
 }
 
 impl PartialEq for Batch {

@@ -21,7 +21,7 @@ pub use command::{
     Attestation, BodyReport, Command, Disturbance, Holder, RoundCommand, Subject, SubsetKey, Tick,
     UploadCondition,
 };
-pub use ledger::{Attempt, AttemptStatus, Ledger};
+pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use operation::{Operation, OperationRecord};
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};

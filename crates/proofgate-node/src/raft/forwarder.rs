@@ -68,10 +68,13 @@ impl Forwarder {
 
 /// Commits `commands` as one entry, and returns its log index.
 pub(super) async fn commit_as_leader(raft: Raft, commands: Vec<Command>) -> Result<u64, Status> {
-    let response = timeout(COMMIT_TIMEOUT, raft.client_write(CommandBatch(commands)))
-        .await
-        .map_err(|_| to_retry("no majority stored the log entry in time"))?
-        .map_err(describe_write_error)?;
+    let response = timeout(
+        COMMIT_TIMEOUT,
+        raft.client_write(CommandBatch::Current(commands)),
+    )
+    .await
+    .map_err(|_| to_retry("no majority stored the log entry in time"))?
+    .map_err(describe_write_error)?;
     Ok(response.log_id.index)
 }
 

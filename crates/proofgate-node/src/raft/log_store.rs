@@ -14,26 +14,26 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    Entry, LogId, OpenError, RaftTypes, Vote,
+    Entry, LogId, OpenError, RaftTypes, Vote, log_v2,
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
 use crate::failpoint;
 
 const FILE_NAME: &str = "log";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const QUEUE_CAPACITY: usize = 1_024;
 /// One AppendEntries carries about this many commands at most, which bounds its size.
 const MAX_REPLICATED_COMMANDS: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Metadata {
-    cluster_id: Digest,
-    position: DiskPosition,
-    vote: Option<Vote>,
+pub(super) struct Metadata {
+    pub cluster_id: Digest,
+    pub position: DiskPosition,
+    pub vote: Option<Vote>,
     /// A hint that is stored with the next commit.
-    committed: Option<LogId>,
-    last_purged: Option<LogId>,
+    pub committed: Option<LogId>,
+    pub last_purged: Option<LogId>,
 }
 
 struct Log {
@@ -42,7 +42,7 @@ struct Log {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Change {
+pub(super) enum Change {
     Append(Vec<Entry>),
     SaveVote(Vote),
     /// Removes the entries from this index on.
@@ -53,9 +53,9 @@ enum Change {
 
 /// One commit: its changes, and the metadata after them.
 #[derive(Serialize, Deserialize)]
-struct Record {
-    metadata: Metadata,
-    changes: Vec<Change>,
+pub(super) struct Record {
+    pub metadata: Metadata,
+    pub changes: Vec<Change>,
 }
 
 struct Write {
@@ -165,7 +165,10 @@ impl LogStore {
 fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
     let (mut metadata, mut entries) = (None, BTreeMap::new());
     for payload in payloads {
-        let record: Record = encoding::decode_versioned(FORMAT_VERSION, payload)?;
+        let record = match payload.first() {
+            Some(&log_v2::FORMAT_VERSION) => log_v2::decode_record(payload)?,
+            _ => encoding::decode_versioned(FORMAT_VERSION, payload)?,
+        };
         metadata = Some(record.metadata);
         for change in record.changes {
             match change {
@@ -266,7 +269,7 @@ impl RaftLogReader<RaftTypes> for LogStore {
             .take_while(|entry| {
                 let has_room = command_count < MAX_REPLICATED_COMMANDS;
                 if let EntryPayload::Normal(batch) = &entry.payload {
-                    command_count += batch.0.len();
+                    command_count += batch.count_commands();
                 }
                 has_room
             });

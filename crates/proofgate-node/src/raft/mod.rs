@@ -5,6 +5,7 @@ mod disk;
 mod forwarder;
 mod leadership;
 mod log_store;
+mod log_v2;
 mod membership;
 mod network;
 mod record_file;
@@ -20,18 +21,32 @@ use std::fmt;
 pub(crate) use applied::AppliedState;
 pub(crate) use disk::format_disk;
 use openraft::type_config::alias;
-use proofgate_core::{CoordinatorId, Member, state::Command};
+use proofgate_core::{CoordinatorId, Member, state::Command, v1};
 use proofgate_transport::Endpoint;
 pub(crate) use replica::Replica;
 use serde::{Deserialize, Serialize};
 
 /// The commands of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommandBatch(pub Vec<Command>);
+pub enum CommandBatch {
+    /// Commands of this release.
+    Current(Vec<Command>),
+    /// Commands from version 2 of the log. They precede all others.
+    V1(Vec<v1::Command>),
+}
+
+impl CommandBatch {
+    fn count_commands(&self) -> usize {
+        match self {
+            Self::Current(commands) => commands.len(),
+            Self::V1(commands) => commands.len(),
+        }
+    }
+}
 
 impl fmt::Display for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} commands", self.0.len())
+        write!(formatter, "{} commands", self.count_commands())
     }
 }
 

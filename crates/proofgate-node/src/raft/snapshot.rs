@@ -12,19 +12,36 @@ use proofgate_core::{
     Digest,
     encoding::{self, DecodeError},
     state::ClusterState,
+    v1,
 };
 
 use super::{LogId, SnapshotMeta, write_counter::verify_checksum};
 use crate::files::write_durably;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
-pub(super) fn encode_snapshot(meta: &SnapshotMeta, state: &ClusterState) -> Bytes {
-    encoding::encode_versioned(FORMAT_VERSION, &(meta, state)).into()
+/// The state of a snapshot. It keeps version 1 until a command of this release has been applied.
+pub(super) enum StoredState {
+    Current(ClusterState),
+    V1(v1::ClusterState),
 }
 
-pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SnapshotMeta, ClusterState), DecodeError> {
-    encoding::decode_versioned(FORMAT_VERSION, bytes)
+pub(super) fn encode_snapshot(meta: &SnapshotMeta, state: &StoredState) -> Bytes {
+    match state {
+        StoredState::Current(state) => encoding::encode_versioned(FORMAT_VERSION, &(meta, state)),
+        StoredState::V1(state) => encoding::encode_versioned(1, &(meta, state)),
+    }
+    .into()
+}
+
+pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SnapshotMeta, StoredState), DecodeError> {
+    match bytes.first() {
+        Some(1) => {
+            encoding::decode_versioned(1, bytes).map(|(meta, state)| (meta, StoredState::V1(state)))
+        }
+        _ => encoding::decode_versioned(FORMAT_VERSION, bytes)
+            .map(|(meta, state)| (meta, StoredState::Current(state))),
+    }
 }
 
 #[derive(Clone)]
@@ -43,7 +60,7 @@ impl SnapshotStore {
     }
 
     /// Reads and decodes the file at start-up.
-    pub fn load(&self) -> Result<Option<(SnapshotMeta, ClusterState)>, super::OpenError> {
+    pub fn load(&self) -> Result<Option<(SnapshotMeta, StoredState)>, super::OpenError> {
         if !self.path.try_exists()? {
             return Ok(None);
         }

@@ -10,11 +10,15 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias::StoredMembershipOf,
 };
-use proofgate_core::{Consortium, state::ClusterState};
+use proofgate_core::{
+    Consortium,
+    state::ClusterState,
+    v1::{self, Upgrade},
+};
 
 use super::{
-    AppliedState, LogId, OpenError, RaftTypes, Snapshot, SnapshotMeta,
-    snapshot::{SnapshotStore, decode_snapshot, encode_snapshot},
+    AppliedState, CommandBatch, LogId, OpenError, RaftTypes, Snapshot, SnapshotMeta,
+    snapshot::{SnapshotStore, StoredState, decode_snapshot, encode_snapshot},
 };
 use crate::node::run_blocking;
 
@@ -22,6 +26,10 @@ pub(crate) struct StateMachine {
     pub(super) applied: Arc<AppliedState>,
     meta: SnapshotMeta,
     snapshots: SnapshotStore,
+    consortium: Consortium,
+    /// The state under the rules of version 1, from its first command until the first command of
+    /// this release. Meanwhile, `applied` holds its conversion.
+    v1_state: Option<v1::ClusterState>,
 }
 
 impl StateMachine {
@@ -29,14 +37,61 @@ impl StateMachine {
         snapshots: SnapshotStore,
         consortium: &Consortium,
     ) -> Result<Self, OpenError> {
-        let (meta, state) = snapshots
-            .load()?
-            .unwrap_or_else(|| (SnapshotMeta::default(), ClusterState::new(consortium)));
-        Ok(Self {
-            applied: Arc::new(AppliedState::new(state, get_index(&meta))),
-            meta,
+        let stored = snapshots.load()?;
+        let mut state_machine = Self {
+            applied: Arc::new(AppliedState::new(ClusterState::new(consortium), 0)),
+            meta: SnapshotMeta::default(),
             snapshots,
-        })
+            consortium: consortium.clone(),
+            v1_state: None,
+        };
+        if let Some((meta, state)) = stored {
+            state_machine.restore(meta, state);
+        }
+        Ok(state_machine)
+    }
+
+    fn restore(&mut self, meta: SnapshotMeta, state: StoredState) {
+        self.meta = meta;
+        match state {
+            StoredState::Current(state) => {
+                self.v1_state = None;
+                self.applied.replace(get_index(&self.meta), state);
+            }
+            StoredState::V1(state) => {
+                self.v1_state = Some(state);
+                self.publish_v1_state();
+            }
+        }
+    }
+
+    /// Advances the applied index alone. Under version 1, it advances with the conversion.
+    fn skip_entry(&self) {
+        if self.v1_state.is_none() {
+            self.applied.update(get_index(&self.meta), false, |_, _| {});
+        }
+    }
+
+    fn publish_v1_state(&self) {
+        if let Some(state) = &self.v1_state {
+            self.applied
+                .replace(get_index(&self.meta), state.clone().upgrade());
+        }
+    }
+
+    /// Version-1 commands are valid only at the start of a log whose consortium was founded in
+    /// version 1. Anywhere else they would bypass the checks of evidence.
+    fn apply_v1_commands(&mut self, commands: Vec<v1::Command>) {
+        let is_initial = || *self.applied.read() == ClusterState::new(&self.consortium);
+        if self.v1_state.is_none() && self.consortium.format_version == 1 && is_initial() {
+            self.v1_state = Some(v1::ClusterState::new(&self.consortium));
+        }
+        match &mut self.v1_state {
+            Some(state) => commands
+                .into_iter()
+                .for_each(|command| state.apply(command)),
+            None => tracing::error!("ignoring version-1 commands that follow the upgrade"),
+        }
     }
 
     pub(super) fn get_last_applied(&self) -> Option<LogId> {
@@ -63,28 +118,48 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         mut entries: S,
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
+            if matches!(
+                entry.payload,
+                EntryPayload::Normal(CommandBatch::Current(_))
+            ) {
+                self.publish_v1_state();
+                self.v1_state = None;
+            }
             self.meta.last_log_id = Some(entry.log_id);
-            let (applied, index) = (&self.applied, entry.log_id.index);
-            match entry.payload {
-                EntryPayload::Blank => applied.update(index, false, |state, _| state.begin_term()),
-                EntryPayload::Normal(batch) => applied.apply_commands(index, batch.0),
-                EntryPayload::Membership(membership) => {
+            let index = entry.log_id.index;
+            match (entry.payload, &mut self.v1_state) {
+                (EntryPayload::Normal(CommandBatch::Current(commands)), _) => {
+                    self.applied.apply_commands(index, commands)
+                }
+                (EntryPayload::Normal(CommandBatch::V1(commands)), _) => {
+                    self.apply_v1_commands(commands);
+                    self.skip_entry();
+                }
+                (EntryPayload::Blank, Some(state)) => state.begin_term(),
+                (EntryPayload::Blank, None) => self
+                    .applied
+                    .update(index, false, |state, _| state.begin_term()),
+                (EntryPayload::Membership(membership), _) => {
                     self.meta.last_membership =
                         StoredMembership::new(Some(entry.log_id), membership);
-                    applied.update(index, false, |_, _| {});
+                    self.skip_entry();
                 }
             }
             if let Some(responder) = responder {
                 responder.send(());
             }
         }
+        self.publish_v1_state();
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         SnapshotBuilder {
             meta: self.meta.clone(),
-            state: Arc::new(self.applied.read().clone()),
+            state: Arc::new(match &self.v1_state {
+                Some(state) => StoredState::V1(state.clone()),
+                None => StoredState::Current(self.applied.read().clone()),
+            }),
             snapshots: self.snapshots.clone(),
         }
     }
@@ -95,8 +170,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
             let (_, state) = decode_snapshot(&bytes).map_err(io::Error::other)?;
             snapshots.write(&stored_meta, &bytes).map(|()| state)
         });
-        self.applied.replace(get_index(meta), state.await?);
-        self.meta = meta.clone();
+        self.restore(meta.clone(), state.await?);
         Ok(())
     }
 
@@ -119,7 +193,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
 
 pub(crate) struct SnapshotBuilder {
     meta: SnapshotMeta,
-    state: Arc<ClusterState>,
+    state: Arc<StoredState>,
     snapshots: SnapshotStore,
 }
 

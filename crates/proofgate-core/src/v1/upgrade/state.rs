@@ -1,0 +1,82 @@
+//! Converts the replicated state.
+
+use super::Upgrade;
+use crate::{
+    state,
+    v1::{
+        operation::OperationRecord,
+        roster::{Enrollment, Exclusions, Roster},
+        state::ClusterState,
+    },
+};
+
+impl Upgrade for ClusterState {
+    type Current = state::ClusterState;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current {
+            model: self
+                .model
+                .map(|(model, dimension)| (model.upgrade(), dimension)),
+            archive: Vec::from(self.archive).upgrade().into(),
+            round_limit: self.round_limit,
+            committees: self.committees.upgrade(),
+            next_members: self.next_members.upgrade(),
+            next_committee: self.next_committee.upgrade(),
+            roster: self.roster.upgrade(),
+            settings: self.settings.upgrade(),
+            next_subset_keys: self.next_subset_keys.upgrade(),
+            round: self.round.upgrade(),
+            certificates: self.certificates.upgrade(),
+            operations: self.operations.upgrade(),
+        }
+    }
+}
+
+impl Upgrade for Roster {
+    type Current = state::Roster;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current {
+            banks: self.banks.upgrade(),
+            exclusions: self.exclusions.upgrade(),
+        }
+    }
+}
+
+impl Upgrade for Enrollment {
+    type Current = state::Enrollment;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current {
+            key: self.key,
+            first_round: self.first_round,
+        }
+    }
+}
+
+impl Upgrade for Exclusions {
+    type Current = state::Exclusions;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current {
+            revoked_keys: self.revoked_keys,
+            revoked_principals: self.revoked_principals,
+            drained_nodes: self.drained_nodes,
+        }
+    }
+}
+
+impl Upgrade for OperationRecord {
+    type Current = state::OperationRecord;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current {
+            id: self.id,
+            operator: self.operator,
+            unix_time_s: self.unix_time_s,
+            description: self.description,
+            error: self.error,
+        }
+    }
+}
