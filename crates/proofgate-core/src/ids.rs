@@ -42,6 +42,10 @@ define_numeric_id!(
     /// A coordinator. It names a set of keys, and stays the same when the disk is replaced.
     CoordinatorId
 );
+define_numeric_id!(
+    /// The nodes that one organization runs. They may fail, or be taken over, together.
+    SiteId
+);
 
 /// Serializes as `Display` text in TOML and JSON, and as `$binary` in the binary encoding.
 macro_rules! implement_serde {

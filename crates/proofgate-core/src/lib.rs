@@ -7,22 +7,26 @@ pub mod encoding;
 mod ids;
 mod receipt;
 mod refusal;
+mod registry;
 mod settings;
 mod signed;
 pub mod state;
 mod statements;
 mod submission;
 pub mod v1;
+mod violation;
 
 pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
-pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role};
+pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role, SiteId};
 pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
-pub use refusal::{Outcome, Refusal};
+pub use refusal::{Outcome, Refusal, RefusalNotice};
+pub use registry::{NodeRegistry, Registration};
 pub use settings::RoundSettings;
-pub use signed::{BankSigned, Endorsed, SignatureError, Statement};
+pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
     AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,
 };
 pub use submission::{
     Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,
 };
+pub use violation::Violation;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BankId, Digest, Receipt};
+use crate::{BankId, CommitteeChain, Digest, Principal, Receipt, Signed, Statement, Violation};
 
 /// The final answer to one submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ pub enum Refusal {
     #[error("round aborted: round {round} was aborted before this submission was decided")]
     RoundAborted { round: u64 },
     #[error(
-        "unverifiable: verifiers crash on this proof; this is a fault of the service, not evidence of cheating"
+        "unverifiable: two sites could not agree on this proof; this is a fault of the service, not evidence of cheating"
     )]
     Unverifiable,
 }
@@ -103,6 +103,24 @@ impl Refusal {
             Self::RoundAborted { .. } => "round_aborted",
             Self::Unverifiable => "unverifiable",
         }
+    }
+
+    /// Returns whether the reason says that the bank broke the protocol, rather than that it was
+    /// too late, is no member or met a fault of the service.
+    pub fn blames_bank(&self) -> bool {
+        matches!(
+            self,
+            Self::Replayed { .. }
+                | Self::ModelMismatch { .. }
+                | Self::NoCommitment { .. }
+                | Self::CommitmentConflict { .. }
+                | Self::UpdateMismatch { .. }
+                | Self::InvalidProof { .. }
+                | Self::MaskMismatch { .. }
+                | Self::Malformed { .. }
+                | Self::TooLarge { .. }
+                | Self::TooManyAttempts { .. }
+        )
     }
 
     /// Creates a [`Refusal::Malformed`].
@@ -139,5 +157,40 @@ impl Refusal {
                 received,
             })
         }
+    }
+}
+
+/// What a coordinator signs when it refuses a bank, so that the exclusion can be attributed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusalNotice {
+    /// The cluster.
+    pub cluster_id: Digest,
+    /// The round that the bank named.
+    pub round: u64,
+    /// The bank.
+    pub bank: BankId,
+    /// The digest of the refused header or commitment.
+    pub subject: Digest,
+    /// The reason.
+    pub refusal: Refusal,
+}
+
+impl Statement for RefusalNotice {
+    const DOMAIN: &'static str = "proofgate/refusal/v1";
+}
+
+impl CommitteeChain {
+    /// Checks that a coordinator of the named round, or a current one, signed `notice`.
+    pub fn verify_refusal(&self, notice: &Signed<RefusalNotice>) -> Result<(), Violation> {
+        let (signer, latest) = (notice.signer, self.get_latest());
+        let member = (latest.members.iter())
+            .chain(&self.get_for_round(notice.statement.round).members)
+            .find(|member| Principal::from(member.id) == signer)
+            .ok_or(Violation::UnknownSigner(signer))?;
+        if notice.statement.cluster_id != latest.cluster_id {
+            let domain = RefusalNotice::DOMAIN;
+            return Err(Violation::WrongContext { signer, domain });
+        }
+        notice.verify(member.signing_key)
     }
 }

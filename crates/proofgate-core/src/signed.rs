@@ -1,11 +1,15 @@
-//! Signed statements: by one bank, or by a majority of coordinators.
+//! Signed statements: by one bank, node or operator, or by a majority of coordinators.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, CoordinatorId, Digest, PublicKey, encoding};
+use crate::{Committee, CoordinatorId, Digest, Principal, PublicKey, Violation, encoding};
+
+/// Covers the signatures between their arrival and their last check, in the largest burst.
+const SIGNATURE_CACHE_CAPACITY: usize = 1 << 16;
 
 /// A value that can be signed.
 pub trait Statement: Serialize {
@@ -69,6 +73,53 @@ fn verify_signature<T: Statement>(
         })
 }
 
+/// Memoizes [`verify_signature`]. A coordinator checks the same signature when it receives it, when
+/// it applies the command and when it signs the result, and pays only once.
+fn verify_signature_once<T: Statement>(
+    digest: Digest,
+    key: PublicKey,
+    signature: &Signature,
+) -> Result<(), SignatureError> {
+    static VALID: LazyLock<Cache<blake3::Hash, ()>> =
+        LazyLock::new(|| Cache::new(SIGNATURE_CACHE_CAPACITY));
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&digest.0).update(&key.0);
+    let entry = hasher.update(&signature.to_bytes()).finalize();
+    VALID.get_or_insert_with(&entry, || verify_signature::<T>(digest, key, signature))
+}
+
+/// A statement with the signature of one node or operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    /// The statement.
+    pub statement: T,
+    /// Who signed it.
+    pub signer: Principal,
+    /// The signature over the statement's digest.
+    pub signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    /// Signs `statement` as `signer`.
+    pub fn sign(statement: T, signer: Principal, signing_key: &SigningKey) -> Self {
+        Self {
+            signature: signing_key.sign(&statement.compute_digest().0),
+            statement,
+            signer,
+        }
+    }
+
+    /// Checks the signature against `key`, which the caller knows to be that of `self.signer`.
+    pub fn verify(&self, key: PublicKey) -> Result<(), Violation> {
+        verify_signature_once::<T>(self.statement.compute_digest(), key, &self.signature).map_err(
+            |_| Violation::InvalidSignature {
+                signer: self.signer,
+                domain: T::DOMAIN,
+            },
+        )
+    }
+}
+
 /// A statement with a bank's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BankSigned<T> {
@@ -94,7 +145,7 @@ impl<T: Statement> BankSigned<T> {
 
     /// Checks the signature against `self.key`. The caller decides whose key that is.
     pub fn verify(&self) -> Result<(), SignatureError> {
-        verify_signature::<T>(self.statement.compute_digest(), self.key, &self.signature)
+        verify_signature_once::<T>(self.statement.compute_digest(), self.key, &self.signature)
     }
 }
 

@@ -1,0 +1,24 @@
+//! The faults of a command that no honest node commits, whatever the timing.
+
+use crate::{Principal, SubmissionId};
+
+/// Why the evidence of a command is invalid. Whoever proposed or logged the command runs modified
+/// code. A command that is only out of date is ignored, and is no violation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Violation {
+    #[error("the signature of {signer} on {domain} is invalid")]
+    InvalidSignature {
+        signer: Principal,
+        domain: &'static str,
+    },
+    #[error("{0} signed, but its key is not pinned for that purpose")]
+    UnknownSigner(Principal),
+    #[error("{signer} signed {domain} for another cluster or round")]
+    WrongContext {
+        signer: Principal,
+        domain: &'static str,
+    },
+    #[error("the evidence does not support the decision on submission {} of bank {}", .0.digest, .0.bank)]
+    UnsupportedDecision(SubmissionId),
+}
