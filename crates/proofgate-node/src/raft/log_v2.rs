@@ -15,7 +15,9 @@ pub(super) const FORMAT_VERSION: u8 = 2;
 #[derive(Deserialize)]
 struct Record {
     cluster_id: Digest,
+    #[serde(with = "postcard::fixint::le")]
     raft_id: u64,
+    #[serde(with = "postcard::fixint::le")]
     write_count: u64,
     vote: Option<Vote>,
     committed: Option<LogId>,
