@@ -79,6 +79,7 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
                 scheduled_s: 0.0,
                 behavior,
                 update,
+                link: None,
             }));
             kinds.push(EventKind::Answer(Answer {
                 round,

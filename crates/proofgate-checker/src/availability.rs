@@ -49,7 +49,7 @@ impl Availability {
         let recorded = collect_downtimes(events);
 
         let mut certain = recorded.clone();
-        certain.retain(|downtime| downtime.action != FaultAction::Degrade);
+        certain.retain(|downtime| !downtime.action.is_degradation());
         extend_fatal_disk_losses(&mut certain, outage_size);
 
         let mut held = recorded.clone();

@@ -36,6 +36,7 @@ pub enum EventKind {
     Recovery(Recovery),
     Scan(Scan),
     Resources(Resources),
+    Traffic(Traffic),
     /// The recorder stopped waiting for answers.
     End,
 }
@@ -133,6 +134,18 @@ pub struct Submission {
     pub behavior: Behavior,
     /// The plain update that was masked. Required unless the behavior must be refused.
     pub update: Option<Update>,
+    /// What the bank's link adds, if it is slow or distant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<LinkTimes>,
+}
+
+/// The effect of a bank's link on one submission.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkTimes {
+    /// The header needs this time in addition to [`Tolerances::transit_s`].
+    pub header_transit_s: f64,
+    /// Whether the link cannot deliver the body within the body window.
+    pub is_too_slow: bool,
 }
 
 /// What a bank does in one submission.
@@ -171,6 +184,14 @@ pub enum Behavior {
     WrongBlinder,
     /// Masks with values that do not follow from its seeds.
     WrongMask,
+    /// Sends its header and a part of its body, and is then silent until the round has ended.
+    AbandonUpload,
+    /// Sends a valid update as late and as slowly as the service allows.
+    TrickleUpload,
+    /// Honest; loses its connections twice during the upload.
+    InterruptedUpload,
+    /// Honest; cannot upload again once it has its receipt.
+    ExitAfterReceipt,
     /// Any other invalid submission. It must be refused, for any reason.
     OtherInvalid,
 }
@@ -180,13 +201,26 @@ impl Behavior {
     pub fn is_honest(self) -> bool {
         matches!(
             self,
-            Self::Honest | Self::SlowUpload | Self::Disconnect | Self::Flood
+            Self::Honest
+                | Self::SlowUpload
+                | Self::Disconnect
+                | Self::Flood
+                | Self::InterruptedUpload
+                | Self::ExitAfterReceipt
         )
     }
 
     /// Whether the service may accept a submission with this behavior.
     pub fn is_acceptable(self) -> bool {
-        self.is_honest() || self == Self::Equivocate
+        self.is_honest() || matches!(self, Self::Equivocate | Self::TrickleUpload)
+    }
+
+    /// Whether a bank with this behavior may send its whole submission again.
+    pub fn can_resend(self) -> bool {
+        !matches!(
+            self,
+            Self::CommitOnly | Self::AbandonUpload | Self::TrickleUpload | Self::ExitAfterReceipt
+        )
     }
 }
 
@@ -322,6 +356,17 @@ pub enum FaultAction {
     Rollback,
     /// Any fault under which the node may or may not work, such as a partial partition or a full disk.
     Degrade,
+    /// SIGSTOP for a part of every period.
+    Stutter,
+    /// The node's traffic is limited to a rate.
+    Throttle,
+}
+
+impl FaultAction {
+    /// Whether the node may work despite the fault.
+    pub fn is_degradation(self) -> bool {
+        matches!(self, Self::Degrade | Self::Stutter | Self::Throttle)
+    }
 }
 
 /// The recorder starts to restart, resume or reconnect the nodes of a fault.
@@ -357,6 +402,17 @@ pub struct Leak {
     pub offset: u64,
     /// The encoding in which the update was found.
     pub encoding: String,
+}
+
+/// The bytes that one bank's connections carried in a round, the download of its result included.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// The round number.
+    pub round: u64,
+    /// The bytes from the bank.
+    pub sent_bytes: u64,
+    /// The bytes to the bank.
+    pub received_bytes: u64,
 }
 
 /// What service processes consumed in a round. A round may have several, such as one per machine.

@@ -28,6 +28,7 @@ pub(crate) struct Round<'a> {
     pub deadline_s: f64,
     pub extension_s: f64,
     pub resources: Vec<&'a Resources>,
+    pub traffic: Vec<&'a Traffic>,
 }
 
 /// A submission and all its answers.
@@ -64,6 +65,9 @@ impl<'a> History<'a> {
                 EventKind::Resources(event) => {
                     get_round(&mut rounds, event.round).resources.push(event)
                 }
+                EventKind::Traffic(event) => {
+                    get_round(&mut rounds, event.round).traffic.push(event)
+                }
                 EventKind::Submission(event) => {
                     get_round(&mut rounds, event.round).add_submission(time_s, event)?
                 }
@@ -87,8 +91,9 @@ impl<'a> History<'a> {
             let cutoff_s =
                 round.deadline_s - run.tolerances.transit_s - run.tolerances.clock_skew_s;
             for attempt in round.banks.values_mut().flatten() {
-                attempt.is_on_time =
-                    attempt.sent_s <= cutoff_s && attempt.submission.behavior != Behavior::Late;
+                attempt.is_on_time = attempt.sent_s + attempt.get_link_transit_s() <= cutoff_s
+                    && !attempt.is_link_too_slow()
+                    && attempt.submission.behavior != Behavior::Late;
             }
         }
         let availability = Availability::new(run, &events);
@@ -315,6 +320,16 @@ impl Attempt<'_> {
 
     pub fn is_unanswered(&self) -> bool {
         self.submission.behavior != Behavior::CommitOnly && self.get_answer_time().is_none()
+    }
+
+    pub fn get_link_transit_s(&self) -> f64 {
+        self.submission
+            .link
+            .map_or(0.0, |link| link.header_transit_s)
+    }
+
+    pub fn is_link_too_slow(&self) -> bool {
+        self.submission.link.is_some_and(|link| link.is_too_slow)
     }
 
     pub fn is_honest(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The measurements of a round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{Attempt, Round};
 use crate::{Behavior, Latency, RoundReport};
@@ -17,11 +17,17 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
     let latencies = sort_times(round.iter_attempts().filter_map(measure_latency));
     let get_latency = |percent| get_percentile(&latencies, latencies.len(), percent);
 
+    let silent_banks: BTreeSet<_> = round
+        .iter_attempts()
+        .filter(|attempt| attempt.submission.behavior == Behavior::AbandonUpload)
+        .map(|attempt| attempt.submission.bank)
+        .collect();
     // The reads are sorted by time, so in reverse order each bank's first read is inserted last.
     let first_reads: BTreeMap<_, _> = round
         .model_reads
         .iter()
         .rev()
+        .filter(|(_, read)| !silent_banks.contains(&read.bank))
         .map(|(time_s, read)| (read.bank, *time_s))
         .collect();
     let turnarounds = sort_times(first_reads.values().map(|time_s| time_s - round.deadline_s));
@@ -48,6 +54,12 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
             .values()
             .filter(|attempts| attempts.iter().any(is_honest_on_time))
             .count(),
+        honest_too_slow: round
+            .iter_attempts()
+            .filter(|attempt| {
+                attempt.is_honest() && attempt.is_link_too_slow() && !attempt.has_receipt()
+            })
+            .count(),
         honest_in_aggregate: aggregated
             .iter()
             .filter(|attempt| attempt.is_honest())
@@ -70,7 +82,11 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
         deadline_to_publish_s: (round.get_certified_time())
             .map(|time_s| time_s - round.deadline_s)
             .filter(|delay_s| delay_s.is_finite()),
-        turnaround_s: get_percentile(&turnarounds, bank_count, 99),
+        turnaround_s: get_percentile(
+            &turnarounds,
+            bank_count.saturating_sub(silent_banks.len()),
+            99,
+        ),
         accepted_per_s_peak: receipts_per_second.max().unwrap_or(0) as f64,
         service_cpu_s: round
             .resources
@@ -82,13 +98,23 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
             .map(|resources| resources.service_peak_rss_bytes)
             .max()
             .unwrap_or(0),
+        bank_bytes_sent: round.traffic.iter().map(|traffic| traffic.sent_bytes).sum(),
+        bank_bytes_received: round
+            .traffic
+            .iter()
+            .map(|traffic| traffic.received_bytes)
+            .sum(),
     }
 }
 
-/// Returns `None` for behaviors that have no scheduled send time or expect no answer.
+/// Returns `None` for behaviors that have no scheduled send time or do not wait for an answer.
 fn measure_latency(attempt: &Attempt) -> Option<f64> {
     let answer_s = match attempt.submission.behavior {
-        Behavior::Late | Behavior::CommitOnly => return None,
+        Behavior::Late
+        | Behavior::CommitOnly
+        | Behavior::AbandonUpload
+        | Behavior::TrickleUpload => return None,
+        _ if attempt.is_link_too_slow() && !attempt.has_receipt() => return None,
         _ if attempt.is_honest() => attempt.receipts.first().map(|receipt| receipt.0),
         _ => attempt.get_answer_time(),
     };
@@ -102,7 +128,7 @@ fn sort_times(times: impl Iterator<Item = f64>) -> Vec<f64> {
 }
 
 /// The nearest-rank percentile of `sample_count` samples, of which those missing from `sorted_times` are infinite.
-fn get_percentile(sorted_times: &[f64], sample_count: usize, percent: usize) -> Option<f64> {
+pub fn get_percentile(sorted_times: &[f64], sample_count: usize, percent: usize) -> Option<f64> {
     let index = (sample_count * percent).div_ceil(100).checked_sub(1)?;
     sorted_times
         .get(index)

@@ -126,6 +126,8 @@ pub struct RoundReport {
     pub model_hash: Option<String>,
     /// Honest banks that sent on time or were accepted.
     pub honest_on_time: usize,
+    /// Honest banks that were not accepted, and whose links cannot finish within the body window.
+    pub honest_too_slow: usize,
     /// Honest banks in the published aggregate.
     pub honest_in_aggregate: usize,
     /// Submissions in the published aggregate that should have been refused.
@@ -140,7 +142,7 @@ pub struct RoundReport {
     pub extension_s: f64,
     /// From the scheduled deadline until the first recorder saw the certificate or held the model.
     pub deadline_to_publish_s: Option<f64>,
-    /// From the scheduled deadline until 99% of all banks held the verified model.
+    /// From the scheduled deadline until 99% of the banks that were up held the verified model.
     pub turnaround_s: Option<f64>,
     /// The largest number of first receipts within one second.
     pub accepted_per_s_peak: f64,
@@ -148,4 +150,8 @@ pub struct RoundReport {
     pub service_cpu_s: f64,
     /// The maximum of the round's [`Resources`](crate::Resources) events.
     pub service_peak_rss_bytes: u64,
+    /// The bytes that all banks sent.
+    pub bank_bytes_sent: u64,
+    /// The bytes that all banks received.
+    pub bank_bytes_received: u64,
 }

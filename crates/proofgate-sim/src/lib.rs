@@ -5,7 +5,9 @@
 //! | [`cluster`] | Lays out and runs node processes, and makes them fail |
 //! | [`workload`] | What to simulate, and the schedule that follows from it |
 //! | [`load`] | The banks and the operator of a workload, against any running cluster |
-//! | [`simulation`] | All three together, judged by `proofgate-checker` |
+//! | [`network`] | Limits, delays and interrupts traffic |
+//! | [`floor`] | Moves the bytes of a workload with no service |
+//! | [`simulation`] | A cluster and its load together, judged by `proofgate-checker` |
 //! | [`demo`] | Banks that train a real classifier |
 
 pub mod bank_process;
@@ -13,7 +15,9 @@ mod bootstrap;
 mod child;
 pub mod cluster;
 pub mod demo;
+pub mod floor;
 pub mod load;
+pub mod network;
 pub mod simulation;
 pub mod workload;
 

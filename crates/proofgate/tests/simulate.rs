@@ -146,6 +146,70 @@ async fn every_behavior_has_its_expected_outcome() {
 }
 
 #[tokio::test]
+async fn uploads_fail_on_shaped_links() {
+    let behaviors = "abandon_upload interrupted_upload exit_after_receipt trickle_upload";
+    let workload = format_workload(
+        "coordinators = 4, sites = 4, site_round_trip_ms = 20",
+        behaviors,
+        &[],
+    ) + "\nlink = [{ fraction = 0.5, mbit_s = 2, round_trip_ms = 80 }]";
+    for round in simulate_successfully(&workload).await {
+        assert_eq!(round["honest_in_aggregate"], 22, "{round}");
+        assert!(
+            round["refusals"]["body_missing"]
+                .as_u64()
+                .is_some_and(|count| (1..=2).contains(&count)),
+            "{round}"
+        );
+        // A body of 17 KB takes 68 ms at 2 Mbit/s, and its receipt another round trip.
+        assert!(
+            round["receipt_latency_s"]["p99"].as_f64().unwrap() > 0.14,
+            "{round}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_node_stutters_and_another_is_throttled() {
+    let faults = [
+        "round = 1, at_s = -4, action = 'stutter', target = 'follower'",
+        "round = 1, at_s = -4, action = 'throttle', target = 'ingest', mbit_s = 1, duration_s = 8",
+    ];
+    assert_faults_tolerated("ingest_nodes = 4", &faults).await;
+}
+
+#[tokio::test]
+async fn the_site_of_the_leader_is_lost() {
+    let faults = ["round = 1, at_s = -1.5, action = 'kill', target = 'leader_site'"];
+    assert_faults_tolerated("coordinators = 4, sites = 4, ingest_nodes = 4", &faults).await;
+}
+
+#[test]
+fn the_floor_is_no_lower_than_the_links_allow() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = "seed = 1
+        round = { dimension = 100000, duration_s = 1 }
+        banks = { count = 8 }
+        link = [{ fraction = 1, mbit_s = 8, round_trip_ms = 100 }]";
+    fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let output = create_command(directory.path(), "bench floor local workload.toml")
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", describe_output(&output));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["bank_count"], 8);
+    // The links carry 1 MB/s. A masked update has 250 KB, and an aggregate 175 KB.
+    assert!(
+        report["upload_p50_s"].as_f64().unwrap() > 0.25 + 0.1,
+        "{report}"
+    );
+    assert!(
+        report["turnaround_s"].as_f64().unwrap() > 0.17 + 0.05,
+        "{report}"
+    );
+}
+
+#[tokio::test]
 async fn leader_and_verifiers_are_killed_in_the_burst() {
     let faults = [
         "round = 1, at_s = -1.2, action = 'kill', target = 'leader', duration_s = 2",

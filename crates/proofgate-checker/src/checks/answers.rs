@@ -133,7 +133,11 @@ fn is_reason_true(
     match reason {
         _ if behavior == OtherInvalid => true,
         "late" => can_miss_deadline,
-        "body_missing" => can_miss_deadline || behavior == CommitOnly,
+        "body_missing" => {
+            can_miss_deadline
+                || behavior == CommitOnly
+                || (is_after_deadline && matches!(behavior, AbandonUpload | TrickleUpload))
+        }
         "model_mismatch" => behavior == StaleModel,
         "replayed" => behavior == Replay,
         "update_mismatch" => behavior == SwappedUpdate,

@@ -110,7 +110,9 @@ fn check_schedule(history: &History, round: &Round, report: &mut Report) {
         .iter()
         .filter(|attempt| attempt.is_honest() && !attempt.is_on_time && !attempt.has_receipt())
     {
-        if attempt.submission.scheduled_s <= cutoff_s {
+        if attempt.submission.scheduled_s + attempt.get_link_transit_s() <= cutoff_s
+            && !attempt.is_link_too_slow()
+        {
             let delay_s = attempt.sent_s - attempt.submission.scheduled_s;
             report.invalidate(format!("round {}: {attempt} started {delay_s:.3} s behind schedule and missed the deadline", round.number));
         }

@@ -90,7 +90,9 @@ pub fn create_refusal(reason: &str) -> Outcome {
 fn get_outcome(behavior: Behavior) -> Option<Outcome> {
     use Behavior::*;
     Some(match behavior {
-        Honest | SlowUpload | Disconnect | Flood | Equivocate => create_receipt(),
+        Honest | SlowUpload | Disconnect | Flood | Equivocate | TrickleUpload
+        | InterruptedUpload | ExitAfterReceipt => create_receipt(),
+        AbandonUpload => create_refusal("body_missing"),
         OverNorm | OverCoordinate | StolenProof | WrongBlinder => create_refusal("invalid_proof"),
         StaleModel => create_refusal("model_mismatch"),
         Replay => create_refusal("replayed"),
@@ -266,6 +268,7 @@ impl Fixture {
             scheduled_s,
             behavior,
             update: update.clone(),
+            link: None,
         };
         if behavior == Behavior::Equivocate {
             let update = Some(describe_update(round, bank, 1, None));

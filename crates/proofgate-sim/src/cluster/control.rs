@@ -4,7 +4,8 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use proofgate_core::Principal;
 use rustix::process::Signal;
 
-use super::{LocalCluster, network::Network, node::NodeProcess};
+use super::{LocalCluster, node::NodeProcess};
+use crate::network::ServiceNetwork;
 
 impl LocalCluster {
     fn lock_node(&self, node: Principal) -> MappedMutexGuard<'_, NodeProcess> {
@@ -66,7 +67,12 @@ impl LocalCluster {
         self.get_network().set_isolated(node, false);
     }
 
-    fn get_network(&self) -> &Network {
+    /// Limits the traffic of `node` to `mbit_s` each way, or removes the limit.
+    pub fn throttle_node(&self, node: Principal, mbit_s: Option<f64>) {
+        self.get_network().set_rate(node, mbit_s);
+    }
+
+    fn get_network(&self) -> &ServiceNetwork {
         self.network.get().expect("enable_partitions was called")
     }
 

@@ -17,7 +17,6 @@
 
 mod control;
 mod layout;
-mod network;
 mod node;
 mod ports;
 mod specification;
@@ -38,13 +37,14 @@ use proofgate_core::{BankId, Member, Principal, Role};
 use proofgate_proto::{operator::GetStatus, status::ClusterStatus};
 use proofgate_transport::{Client, Endpoint, Identity};
 
+use self::node::NodeProcess;
 pub use self::{
     layout::{ClusterDirectory, NodeDirectory},
     ports::PortReservation,
     specification::ClusterSpecification,
     usage::Usage,
 };
-use self::{network::Network, node::NodeProcess};
+use crate::{network::ServiceNetwork, workload::Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const POLLS_PER_USAGE_SAMPLE: u32 = 10;
@@ -76,7 +76,7 @@ pub struct LocalCluster {
     binary: PathBuf,
     directory: ClusterDirectory,
     processes: Arc<Mutex<Processes>>,
-    network: std::sync::OnceLock<Network>,
+    network: std::sync::OnceLock<ServiceNetwork>,
     reservations: Mutex<Vec<PortReservation>>,
     status_client: Client,
     temporary_directory: Option<tempfile::TempDir>,
@@ -160,19 +160,39 @@ impl LocalCluster {
     /// Routes every connection between nodes through a proxy, which [`Self::partition_node`] needs.
     /// Call it before the nodes start, within a Tokio runtime.
     pub fn enable_partitions(&self) -> anyhow::Result<()> {
-        self.network.get_or_init(Network::default);
+        self.enable_network(Topology::default(), |_| false)
+    }
+
+    /// Does the same, and delays the traffic between the sites of `topology`. All traffic of the nodes
+    /// that `can_throttle` selects passes through proxies, which [`Self::throttle_node`] needs.
+    pub fn enable_network(
+        &self,
+        topology: Topology,
+        can_throttle: impl Fn(Principal) -> bool,
+    ) -> anyhow::Result<()> {
+        self.network.get_or_init(|| ServiceNetwork::new(topology));
         self.directory
             .list_nodes()?
             .iter()
-            .try_for_each(|node| self.start_proxy(node))
+            .try_for_each(|node| self.start_proxy(node, can_throttle(node.node)))
     }
 
-    fn start_proxy(&self, node: &NodeDirectory) -> anyhow::Result<()> {
+    fn start_proxy(&self, node: &NodeDirectory, can_throttle: bool) -> anyhow::Result<()> {
         let Some(network) = self.network.get() else {
             return Ok(());
         };
-        let address = network.start_proxy(node.node, node.load_config()?.listen_address)?;
-        node.update_config(|config| config.proxy = Some(address.to_string()))
+        let advertised_address = node.load_config()?.listen_address;
+        let mut listen_address = advertised_address;
+        if let Some(address) = listen_address.as_mut().filter(|_| can_throttle) {
+            let reservation = PortReservation::reserve_any()?;
+            address.set_port(reservation.get_port());
+            self.reservations.lock().push(reservation);
+        }
+        let address = network.start_proxy(node.node, advertised_address, listen_address)?;
+        node.update_config(|config| {
+            config.proxy = Some(address.to_string());
+            config.listen_address = listen_address;
+        })
     }
 
     /// Starts every node and waits for a leader. A new cluster is then given its banks, settings
@@ -229,7 +249,7 @@ impl LocalCluster {
         let member = self
             .directory
             .create_node(node, None, 1, &mut self.reservations.lock())?;
-        self.start_proxy(&self.directory.get_node(node))?;
+        self.start_proxy(&self.directory.get_node(node), false)?;
         self.processes.lock().nodes.insert(
             node,
             NodeProcess::new(&self.binary, self.directory.get_node(node)),

@@ -24,7 +24,13 @@ use super::{
     follower::record_round_reads,
     preparation::{Outgoing, Payload},
 };
-use crate::workload::schedule::{BankRole, Turn};
+use crate::{
+    network::AccessLink,
+    workload::{
+        link::compute_body_window_s,
+        schedule::{BankRole, Turn},
+    },
+};
 
 /// Keeps one bank's resends below the default request rate limit.
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(15);
@@ -33,12 +39,15 @@ const RESEND_OVERRUN: Duration = Duration::from_millis(500);
 /// Above this, a resend waits for the first answer, since a second upload ends the first.
 const MAX_CONCURRENT_RESEND_DIMENSION: usize = 32_768;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A trickled upload takes this share of the body window.
+const TRICKLE_WINDOW_SHARE: f64 = 0.95;
 const FLOOD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct SimulatedBank {
     pub shard: Arc<ShardState>,
     pub role: BankRole,
     pub bank: Bank,
+    pub link: Option<AccessLink>,
     pub old_proof: OnceLock<ProvenUpdate>,
     /// By round, the submissions that were not asked for again yet, and whether each has a receipt.
     sent: Mutex<BTreeMap<u64, BTreeMap<Digest, bool>>>,
@@ -48,12 +57,14 @@ type Tasks = JoinSet<anyhow::Result<()>>;
 
 impl SimulatedBank {
     pub fn open(shard: &Arc<ShardState>, role: BankRole) -> anyhow::Result<Arc<Self>> {
-        let bank = shard.open_bank(role.bank)?;
+        let link = shard.options.selection.start_link(&shard.workload, role)?;
+        let bank = shard.open_bank(role.bank, link.as_ref())?;
         record_round_reads(bank.get_session(), &shard.recorder);
         Ok(Arc::new(Self {
             shard: shard.clone(),
             role,
             bank,
+            link,
             old_proof: OnceLock::new(),
             sent: Mutex::default(),
         }))
@@ -136,7 +147,7 @@ impl SimulatedBank {
         }
         submissions
             .iter()
-            .for_each(|outgoing| self.record_submission(outgoing, scheduled));
+            .for_each(|outgoing| self.record_submission(outgoing, scheduled, opened.deadline));
         if let (Behavior::CommitOnly, Payload::Unchecked(submission)) =
             (behavior, &submissions[0].payload)
         {
@@ -148,6 +159,18 @@ impl SimulatedBank {
             }
             return Ok(());
         }
+        if behavior == Behavior::AbandonUpload {
+            return self
+                .abandon_upload(opened, &submissions[0], turn.body_share)
+                .await
+                .map(drop);
+        }
+        let upload_s = match behavior {
+            Behavior::TrickleUpload => {
+                TRICKLE_WINDOW_SHARE * compute_body_window_s(self.shard.get_body_length())
+            }
+            _ => self.role.upload_s,
+        };
         let start_resends = |background: &mut Tasks| {
             let (bank, outgoing, end) = (
                 self.clone(),
@@ -159,8 +182,9 @@ impl SimulatedBank {
                     .await
             });
         };
-        let is_resend_concurrent = behavior != Behavior::SlowUpload
-            && self.shard.workload.round.dimension <= MAX_CONCURRENT_RESEND_DIMENSION;
+        let is_resend_concurrent =
+            !matches!(behavior, Behavior::SlowUpload | Behavior::InterruptedUpload)
+                && self.shard.workload.round.dimension <= MAX_CONCURRENT_RESEND_DIMENSION;
         if is_resend_concurrent {
             start_resends(background);
         }
@@ -172,14 +196,17 @@ impl SimulatedBank {
             .cycle()
             .skip(self.role.bank.0 as usize);
         let outcomes = try_join_all(submissions.iter().zip(coordinators).map(
-            |(outgoing, coordinator)| {
+            |(outgoing, coordinator)| async move {
+                if behavior == Behavior::InterruptedUpload {
+                    return self.interrupt_upload(outgoing).await;
+                }
                 let options = SendOptions {
                     first_coordinator: (behavior == Behavior::Equivocate).then_some(coordinator.id),
-                    upload_duration: Duration::from_secs_f64(self.role.upload_s),
+                    upload_duration: Duration::from_secs_f64(upload_s),
                     disconnect_after_upload: behavior == Behavior::Disconnect,
                     ..SendOptions::default()
                 };
-                self.send_submission(outgoing, options)
+                self.send_submission(outgoing, options).await
             },
         ))
         .await?;
@@ -189,6 +216,9 @@ impl SimulatedBank {
         if behavior == Behavior::Flood {
             self.flood_service(&submissions[0], &outcomes[0], opened.deadline)
                 .await;
+        }
+        if behavior == Behavior::ExitAfterReceipt {
+            return Ok(());
         }
         // `Bank` uploads an accepted body again on request only if it saved that body itself.
         for (outgoing, outcome) in submissions.iter().zip(&outcomes) {
@@ -222,7 +252,7 @@ impl SimulatedBank {
         }
     }
 
-    async fn send_submission(
+    pub async fn send_submission(
         &self,
         outgoing: &Outgoing,
         options: SendOptions,
@@ -332,7 +362,7 @@ impl SimulatedBank {
         Ok(())
     }
 
-    fn record_submission(&self, outgoing: &Outgoing, scheduled: Instant) {
+    fn record_submission(&self, outgoing: &Outgoing, scheduled: Instant, deadline: Instant) {
         let (round, digest, recorder) = (
             outgoing.get_header().round,
             outgoing.get_header().compute_digest(),
@@ -343,6 +373,11 @@ impl SimulatedBank {
             .entry(round)
             .or_default()
             .insert(digest, false);
+        let link = self
+            .role
+            .link_index
+            .map(|index| self.shard.workload.links[index]);
+        let margin_s = deadline.saturating_duration_since(scheduled).as_secs_f64();
         recorder.record_event(EventKind::Submission(history::Submission {
             round,
             bank: self.role.bank.0,
@@ -350,6 +385,11 @@ impl SimulatedBank {
             scheduled_s: recorder.to_seconds(scheduled),
             behavior: self.role.behavior,
             update: outgoing.update.map(Update::Generated),
+            link: link.map(|link| history::LinkTimes {
+                header_transit_s: link
+                    .compute_transfer_s(self.shard.parameters.get_commitment_len(), 1.0),
+                is_too_slow: link.is_too_slow(self.shard.get_body_length(), margin_s),
+            }),
         }));
     }
 

@@ -9,15 +9,17 @@ pub(crate) mod forgery;
 mod operator;
 mod preparation;
 mod recorder;
+mod selection;
+mod upload_faults;
 
-use std::{net::Ipv4Addr, num::NonZeroUsize, path::Path, str::FromStr, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use proofgate_checker::EventKind;
 use proofgate_client::{Bank, ClientConfig, ModelDelivery, Session};
-use proofgate_core::BankId;
+use proofgate_core::{BankId, Body};
 use proofgate_proof::Parameters;
 use tokio::{sync::Semaphore, task::JoinSet};
 
@@ -26,9 +28,11 @@ pub use self::{
     follower::{OpenedRound, RoundFollower},
     operator::{RoundDriver, describe_run},
     recorder::Recorder,
+    selection::{BankSelection, ShardId},
 };
 use crate::{
     ClusterDirectory,
+    network::AccessLink,
     workload::{
         Workload,
         schedule::{BankRole, Turn},
@@ -38,46 +42,16 @@ use crate::{
 /// The caller decides when to stop waiting, so a client's own timeouts must not end a call.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const CONCURRENT_READ_COUNT: usize = 4;
-const FIRST_BANK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
-
-/// One of several equal parts of the banks, written `index/count` with `index` from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ShardId {
-    /// The part.
-    pub index: u32,
-    /// The number of parts.
-    pub count: u32,
-}
-
-impl FromStr for ShardId {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let shard = text.split_once('/').and_then(|(index, count)| {
-            Some(Self {
-                index: index.parse().ok()?,
-                count: count.parse().ok()?,
-            })
-        });
-        shard
-            .filter(|shard| shard.index < shard.count)
-            .ok_or(format!(
-                "expected INDEX/COUNT with INDEX from 0 to COUNT - 1, found {text:?}"
-            ))
-    }
-}
 
 /// How a [`Shard`] runs its banks.
 #[derive(Clone, Copy, Debug)]
 pub struct ShardOptions {
     /// The banks to run.
-    pub shard: ShardId,
+    pub selection: BankSelection,
     /// How they obtain each new model.
     pub model_delivery: ModelDelivery,
     /// The number of proofs that are made at once.
     pub proving_threads: NonZeroUsize,
-    /// Whether the cluster listens on the loopback interface, where each bank gets its own address.
-    pub is_cluster_local: bool,
 }
 
 /// What the banks of a process share.
@@ -86,6 +60,7 @@ struct ShardState {
     directory: ClusterDirectory,
     options: ShardOptions,
     roles: Vec<BankRole>,
+    parameters: Parameters,
     /// The index and the turns of the round that was scheduled last.
     turns: Mutex<(u32, Vec<Option<Turn>>)>,
     proving_permits: Semaphore,
@@ -94,16 +69,21 @@ struct ShardState {
 }
 
 impl ShardState {
-    fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
+    fn open_bank(&self, bank: BankId, link: Option<&AccessLink>) -> anyhow::Result<Bank> {
         let config = load_config(&self.directory.get_bank_config_path(bank))?;
-        // Past 14,000 connections between one pair of addresses, Linux takes milliseconds to find a port.
-        let own_address = (self.options.is_cluster_local && cfg!(target_os = "linux"))
-            .then(|| Ipv4Addr::from_bits(FIRST_BANK_ADDRESS.to_bits() + bank.0).into());
+        let local_address = self.options.selection.get_local_address(bank);
         Ok(Bank::open(&ClientConfig {
             model_delivery: self.options.model_delivery,
-            source_address: own_address.or(config.source_address),
+            source_address: local_address.map(Into::into).or(config.source_address),
+            proxy: link
+                .map(|link| link.get_address().to_string())
+                .or(config.proxy),
             ..config
         })?)
+    }
+
+    fn get_body_length(&self) -> usize {
+        Body::get_length(&self.parameters)
     }
 
     fn get_role(&self, bank: BankId) -> BankRole {
@@ -146,32 +126,13 @@ impl Shard {
         options: ShardOptions,
         recorder: Recorder,
     ) -> anyhow::Result<Self> {
-        let (roles, ShardId { index, count }) = (workload.assign_roles(), options.shard);
-        let own_roles: Vec<_> = roles
-            .iter()
-            .copied()
-            .skip(index as usize)
-            .step_by(count as usize)
-            .collect();
-        let first_role = own_roles.first().with_context(|| {
-            format!(
-                "shard {index}/{count} has no bank; banks.count is {}",
-                roles.len()
-            )
-        })?;
-        let mut config = load_config(&directory.get_bank_config_path(first_role.bank))?;
+        let roles = workload.assign_roles();
+        let own_roles = options.selection.select_roles(&roles)?;
+        let mut config = load_config(&directory.get_bank_config_path(own_roles[0].bank))?;
         config.state_directory.push("follower");
         let follower =
             RoundFollower::new(Session::open(&config)?, recorder.clone(), workload.rounds).await?;
-        let round = &workload.round;
-        // The prover's tables do not depend on the number of subsets.
-        let parameters = Parameters::new(
-            round.dimension,
-            round.coordinate_bound,
-            round.l2_bound.pow(2),
-            workload.banks.count,
-            3,
-        )?;
+        let parameters = workload.to_parameters()?;
         proofgate_proof::prepare_prover(&parameters);
         let proving_permits = Semaphore::new(options.proving_threads.get());
         let turns = Mutex::new((1, workload.schedule_round(&roles, 1)));
@@ -180,6 +141,7 @@ impl Shard {
             directory,
             options,
             roles,
+            parameters,
             turns,
             proving_permits,
             follower,

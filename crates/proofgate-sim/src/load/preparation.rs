@@ -97,6 +97,8 @@ impl SimulatedBank {
                 return Ok(vec![to_outgoing(&context, &proven, None)]);
             }
             (Behavior::StaleModel, _) => context.model_hash = opened.stale_model_hash.0,
+            // `Bank` saves what it prepares, and would upload it again on request.
+            (Behavior::ExitAfterReceipt, _) => {}
             (_, Some(round)) if behavior.is_honest() => {
                 if let Some(prepared) =
                     prepare_update(&self.bank, round, describe_update(0)).await?
@@ -145,7 +147,7 @@ impl SimulatedBank {
                     .workload
                     .describe_update(self.shard.get_role(victim), opened.index, 0);
             if let Some(prepared) =
-                prepare_update(&self.shard.open_bank(victim)?, round, update).await?
+                prepare_update(&self.shard.open_bank(victim, None)?, round, update).await?
                 && let Ok(submission) = prepared.load_submission().await
             {
                 return extract_proof(context, &submission);

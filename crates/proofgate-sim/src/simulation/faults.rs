@@ -2,17 +2,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use proofgate_checker::{self as history, EventKind, FaultAction};
 use proofgate_core::{Principal, Role};
 use tokio::{
+    sync::watch,
     task::block_in_place,
-    time::{sleep, sleep_until, timeout},
+    time::{MissedTickBehavior, interval, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -33,12 +35,29 @@ struct NodeFaults {
     has_lost_disk: bool,
 }
 
+impl NodeFaults {
+    fn has_action(&self, actions: &[FaultAction]) -> bool {
+        self.active.values().any(|action| actions.contains(action))
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.has_action(&[
+            FaultAction::Kill,
+            FaultAction::Wipe,
+            FaultAction::Rollback,
+            FaultAction::Pause,
+        ])
+    }
+}
+
 pub(super) struct FaultInjector<'a> {
     cluster: &'a LocalCluster,
     workload: &'a Workload,
     follower: &'a RoundFollower,
     recorder: &'a Recorder,
     nodes: Mutex<BTreeMap<Principal, NodeFaults>>,
+    /// The nodes of each fault that has started, by its index.
+    injections: watch::Sender<BTreeMap<u32, Vec<Principal>>>,
     /// The faults of opened rounds that are still to be injected or healed.
     pending_count: AtomicUsize,
 }
@@ -56,6 +75,7 @@ impl<'a> FaultInjector<'a> {
             follower,
             recorder,
             nodes: Mutex::default(),
+            injections: watch::Sender::default(),
             pending_count: AtomicUsize::new(0),
         }
     }
@@ -84,7 +104,7 @@ impl<'a> FaultInjector<'a> {
         self.nodes
             .lock()
             .get(&node)
-            .is_none_or(|faults| faults.active.is_empty())
+            .is_none_or(|faults| faults.active.values().all(|action| action.is_degradation()))
     }
 
     /// Returns once every fault was injected, and healed if it has a duration.
@@ -98,6 +118,55 @@ impl<'a> FaultInjector<'a> {
         try_join_all(round_indices.into_iter().map(|index| self.run_round(index)))
             .await
             .map(drop)
+    }
+
+    /// Pauses and resumes the nodes of every `stutter` fault that is in effect.
+    pub async fn run_stutters(&self) -> Infallible {
+        let faults = (0..).zip(&self.workload.faults);
+        let stutters = faults.filter(|(_, fault)| fault.action == FaultAction::Stutter);
+        join_all(stutters.map(|(index, fault)| self.run_stutter(index, fault))).await;
+        std::future::pending().await
+    }
+
+    async fn run_stutter(&self, index: u32, fault: &Fault) {
+        let mut injections = self.injections.subscribe();
+        _ = injections
+            .wait_for(|injections| injections.contains_key(&index))
+            .await;
+        let nodes = injections.borrow()[&index].clone();
+        let (pause_s, period_s) = fault.get_stutter_s();
+        let mut periods = interval(Duration::from_secs_f64(period_s));
+        periods.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            periods.tick().await;
+            if !self.nodes.lock()[&nodes[0]].active.contains_key(&index) {
+                return;
+            }
+            nodes.iter().for_each(|&node| self.cluster.pause_node(node));
+            sleep(Duration::from_secs_f64(pause_s)).await;
+            self.resume_unless_stopped(&nodes);
+        }
+    }
+
+    /// Ends a pause that [`Self::run_stutters`] was dropped in.
+    pub fn end_stutters(&self) {
+        self.resume_unless_stopped(
+            &self
+                .injections
+                .borrow()
+                .values()
+                .flatten()
+                .copied()
+                .collect::<Vec<_>>(),
+        );
+    }
+
+    fn resume_unless_stopped(&self, nodes: &[Principal]) {
+        let faults = self.nodes.lock();
+        nodes
+            .iter()
+            .filter(|node| !faults[node].is_stopped())
+            .for_each(|&node| self.cluster.resume_node(node));
     }
 
     async fn run_round(&self, round_index: u32) -> anyhow::Result<()> {
@@ -132,7 +201,11 @@ impl<'a> FaultInjector<'a> {
         let start_s = self.workload.round.duration_s + faults[0].1.at_s;
         sleep_until(opened.to_instant(start_s).into()).await;
         let is_leader_needed = faults.iter().any(|(_, fault)| match fault.target {
-            FaultTarget::Leader | FaultTarget::Follower | FaultTarget::Majority => true,
+            FaultTarget::Leader
+            | FaultTarget::Follower
+            | FaultTarget::Majority
+            | FaultTarget::LeaderSite
+            | FaultTarget::FollowerSite => true,
             FaultTarget::Ingest => self.workload.cluster.ingest_nodes == 0,
             _ => false,
         });
@@ -149,7 +222,7 @@ impl<'a> FaultInjector<'a> {
         let mut healings = Vec::new();
         for &(index, fault) in faults {
             let nodes = self.select_nodes(fault, leader);
-            self.inject_fault(index, fault.action, &nodes)?;
+            self.inject_fault(index, fault, &nodes)?;
             healings.push(self.heal_when_due(index, fault, nodes));
         }
         try_join_all(healings).await.map(drop)
@@ -176,11 +249,11 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn list_candidates(&self, target: FaultTarget) -> Vec<Principal> {
-        self.cluster.list_nodes(match target {
-            FaultTarget::Verifier | FaultTarget::AllVerifiers => Role::Verifier,
-            FaultTarget::Ingest if self.workload.cluster.ingest_nodes > 0 => Role::Ingest,
-            _ => Role::Coordinator,
-        })
+        let roles = target.list_roles(&self.workload.cluster);
+        roles
+            .iter()
+            .flat_map(|&role| self.cluster.list_nodes(role))
+            .collect()
     }
 
     /// Prefers nodes that no other fault holds down.
@@ -188,6 +261,22 @@ impl<'a> FaultInjector<'a> {
         let mut nodes = self.list_candidates(fault.target);
         let node_count = match fault.target {
             FaultTarget::AllCoordinators | FaultTarget::AllVerifiers => return nodes,
+            FaultTarget::LeaderSite | FaultTarget::FollowerSite => {
+                let target = if fault.target == FaultTarget::LeaderSite {
+                    FaultTarget::Leader
+                } else {
+                    FaultTarget::Follower
+                };
+                let coordinator = self.select_nodes(
+                    &Fault {
+                        target,
+                        ..Fault::default()
+                    },
+                    leader,
+                )[0];
+                nodes.retain(|&node| self.workload.cluster.is_same_site([node, coordinator]));
+                return nodes;
+            }
             FaultTarget::Majority => nodes.len() / 2 + 1,
             _ => fault.count.unwrap_or(1) as usize,
         };
@@ -196,20 +285,18 @@ impl<'a> FaultInjector<'a> {
         nodes.sort_by_key(|&node| {
             (
                 (Some(node) == leader) != is_leader_included,
-                !self.is_healthy(node),
+                self.nodes
+                    .lock()
+                    .get(&node)
+                    .is_some_and(|faults| !faults.active.is_empty()),
             )
         });
         nodes.truncate(node_count);
         nodes
     }
 
-    fn inject_fault(
-        &self,
-        index: u32,
-        action: FaultAction,
-        nodes: &[Principal],
-    ) -> anyhow::Result<()> {
-        let start = Instant::now();
+    fn inject_fault(&self, index: u32, fault: &Fault, nodes: &[Principal]) -> anyhow::Result<()> {
+        let (start, action) = (Instant::now(), fault.action);
         for &node in nodes {
             let mut all_faults = self.nodes.lock();
             let faults = all_faults.entry(node).or_default();
@@ -218,9 +305,13 @@ impl<'a> FaultInjector<'a> {
             // Stopping is immediate, unlike a process's exit, so all nodes fail at the same time.
             match action {
                 FaultAction::Partition => self.cluster.partition_node(node),
+                FaultAction::Throttle => self.cluster.throttle_node(node, Some(fault.get_mbit_s())),
+                FaultAction::Stutter => {}
                 _ => self.cluster.pause_node(node),
             }
         }
+        self.injections
+            .send_modify(|injections| _ = injections.insert(index, nodes.to_vec()));
         self.recorder.record_event(EventKind::Fault(history::Fault {
             index,
             action,
@@ -247,21 +338,14 @@ impl<'a> FaultInjector<'a> {
             .record_event(EventKind::Recovery(history::Recovery { index }));
         for &node in nodes {
             let mut all_faults = self.nodes.lock();
-            let active = &mut all_faults.entry(node).or_default().active;
-            let healed_action = active.remove(&index);
-            let has_action =
-                |actions: &[FaultAction]| active.values().any(|action| actions.contains(action));
-            if healed_action == Some(FaultAction::Partition)
-                && !has_action(&[FaultAction::Partition])
-            {
-                self.cluster.heal_node(node);
+            let faults = all_faults.entry(node).or_default();
+            match faults.active.remove(&index) {
+                Some(action) if faults.has_action(&[action]) => {}
+                Some(FaultAction::Partition) => self.cluster.heal_node(node),
+                Some(FaultAction::Throttle) => self.cluster.throttle_node(node, None),
+                _ => {}
             }
-            if !has_action(&[
-                FaultAction::Kill,
-                FaultAction::Wipe,
-                FaultAction::Rollback,
-                FaultAction::Pause,
-            ]) {
+            if !faults.is_stopped() {
                 self.cluster.resume_node(node);
                 self.cluster.start_node(node)?;
             }

@@ -63,12 +63,26 @@ pub async fn simulate(
         Some(path) => LocalCluster::create(&options.binary, path, &specification)?,
         None => LocalCluster::create_temporary(&options.binary, &specification)?,
     };
-    if workload
-        .faults
-        .iter()
-        .any(|fault| fault.action == FaultAction::Partition)
-    {
-        cluster.enable_partitions()?;
+    let list_faults = |action| {
+        workload
+            .faults
+            .iter()
+            .filter(move |fault| fault.action == action)
+    };
+    let is_network_needed = workload.cluster.site_round_trip_ms > 0.0
+        || list_faults(FaultAction::Partition)
+            .chain(list_faults(FaultAction::Throttle))
+            .next()
+            .is_some();
+    if is_network_needed {
+        cluster.enable_network(workload.cluster.clone(), |node| {
+            list_faults(FaultAction::Throttle).any(|fault| {
+                fault
+                    .target
+                    .list_roles(&workload.cluster)
+                    .contains(&node.role)
+            })
+        })?;
     }
     cluster.start().await?;
     let run_directory = cluster.get_directory().get_path().join("simulation");
@@ -102,6 +116,7 @@ pub async fn simulate(
         .err()
         .into_iter()
         .collect();
+    simulation.injector.end_stutters();
     let recovery = simulation.wait_for_recovery().await;
     let is_rechecked = matches!(recovery, Ok(true));
     problems.extend(recovery.err());
@@ -241,9 +256,10 @@ impl Simulation<'_> {
             std::future::pending().await
         };
         tokio::select! {
-            result = service => result,
-            result = scans => result,
-        }
+                    result = service => result,
+                    result = scans => result,
+        never = self.injector.run_stutters() => match never {},
+                }
     }
 
     /// Returns once no round has opened or ended for too long, and no fault is still to be healed.

@@ -2,6 +2,7 @@
 //!
 //! `docs/simulation.md` describes every key.
 
+pub mod link;
 mod random;
 pub mod schedule;
 mod validation;
@@ -9,10 +10,12 @@ mod validation;
 use std::{path::Path, time::Duration};
 
 use proofgate_checker::{Behavior, FaultAction, UpdateKind};
-use proofgate_core::RoundSettings;
+use proofgate_core::{Principal, Role, RoundSettings};
 use proofgate_model::TrainingSettings;
 use proofgate_proto::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
+
+use self::link::LinkShare;
 
 /// One workload file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub struct Workload {
     /// The identical resends.
     #[serde(default)]
     pub retries: Retries,
+    /// The links of the banks whose traffic is shaped.
+    #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<LinkShare>,
     /// The banks that are not plainly honest.
     #[serde(default, rename = "behavior", skip_serializing_if = "Vec::is_empty")]
     pub behaviors: Vec<BehaviorShare>,
@@ -57,6 +63,10 @@ pub struct Topology {
     pub threads_per_verifier: usize,
     /// With 0, each coordinator runs the ingest role.
     pub ingest_nodes: u32,
+    /// The nodes of each role are dealt to this many sites in turn. With 0, each node is its own site.
+    pub sites: u32,
+    /// The round-trip time between nodes of different sites.
+    pub site_round_trip_ms: f64,
 }
 
 impl Default for Topology {
@@ -66,7 +76,31 @@ impl Default for Topology {
             verifiers: 4,
             threads_per_verifier: 1,
             ingest_nodes: 0,
+            sites: 0,
+            site_round_trip_ms: 0.0,
         }
+    }
+}
+
+impl Topology {
+    /// Returns the index of the site of `node`, from 0, unless each node is its own site.
+    pub fn get_site_index(&self, node: Principal) -> Option<u32> {
+        node.id.saturating_sub(1).checked_rem(self.sites)
+    }
+
+    /// Returns whether both nodes belong to one site.
+    pub fn is_same_site(&self, [first, second]: [Principal; 2]) -> bool {
+        first == second
+            || (self.sites > 0 && self.get_site_index(first) == self.get_site_index(second))
+    }
+
+    /// Returns the round-trip time between two nodes.
+    pub fn get_round_trip(&self, nodes: [Principal; 2]) -> Duration {
+        Duration::from_secs_f64(if self.is_same_site(nodes) {
+            0.0
+        } else {
+            self.site_round_trip_ms / 1e3
+        })
     }
 }
 
@@ -208,6 +242,12 @@ pub struct Fault {
     pub count: Option<u32>,
     /// The time until the fault is healed; never by default.
     pub duration_s: Option<f64>,
+    /// For `stutter`, the length of each pause; 0.4 by default.
+    pub pause_s: Option<f64>,
+    /// For `stutter`, the time from one pause's start to the next; 1.5 by default.
+    pub period_s: Option<f64>,
+    /// For `throttle`, the rate in each direction; 100 by default.
+    pub mbit_s: Option<f64>,
 }
 
 impl Default for Fault {
@@ -219,7 +259,22 @@ impl Default for Fault {
             target: FaultTarget::Leader,
             count: None,
             duration_s: None,
+            pause_s: None,
+            period_s: None,
+            mbit_s: None,
         }
+    }
+}
+
+impl Fault {
+    /// Returns `pause_s` and `period_s`, or their defaults.
+    pub fn get_stutter_s(&self) -> (f64, f64) {
+        (self.pause_s.unwrap_or(0.4), self.period_s.unwrap_or(1.5))
+    }
+
+    /// Returns `mbit_s` or its default.
+    pub fn get_mbit_s(&self) -> f64 {
+        self.mbit_s.unwrap_or(100.0)
     }
 }
 
@@ -241,6 +296,24 @@ pub enum FaultTarget {
     Ingest,
     /// Every verifier.
     AllVerifiers,
+    /// Every node of the leader's site.
+    LeaderSite,
+    /// Every node of a follower's site.
+    FollowerSite,
+}
+
+impl FaultTarget {
+    /// Lists the roles of the nodes that the target may select.
+    pub fn list_roles(self, topology: &Topology) -> &'static [Role] {
+        match self {
+            Self::Verifier | Self::AllVerifiers => &[Role::Verifier],
+            Self::Ingest if topology.ingest_nodes > 0 => &[Role::Ingest],
+            Self::LeaderSite | Self::FollowerSite => {
+                &[Role::Coordinator, Role::Ingest, Role::Verifier]
+            }
+            _ => &[Role::Coordinator],
+        }
+    }
 }
 
 fn get_one<T: From<u8>>() -> T {

@@ -52,6 +52,7 @@ impl Workload {
             verifiers: choose(generator, &[0, 1, 2, 3, 4, 4]),
             threads_per_verifier: 1,
             ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
+            ..Topology::default()
         };
         let (dimension, coordinate_bound, l2_bound) = choose(
             generator,
@@ -104,6 +105,7 @@ impl Workload {
                 extra_requests: choose(generator, &[0, 30]),
                 ..Retries::default()
             },
+            links: Vec::new(),
             behaviors,
             faults: Vec::new(),
         };
@@ -149,8 +151,8 @@ impl Workload {
             at_s: draw_seconds(generator, -2.0..0.3),
             action: choose(generator, actions),
             target,
-            count: None,
             duration_s: Some(draw_seconds(generator, 0.2..4.0)),
+            ..Fault::default()
         });
     }
 }

@@ -11,6 +11,8 @@ use rand::{
 use super::{BurstShape, Workload};
 use crate::CORE_COUNT;
 
+/// A negative share means that no byte of the body is sent.
+const BODY_SHARES: std::ops::Range<f64> = -0.2..0.9;
 const DEFAULT_SLOW_UPLOAD_S: f64 = 5.0;
 /// Banks start to prove during this share of the time in which they send: the least on a machine with many cores.
 const MIN_PROVING_SHARE: f64 = 0.25;
@@ -28,6 +30,8 @@ pub struct BankRole {
     pub behavior: Behavior,
     /// The duration of its upload, if that is slowed.
     pub upload_s: f64,
+    /// The index of its link in the workload, if its traffic is shaped.
+    pub link_index: Option<usize>,
 }
 
 /// One bank's part in one round. Times count from the round's opening.
@@ -41,16 +45,18 @@ pub struct Turn {
     pub resend_count: u32,
     /// For a thief, an honest bank that takes part in the round, if there is one.
     pub victim: Option<BankId>,
+    /// For a bank that abandons its upload, the share of its masked update that it sends.
+    pub body_share: f64,
 }
 
 impl Workload {
-    fn create_generator(&self, purpose: &str, round_index: u32) -> ChaCha8Rng {
+    pub(super) fn create_generator(&self, purpose: &str, round_index: u32) -> ChaCha8Rng {
         ChaCha8Rng::from_seed(
             blake3::hash(format!("{} {purpose} {round_index}", self.seed).as_bytes()).into(),
         )
     }
 
-    fn shuffle_indices(&self, generator: &mut ChaCha8Rng) -> Vec<usize> {
+    pub(super) fn shuffle_indices(&self, generator: &mut ChaCha8Rng) -> Vec<usize> {
         let mut indices: Vec<_> = (0..self.banks.count as usize).collect();
         indices.shuffle(generator);
         indices
@@ -58,12 +64,13 @@ impl Workload {
 
     /// Returns the role of every bank, in id order.
     pub fn assign_roles(&self) -> Vec<BankRole> {
-        let create_role = |id| BankRole {
+        let create_role = |(id, link_index)| BankRole {
             bank: BankId(id),
             behavior: Behavior::Honest,
             upload_s: 0.0,
+            link_index,
         };
-        let mut roles: Vec<_> = (1..=self.banks.count).map(create_role).collect();
+        let mut roles: Vec<_> = (1..).zip(self.assign_links()).map(create_role).collect();
         let mut indices = self
             .shuffle_indices(&mut self.create_generator("roles", 0))
             .into_iter();
@@ -154,7 +161,10 @@ impl Workload {
         let mut arrivals: Vec<_> = (participants.iter().enumerate())
             .map(|(rank, &index)| {
                 let send_s = self.compute_send_time(rank < burst_count, generator.random());
-                (send_s.min(last_send_s - roles[index].upload_s), index)
+                match roles[index].behavior {
+                    Behavior::TrickleUpload => (last_send_s, index),
+                    _ => (send_s.min(last_send_s - roles[index].upload_s), index),
+                }
             })
             .collect();
         arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
@@ -162,10 +172,13 @@ impl Workload {
         let honest_roles = participants
             .iter()
             .map(|&index| roles[index])
-            .filter(|role| role.behavior.is_honest());
+            .filter(|role| {
+                role.behavior.is_honest() && role.behavior != Behavior::ExitAfterReceipt
+            });
         let honest_banks: Vec<_> = honest_roles.map(|role| role.bank).collect();
         // Proofs start in send order, so that early senders on a busy machine do not wait for late ones.
         let mut turns = vec![None; roles.len()];
+        let mut share_generator = self.create_generator("body shares", round_index);
         for (rank, &(send_s, index)) in arrivals.iter().enumerate() {
             let send_quantile = (send_s - first_send_s) / (last_send_s - first_send_s);
             let prove_s =
@@ -178,6 +191,7 @@ impl Workload {
                 send_s,
                 resend_count: 0,
                 victim,
+                body_share: share_generator.random_range(BODY_SHARES).max(0.0),
             });
         }
         self.distribute_resends(&mut turns, roles, &mut generator);
@@ -208,9 +222,7 @@ impl Workload {
         generator: &mut ChaCha8Rng,
     ) {
         let mut senders = self.shuffle_indices(&mut self.create_generator("resends", 0));
-        senders.retain(|&index| {
-            turns[index].is_some() && roles[index].behavior != Behavior::CommitOnly
-        });
+        senders.retain(|&index| turns[index].is_some() && roles[index].behavior.can_resend());
         let weights =
             (1..=senders.len()).map(|rank| (rank as f64).powf(-self.retries.zipf_exponent));
         let Ok(ranks) = WeightedIndex::new(weights) else {

@@ -8,6 +8,8 @@ use proofgate_core::BankId;
 
 use super::{Fault, FaultTarget, Topology, Workload, schedule::BankRole};
 
+const MAX_ROUND_TRIP_MS: f64 = 10_000.0;
+const RATES_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 const MAX_SECONDS: f64 = 7.0 * 86_400.0;
 
 /// NaN is outside every range.
@@ -41,6 +43,11 @@ impl Topology {
         check_range("verifiers", self.verifiers, 0..=256)?;
         check_range("threads_per_verifier", self.threads_per_verifier, 1..=1_024)?;
         check_range("ingest_nodes", self.ingest_nodes, 0..=256)?;
+        check_range(
+            "site_round_trip_ms",
+            self.site_round_trip_ms,
+            0.0..=MAX_ROUND_TRIP_MS,
+        )?;
         Ok(())
     }
 }
@@ -58,7 +65,11 @@ impl Workload {
         } = self;
         check_range("rounds", self.rounds, 1..=1_000_000)?;
         cluster.validate()?;
-        check_range("round.dimension", round.dimension, 1..=1 << 22)?;
+        check_range(
+            "round.dimension",
+            round.dimension,
+            1..=proofgate_model::MAX_DIMENSION,
+        )?;
         check_range("round.coordinate_bound", round.coordinate_bound, 1..=32_767)?;
         check_range("round.l2_bound", round.l2_bound, 1..=3_037_000_499)?;
         check_range("round.duration_s", round.duration_s, 0.1..=MAX_SECONDS)?;
@@ -89,12 +100,31 @@ impl Workload {
             0..=10_000_000,
         )?;
         check_range("retries.zipf_exponent", retries.zipf_exponent, 0.0..=100.0)?;
+        self.validate_links()?;
         self.validate_behaviors()?;
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault)
                 .with_context(|| format!("fault {}", index + 1))?;
         }
         self.to_settings().validate().map_err(anyhow::Error::msg)
+    }
+
+    fn validate_links(&self) -> anyhow::Result<()> {
+        for link in &self.links {
+            check_range("link.fraction", link.fraction, 0.0..=1.0)?;
+            check_range("link.mbit_s", link.mbit_s.unwrap_or(1.0), RATES_MBIT_S)?;
+            check_range(
+                "link.round_trip_ms",
+                link.round_trip_ms,
+                0.0..=MAX_ROUND_TRIP_MS,
+            )?;
+        }
+        let covered_share: f64 = self.links.iter().map(|link| link.fraction).sum();
+        ensure!(
+            covered_share <= 1.0 + 1e-9,
+            "the fractions of the links sum to {covered_share}; expected at most 1"
+        );
+        Ok(())
     }
 
     fn validate_behaviors(&self) -> anyhow::Result<()> {
@@ -109,6 +139,7 @@ impl Workload {
                     bank: BankId(1),
                     behavior: share.kind,
                     upload_s: 0.0,
+                    link_index: None,
                 },
                 1,
                 0,
@@ -148,6 +179,18 @@ impl Workload {
             fault.duration_s.unwrap_or(0.0),
             0.0..=MAX_SECONDS,
         )?;
+        ensure!(
+            fault.action == FaultAction::Stutter || fault.pause_s.or(fault.period_s).is_none(),
+            "pause_s and period_s apply to action stutter only"
+        );
+        ensure!(
+            fault.action == FaultAction::Throttle || fault.mbit_s.is_none(),
+            "mbit_s applies to action throttle only"
+        );
+        let (pause_s, period_s) = fault.get_stutter_s();
+        check_range("period_s", period_s, 0.01..=MAX_SECONDS)?;
+        check_range("pause_s", pause_s, 0.0..=period_s)?;
+        check_range("mbit_s", fault.get_mbit_s(), RATES_MBIT_S)?;
         let (candidate_count, candidates) = match fault.target {
             FaultTarget::Follower => (self.cluster.coordinators - 1, "followers"),
             FaultTarget::Verifier => (self.cluster.verifiers, "verifiers"),

@@ -2,6 +2,7 @@
 
 use clap::Subcommand;
 
+use super::floor::FloorCommand;
 use crate::output::print_line;
 
 #[derive(Subcommand)]
@@ -21,16 +22,22 @@ pub enum BenchCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Move the bytes of a workload over plain TCP, with no service
+    #[command(subcommand)]
+    Floor(FloorCommand),
 }
 
 impl BenchCommand {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self::Proof {
-            dimension,
-            coordinate_bound,
-            threads,
-            json,
-        } = self;
+        let (dimension, coordinate_bound, threads, json) = match self {
+            Self::Floor(command) => return command.run(),
+            Self::Proof {
+                dimension,
+                coordinate_bound,
+                threads,
+                json,
+            } => (dimension, coordinate_bound, threads, json),
+        };
         let report = proofgate_proof::bench::run(dimension, coordinate_bound, threads)?;
         print_line(if json {
             serde_json::to_string_pretty(&report)?

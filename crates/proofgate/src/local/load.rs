@@ -8,7 +8,10 @@ use proofgate_checker::{EventKind, Run};
 use proofgate_client::ModelDelivery;
 use proofgate_sim::{
     ClusterDirectory, bank_process,
-    load::{Recorder, RoundDriver, RoundFollower, Shard, ShardId, ShardOptions, describe_run},
+    load::{
+        BankSelection, Recorder, RoundDriver, RoundFollower, Shard, ShardId, ShardOptions,
+        describe_run,
+    },
     workload::Workload,
 };
 use tokio::{
@@ -77,12 +80,36 @@ impl RunOptions {
 }
 
 #[derive(Args)]
-pub struct LoadOptions {
-    #[command(flatten)]
-    run: RunOptions,
+pub struct SelectionOptions {
     /// The part of the banks to run, with INDEX from 0
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     shard: ShardId,
+    /// Divide only the banks on this link of the workload, counted from 1; with 0, those on none
+    #[arg(long, value_name = "NUMBER")]
+    link: Option<usize>,
+}
+
+impl SelectionOptions {
+    pub const ALL: Self = Self {
+        shard: ShardId { index: 0, count: 1 },
+        link: None,
+    };
+
+    pub fn to_selection(&self, is_cluster_local: bool) -> BankSelection {
+        BankSelection {
+            link_number: self.link,
+            shard: self.shard,
+            is_cluster_local,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct LoadOptions {
+    #[command(flatten)]
+    run: RunOptions,
+    #[command(flatten)]
+    selection: SelectionOptions,
     /// The number of proofs to make at once [default: the number of cores]
     #[arg(long, value_name = "COUNT")]
     proving_threads: Option<NonZeroUsize>,
@@ -109,10 +136,9 @@ impl LoadOptions {
             ModelDelivery::Derive
         };
         let options = ShardOptions {
-            shard: self.shard,
+            selection: self.selection.to_selection(self.supervised),
             model_delivery,
             proving_threads,
-            is_cluster_local: self.supervised,
         };
         let mut builder = match proving_threads.get() {
             1 => tokio::runtime::Builder::new_current_thread(),

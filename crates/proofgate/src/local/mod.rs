@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod demo;
+mod floor;
 mod load;
 mod simulate;
 

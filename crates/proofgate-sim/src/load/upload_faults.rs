@@ -1,0 +1,64 @@
+//! Banks whose links fail during the upload. The client library does not know of the failures.
+
+use proofgate_client::SendOptions;
+use proofgate_core::Outcome;
+
+use super::{
+    OpenedRound,
+    bank::SimulatedBank,
+    preparation::{Outgoing, Payload},
+};
+use crate::network::AccessLink;
+
+impl SimulatedBank {
+    /// Logs the header, sends `body_share` of the masked update, and is silent until the round has
+    /// ended. It then asks for the outcome.
+    pub(super) async fn abandon_upload(
+        &self,
+        opened: &OpenedRound,
+        outgoing: &Outgoing,
+        body_share: f64,
+    ) -> anyhow::Result<Outcome> {
+        let (link, session) = (self.get_link(), self.bank.get_session());
+        let Payload::Unchecked(submission) = &outgoing.payload else {
+            anyhow::bail!("a bank that abandons its upload needs an unchecked submission");
+        };
+        session
+            .send_header(submission, SendOptions::default())
+            .await?;
+        drop(link.stop_after(
+            (self.shard.parameters.get_masked_update_len() as f64 * body_share) as usize,
+        ));
+        tokio::select! {
+            // The header alone may have been refused.
+            Ok(_) = outgoing.send(&self.bank, SendOptions::default()) => {}
+            _ = self.shard.follower.wait_for_end(opened.index) => {}
+        }
+        link.reset_connections();
+        self.send_submission(outgoing, SendOptions::default()).await
+    }
+
+    /// Loses every connection after a third of the body, and again after another third.
+    pub(super) async fn interrupt_upload(&self, outgoing: &Outgoing) -> anyhow::Result<Outcome> {
+        let link = self.get_link();
+        let interrupt = async {
+            for _ in 0..2 {
+                link.stop_after(self.shard.get_body_length() / 3).await;
+                link.reset_connections();
+            }
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            never = interrupt => never,
+            outcome = self.send_submission(outgoing, SendOptions::default()) => outcome,
+        };
+        // After an early refusal, an interruption is still due.
+        link.cancel_stop();
+        outcome
+    }
+
+    fn get_link(&self) -> &AccessLink {
+        self.link.as_ref().expect("a bank whose link fails has one")
+    }
+}
