@@ -67,7 +67,7 @@ impl Client {
     ) -> Result<R::Response, Status> {
         let exchange = |connection: Arc<Connection>| async move {
             let (response, _) = send_request(&connection, endpoint, request, true)?;
-            read_response::<R>(endpoint, response.await).await
+            read_response::<R>(endpoint, response.await, |_| {}).await
         };
         self.run_call(endpoint, R::PATH, timeout, exchange).await
     }
@@ -80,6 +80,20 @@ impl Client {
         chunks: impl Stream<Item = Bytes> + Send + 'static,
         timeout: Duration,
     ) -> Result<R::Response, Status> {
+        self.exchange(endpoint, request, chunks, timeout, |_| {})
+            .await
+    }
+
+    /// Does the same as [`Self::upload`], and passes every response to `observe` when it arrives: the
+    /// interim ones, and then the result.
+    pub async fn exchange<R: Rpc>(
+        &self,
+        endpoint: &Endpoint,
+        request: R,
+        chunks: impl Stream<Item = Bytes> + Send,
+        timeout: Duration,
+        observe: impl FnMut(&R::Response) + Send,
+    ) -> Result<R::Response, Status> {
         let profile = self.get_profile();
         let exchange = |connection: Arc<Connection>| async move {
             let (response, stream) = send_request(&connection, endpoint, request, false)?;
@@ -90,7 +104,7 @@ impl Client {
                 let response = response.await;
                 drop(permit);
                 let _ = start_sender.send(());
-                read_response::<R>(endpoint, response).await
+                read_response::<R>(endpoint, response, observe).await
             };
             tokio::select! {
                 biased;
@@ -215,16 +229,23 @@ fn send_request<R: Rpc>(
 async fn read_response<R: Rpc>(
     endpoint: &Endpoint,
     response: Result<Response<h2::RecvStream>, h2::Error>,
+    mut observe: impl FnMut(&R::Response),
 ) -> Result<R::Response, Status> {
     let name_endpoint = |status| name_endpoint(endpoint, status);
     let response = response.map_err(|error| name_endpoint(wire::convert_stream_error(error)))?;
     check_status(response.headers())?;
     let limit = MessageLimit::for_response::<R>();
     let mut reader = MessageReader::new(response.into_body());
-    let payload = reader.read_payload(limit).await.map_err(name_endpoint)?;
+    let mut latest = None;
+    while let Some(payload) = reader.read_payload(limit).await.map_err(name_endpoint)? {
+        observe(latest.insert(wire::decode_payload(Some(payload), limit).map_err(name_endpoint)?));
+    }
     let trailers = reader.read_trailers().await.map_err(name_endpoint)?;
     check_status(&trailers.unwrap_or_default())?;
-    wire::decode_payload(payload, limit).map_err(name_endpoint)
+    latest.map_or_else(
+        || wire::decode_payload(None, limit).map_err(name_endpoint),
+        Ok,
+    )
 }
 
 fn check_status(headers: &HeaderMap) -> Result<(), Status> {

@@ -29,7 +29,7 @@ pub use router::Router;
 pub use server::{Authorizer, serve};
 pub use socket::{bind, raise_open_file_limit};
 pub use tonic::{Code, Status};
-pub use upload::{CHUNK_BYTES, ChunkReader, MAX_CHUNK_BYTES, split_into_chunks};
+pub use upload::{CHUNK_BYTES, ChunkReader, InterimSender, MAX_CHUNK_BYTES, split_into_chunks};
 
 /// A remote procedure, implemented by its request type.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -110,7 +110,7 @@ async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
 ) -> Result<Message, Status> {
     let limit = MessageLimit::for_request::<R>();
     let request = wire::decode_payload(reader.read_payload(limit).await?, limit)?;
-    let (chunks, upload) = ChunkReader::new(R::PATH);
+    let (chunks, mut upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
     let encode = |response| wire::encode_message(response, MessageLimit::for_response::<R>());
     let prefetch_bytes = get_profile(peer.principal.role).prefetch_bytes;
@@ -118,6 +118,7 @@ async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
         biased;
         response = &mut response => return encode(response?),
         Ok(()) = upload.start_receiver => {}
+        Ok(()) = upload.interim_receiver.changed() => upload.interim_receiver.mark_changed(),
         Err(status) = reader.prefetch(prefetch_bytes) => return Err(status),
         status = responder.wait_for_reset() => return Err(status),
     }
@@ -127,10 +128,17 @@ async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
         None => _ = responder.open_body().map_err(wire::convert_stream_error)?,
     }
     let _ = upload.reader_sender.send(reader);
-    tokio::select! {
-        biased;
-        response = response => encode(response?),
-        status = responder.wait_for_reset() => Err(status),
+    loop {
+        tokio::select! {
+            biased;
+            response = &mut response => return encode(response?),
+            status = responder.wait_for_reset() => return Err(status),
+            Ok(()) = upload.interim_receiver.changed() => {}
+        }
+        let payload = upload.interim_receiver.borrow_and_update().clone();
+        let message = wire::frame_payload(payload, MessageLimit::for_response::<R>())?;
+        let body = responder.open_body().map_err(wire::convert_stream_error)?;
+        let _ = body.send_data(message, false);
     }
 }
 

@@ -2,16 +2,22 @@
 //!
 //! The server sends its response headers when the handler first reads an incomplete upload. Until then the
 //! client sends at most `Profile::prefetch_bytes`, so the data of a waiting upload stays at the sender.
+//!
+//! A handler may send interim responses before its result, which makes the call a bidirectional stream.
 
-use std::pin::pin;
+use std::{marker::PhantomData, pin::pin};
 
 use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt, stream};
 use h2::SendStream;
-use tokio::sync::oneshot;
+use proofgate_core::encoding;
+use tokio::sync::{oneshot, watch};
 use tonic::Status;
 
-use crate::wire::{Message, MessageLimit, MessageReader, frame_payload, wait_for_capacity};
+use crate::{
+    Rpc,
+    wire::{Message, MessageLimit, MessageReader, frame_payload, wait_for_capacity},
+};
 
 /// The size of the chunks that [`split_into_chunks`] yields.
 pub const CHUNK_BYTES: usize = 256 * 1024;
@@ -71,6 +77,17 @@ pub struct ChunkReader {
     start_sender: Option<oneshot::Sender<()>>,
     reader_receiver: oneshot::Receiver<MessageReader>,
     reader: Option<Result<MessageReader, Status>>,
+    interim_sender: watch::Sender<Bytes>,
+}
+
+/// Sends responses ahead of the result of a handler. The caller must use [`Client::exchange`](crate::Client::exchange).
+pub struct InterimSender<R>(watch::Sender<Bytes>, PhantomData<fn(R)>);
+
+impl<R: Rpc> InterimSender<R> {
+    /// Queues `response`. It replaces a queued response that has not been sent yet.
+    pub fn send_response(&self, response: &R::Response) {
+        self.0.send_replace(encoding::encode(response).into());
+    }
 }
 
 /// The router's end of a [`ChunkReader`].
@@ -78,13 +95,17 @@ pub(crate) struct PendingUpload {
     /// Fires when the handler first reads.
     pub start_receiver: oneshot::Receiver<()>,
     pub reader_sender: oneshot::Sender<MessageReader>,
+    /// The payload of the latest interim response.
+    pub interim_receiver: watch::Receiver<Bytes>,
 }
 
 impl ChunkReader {
     pub(crate) fn new(path: &'static str) -> (Self, PendingUpload) {
         let (start_sender, start_receiver) = oneshot::channel();
         let (reader_sender, reader_receiver) = oneshot::channel();
+        let (interim_sender, interim_receiver) = watch::channel(Bytes::new());
         let chunk_reader = Self {
+            interim_sender,
             limit: get_chunk_limit(path),
             start_sender: Some(start_sender),
             reader_receiver,
@@ -93,27 +114,43 @@ impl ChunkReader {
         let pending_upload = PendingUpload {
             start_receiver,
             reader_sender,
+            interim_receiver,
         };
         (chunk_reader, pending_upload)
+    }
+
+    /// Returns the sender of the interim responses of this call, whose procedure is `R`.
+    pub fn get_interim_sender<R: Rpc>(&self) -> InterimSender<R> {
+        assert_eq!(self.limit.path, R::PATH);
+        InterimSender(self.interim_sender.clone(), PhantomData)
     }
 
     /// Returns the next chunk, or `None` after the last one. Cancellation safe.
     ///
     /// An upload that the client cancels or that loses its connection is an error, never `None`.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, Status> {
+        let limit = self.limit;
+        let chunk = self.open_reader().await?.read_payload(limit).await;
+        chunk.inspect_err(|status| self.reader = Some(Err(status.clone())))
+    }
+
+    /// Does the same as [`Self::read_chunk`], but returns the bytes that have arrived, without a copy,
+    /// instead of waiting for a whole chunk.
+    pub async fn read_piece(&mut self) -> Result<Option<Bytes>, Status> {
+        let limit = self.limit;
+        let piece = self.open_reader().await?.read_piece(limit).await;
+        piece.inspect_err(|status| self.reader = Some(Err(status.clone())))
+    }
+
+    async fn open_reader(&mut self) -> Result<&mut MessageReader, Status> {
         if let Some(start_sender) = self.start_sender.take() {
             let _ = start_sender.send(());
         }
-        let reader = match &mut self.reader {
-            Some(reader) => reader,
-            None => {
-                let reader = (&mut self.reader_receiver).await;
-                let ended = |_| Status::cancelled("the call ended before its upload was read");
-                self.reader.insert(reader.map_err(ended))
-            }
-        };
-        let reader = reader.as_mut().map_err(|status| status.clone())?;
-        let chunk = reader.read_payload(self.limit).await;
-        chunk.inspect_err(|status| self.reader = Some(Err(status.clone())))
+        if self.reader.is_none() {
+            let ended = |_| Status::cancelled("the call ended before its upload was read");
+            self.reader = Some((&mut self.reader_receiver).await.map_err(ended));
+        }
+        let reader = self.reader.as_mut().expect("the reader was just set");
+        reader.as_mut().map_err(|status| status.clone())
     }
 }

@@ -135,8 +135,8 @@ impl MessageReader {
         }
     }
 
-    /// Returns the next payload, or `None` if the sender ended the stream between two messages.
-    pub async fn read_payload(&mut self, limit: MessageLimit) -> Result<Option<Bytes>, Status> {
+    /// Returns the length of the current payload, or `None` if the sender ended the stream between two messages.
+    async fn read_length(&mut self, limit: MessageLimit) -> Result<Option<usize>, Status> {
         if self.payload_length.is_none() {
             match self.read_exact(PREFIX_BYTES).await? {
                 Some(mut prefix) if prefix[0] == 0 => {
@@ -150,6 +150,30 @@ impl MessageReader {
         }
         let length = self.payload_length.expect("the prefix is complete");
         limit.check_length(length)?;
+        Ok(Some(length))
+    }
+
+    /// Returns the next bytes of any payload as soon as they arrive, without a copy, or `None` at the end of the stream.
+    pub async fn read_piece(&mut self, limit: MessageLimit) -> Result<Option<Bytes>, Status> {
+        while let Some(missing_count) = self.read_length(limit).await? {
+            if missing_count > 0 && self.unread.is_empty() {
+                let frame = self.receive_frame().await?;
+                self.unread = frame.ok_or_else(|| limit.describe_defect("truncated"))?;
+            }
+            let piece = self.unread.split_to(missing_count.min(self.unread.len()));
+            self.payload_length = Some(missing_count - piece.len()).filter(|&count| count > 0);
+            if !piece.is_empty() {
+                return Ok(Some(piece));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the next payload, or `None` if the sender ended the stream between two messages.
+    pub async fn read_payload(&mut self, limit: MessageLimit) -> Result<Option<Bytes>, Status> {
+        let Some(length) = self.read_length(limit).await? else {
+            return Ok(None);
+        };
         let Some(payload) = self.read_exact(length).await? else {
             let count = self.partial.len();
             return Err(limit.describe_defect(format!("truncated at {count} of {length} bytes")));
