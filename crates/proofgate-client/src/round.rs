@@ -41,6 +41,12 @@ impl From<Vec<f32>> for Update {
     }
 }
 
+impl From<proofgate_model::ModelUpdate> for Update {
+    fn from(update: proofgate_model::ModelUpdate) -> Self {
+        Self::Floats(update.weights)
+    }
+}
+
 impl From<Vec<i16>> for Update {
     fn from(values: Vec<i16>) -> Self {
         Self::Quantized(values)

@@ -47,6 +47,18 @@ pub enum ModelError {
         index: usize,
         value: f64,
     },
+    #[error(
+        "tensor {name:?} has the value {value:?} at flat index {index}, expected a variance or standard deviation of at least 0"
+    )]
+    NegativeSpread {
+        name: String,
+        index: usize,
+        value: f64,
+    },
+    #[error("tensor {name:?} differs from {source_name:?}, to which the model ties it")]
+    UntiedTensor { name: String, source_name: String },
+    #[error("tensor {name:?} is marked more than once as excluded, a statistic or a tied copy")]
+    ConflictingTreatment { name: String },
     #[error("update has the value {value} at index {index}, expected a finite value")]
     NonFiniteUpdate { index: usize, value: f32 },
     #[error("{subject} has {actual} coordinates, but the plan has dimension {expected}")]
@@ -79,7 +91,7 @@ pub enum SettingsError {
         value: f64,
         expected: &'static str,
     },
-    #[error("the model has {0} trained coordinates, expected 1 to {max}", max = crate::MAX_DIMENSION)]
+    #[error("the model has {0} trained coordinates, expected 1 to {max}; excluded tensors do not count", max = crate::MAX_DIMENSION)]
     InvalidDimension(usize),
     #[error("bits and scale are both set, expected at most one of them")]
     BitsAndScale,

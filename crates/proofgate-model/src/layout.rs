@@ -1,21 +1,29 @@
-//! The canonical safetensors header, and the position of each tensor in the file.
+//! The canonical safetensors header, and the position and treatment of each tensor in the file.
 //!
 //! The header is written here because the `safetensors` crate serializes metadata in hash order.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
-use safetensors::tensor::Metadata;
 use serde_json::json;
 
+use crate::annotations::{Annotations, Version};
 use crate::plan::check_dimension;
 use crate::{Dtype, ModelError, TensorView};
 
 const METADATA_KEY: &str = "__metadata__";
-const EXCLUDED_KEY: &str = "proofgate.excluded";
-const VERSION_KEY: &str = "proofgate.version";
-const VERSION: &str = "1";
+
+/// What a round does to a tensor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Treatment {
+    Trained,
+    Statistic,
+    /// Overwritten with the trained tensor or the statistic at `source_index`.
+    Tied {
+        source_index: usize,
+    },
+    Excluded,
+}
 
 /// One tensor of a canonical file.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,7 +31,7 @@ pub(crate) struct Entry {
     pub name: String,
     pub dtype: Dtype,
     pub shape: Vec<usize>,
-    pub is_trained: bool,
+    pub treatment: Treatment,
     /// Byte range, relative to the end of the header.
     pub range: Range<usize>,
 }
@@ -33,6 +41,7 @@ pub(crate) struct Entry {
 pub(crate) struct Layout {
     /// Sorted by name.
     pub entries: Vec<Entry>,
+    pub annotations: Annotations,
     /// The length prefix and the padded JSON header.
     pub header: Vec<u8>,
     /// Byte range of the trained tensors in the file. They are contiguous and sorted by name.
@@ -41,14 +50,11 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    /// Computes the layout of `tensors`, in which every trained tensor has dtype `F32`.
-    pub fn new(
-        tensors: &[TensorView],
-        excluded_names: &BTreeSet<String>,
-    ) -> Result<Self, ModelError> {
+    /// Computes the layout of `tensors`, in which only excluded tensors keep their dtype.
+    pub fn new(tensors: &[TensorView], annotations: Annotations) -> Result<Self, ModelError> {
         let mut entries = tensors
             .iter()
-            .map(|tensor| create_entry(tensor, !excluded_names.contains(&*tensor.name)))
+            .map(|tensor| create_entry(tensor, annotations.excluded.contains(&*tensor.name)))
             .collect::<Result<Vec<_>, _>>()?;
         entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         if let Some(pair) = entries.windows(2).find(|pair| pair[0].name == pair[1].name) {
@@ -56,77 +62,175 @@ impl Layout {
                 name: pair[0].name.clone(),
             });
         }
+        check_annotations(&entries, &annotations)?;
+        mark_statistics(&mut entries, &annotations)?;
+        mark_tied_tensors(&mut entries, &annotations)?;
 
         // Descending element size aligns every tensor, which memory-mapping readers require.
+        let is_trained = |entry: &Entry| entry.treatment == Treatment::Trained;
         let mut file_order: Vec<_> = entries.iter_mut().collect();
-        file_order.sort_by_key(|entry| (Reverse(entry.dtype.bitsize()), !entry.is_trained));
+        file_order.sort_by_key(|entry| (Reverse(entry.dtype.bitsize()), !is_trained(entry)));
         let mut data_length = 0;
         for entry in file_order {
             entry.range = data_length..data_length + entry.range.len();
             data_length = entry.range.end;
         }
 
-        let mut trained = entries.iter().filter(|entry| entry.is_trained).peekable();
+        let mut trained = entries.iter().filter(|entry| is_trained(entry)).peekable();
         let weights_offset = trained.peek().map_or(0, |entry| entry.range.start);
         let weights_length: usize = trained.map(|entry| entry.range.len()).sum();
         check_dimension(weights_length / size_of::<f32>())?;
 
-        let header = encode_header(&entries);
+        let header = encode_header(&entries, &annotations);
         let weights_start = header.len() + weights_offset;
         Ok(Self {
             weights: weights_start..weights_start + weights_length,
             file_length: header.len() + data_length,
             entries,
+            annotations,
             header,
         })
     }
 
     /// Returns the index in `entries` of the tensor called `name`.
     pub fn find_index(&self, name: &str) -> Result<usize, ModelError> {
-        self.entries
-            .binary_search_by(|entry| entry.name.as_str().cmp(name))
-            .map_err(|_| ModelError::UnknownTensor {
-                name: name.to_owned(),
-            })
+        find_index(&self.entries, name)
+    }
+
+    /// Returns the index of a tensor that the annotations name.
+    pub fn get_index(&self, name: &str) -> usize {
+        self.find_index(name)
+            .expect("`new` has checked the annotations")
     }
 
     /// Returns the byte range of `entry` in the file.
     pub fn get_file_range(&self, entry: &Entry) -> Range<usize> {
         self.header.len() + entry.range.start..self.header.len() + entry.range.end
     }
+
+    /// Returns each tied copy with its source.
+    pub fn list_ties(&self) -> impl Iterator<Item = (&Entry, &Entry)> {
+        self.entries
+            .iter()
+            .filter_map(|entry| match entry.treatment {
+                Treatment::Tied { source_index } => Some((entry, &self.entries[source_index])),
+                _ => None,
+            })
+    }
+}
+
+fn find_index(entries: &[Entry], name: &str) -> Result<usize, ModelError> {
+    entries
+        .binary_search_by(|entry| entry.name.as_str().cmp(name))
+        .map_err(|_| ModelError::UnknownTensor {
+            name: name.to_owned(),
+        })
 }
 
 /// Returns an entry whose range starts at 0.
-fn create_entry(tensor: &TensorView, is_trained: bool) -> Result<Entry, ModelError> {
+fn create_entry(tensor: &TensorView, is_excluded: bool) -> Result<Entry, ModelError> {
     let name = tensor.name.to_string();
     if name == METADATA_KEY {
         return Err(ModelError::ReservedName { name });
     }
     let element_count = tensor.count_elements()?;
-    let (dtype, byte_count) = if is_trained {
-        (Dtype::F32, element_count * size_of::<f32>())
+    let (treatment, dtype, byte_count) = if is_excluded {
+        (Treatment::Excluded, tensor.dtype, tensor.data.len())
     } else {
-        (tensor.dtype, tensor.data.len())
+        let byte_count = element_count * size_of::<f32>();
+        (Treatment::Trained, Dtype::F32, byte_count)
     };
     Ok(Entry {
         name,
         dtype,
         shape: tensor.shape.clone(),
-        is_trained,
+        treatment,
         range: 0..byte_count,
     })
 }
 
-fn encode_header(entries: &[Entry]) -> Vec<u8> {
-    let excluded_names: Vec<_> = entries
-        .iter()
-        .filter(|entry| !entry.is_trained)
-        .map(|entry| &entry.name)
-        .collect();
-    let excluded = json!(json!(excluded_names).to_string());
-    let mut text = format!(
-        r#"{{"{METADATA_KEY}":{{"{EXCLUDED_KEY}":{excluded},"{VERSION_KEY}":"{VERSION}"}}"#
-    );
+fn check_annotations(entries: &[Entry], annotations: &Annotations) -> Result<(), ModelError> {
+    for name in annotations.excluded.iter().chain(annotations.dtypes.keys()) {
+        find_index(entries, name)?;
+    }
+    for (name, &dtype) in &annotations.dtypes {
+        if !matches!(dtype, Dtype::F64 | Dtype::F16 | Dtype::BF16) {
+            let name = name.clone();
+            return Err(ModelError::UnsupportedDtype { name, dtype });
+        }
+    }
+    let mut order = annotations.order.clone();
+    order.sort_unstable();
+    if !order.is_empty() && !order.into_iter().eq(0..entries.len()) {
+        return Err(ModelError::NotCanonical(
+            "proofgate.order does not list each tensor once".into(),
+        ));
+    }
+    Ok(())
+}
+
+fn mark_statistics(entries: &mut [Entry], annotations: &Annotations) -> Result<(), ModelError> {
+    let expected_treatment = match annotations.version {
+        Version::One => Treatment::Excluded,
+        Version::Two => Treatment::Trained,
+    };
+    for layer in &annotations.statistics {
+        let mut layer_shape = None;
+        for name in layer.list_names() {
+            let entry = &mut entries[find_index(entries, name)?];
+            entry.check_shape(layer_shape.get_or_insert_with(|| entry.shape.clone()))?;
+            entry.replace_treatment(expected_treatment, Treatment::Statistic)?;
+        }
+        if layer_shape.is_none() {
+            return Err(ModelError::NotCanonical(
+                "a layer of proofgate.statistics names no tensor".into(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn mark_tied_tensors(entries: &mut [Entry], annotations: &Annotations) -> Result<(), ModelError> {
+    for (name, source) in &annotations.tied {
+        let source_index = find_index(entries, source)?;
+        if annotations.tied.contains_key(source) || annotations.excluded.contains(source) {
+            return Err(ModelError::ConflictingTreatment {
+                name: source.clone(),
+            });
+        }
+        let source_shape = entries[source_index].shape.clone();
+        let entry = &mut entries[find_index(entries, name)?];
+        entry.check_shape(&source_shape)?;
+        entry.replace_treatment(Treatment::Trained, Treatment::Tied { source_index })?;
+    }
+    Ok(())
+}
+
+impl Entry {
+    /// Checks that a tensor of shape `actual` fits this entry.
+    pub fn check_shape(&self, actual: &[usize]) -> Result<(), ModelError> {
+        if self.shape != actual {
+            return Err(ModelError::ShapeMismatch {
+                name: self.name.clone(),
+                expected: self.shape.clone(),
+                actual: actual.to_vec(),
+            });
+        }
+        Ok(())
+    }
+
+    fn replace_treatment(&mut self, expected: Treatment, new: Treatment) -> Result<(), ModelError> {
+        if std::mem::replace(&mut self.treatment, new) != expected {
+            return Err(ModelError::ConflictingTreatment {
+                name: self.name.clone(),
+            });
+        }
+        Ok(())
+    }
+}
+
+fn encode_header(entries: &[Entry], annotations: &Annotations) -> Vec<u8> {
+    let mut text = format!(r#"{{"{METADATA_KEY}":{}"#, annotations.encode());
     for entry in entries {
         let (name, dtype, shape) = (json!(entry.name), entry.dtype, json!(entry.shape));
         let Range { start, end } = entry.range;
@@ -139,30 +243,4 @@ fn encode_header(entries: &[Entry]) -> Vec<u8> {
     let mut header = [&(padded_length as u64).to_le_bytes(), text.as_bytes()].concat();
     header.resize(size_of::<u64>() + padded_length, b' ');
     header
-}
-
-/// Returns the exclusions recorded in `header`, or `None` if proofgate did not write the file.
-pub(crate) fn read_excluded_names(
-    header: &Metadata,
-) -> Result<Option<BTreeSet<String>>, ModelError> {
-    let get_value = |key| {
-        header
-            .metadata()
-            .as_ref()
-            .and_then(|metadata| metadata.get(key))
-            .map(String::as_str)
-    };
-    match get_value(VERSION_KEY) {
-        None => Ok(None),
-        Some(VERSION) => serde_json::from_str(get_value(EXCLUDED_KEY).unwrap_or_default())
-            .map(Some)
-            .map_err(|error| {
-                ModelError::NotCanonical(format!(
-                    "{EXCLUDED_KEY} is not a JSON array of names: {error}"
-                ))
-            }),
-        Some(version) => Err(ModelError::NotCanonical(format!(
-            "{VERSION_KEY} is {version:?}, expected {VERSION:?}"
-        ))),
-    }
 }

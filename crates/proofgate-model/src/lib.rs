@@ -2,13 +2,17 @@
 //!
 //! A bank calls [`Model::compute_update`] and [`quantize`]. The integer updates of a round are
 //! summed, and [`apply_aggregate`] derives the next model from the sum, with the same bytes on
-//! every machine. `docs/models.md` specifies the formats and the arithmetic.
+//! every machine. `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
+mod annotations;
 mod error;
-mod exclusion;
+mod foreign_format;
 mod hashed_bytes;
+mod import;
 mod layout;
 mod model;
+mod model_update;
+mod normalization;
 mod optimizer_state;
 mod plan;
 mod quantization;
@@ -17,7 +21,10 @@ mod settings;
 mod tensor;
 
 pub use error::{ModelError, SettingsError};
-pub use model::Model;
+pub use import::ImportOptions;
+pub use model::{Model, TensorRole};
+pub use model_update::ModelUpdate;
+pub use normalization::{Moments, Normalization, Spread};
 pub use optimizer_state::OptimizerState;
 pub use plan::{MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, TrainingPlan};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};

@@ -1,105 +1,66 @@
-//! A model: named tensors, each trained or excluded, backed by their canonical encoding.
+//! A model: named tensors, backed by their canonical encoding.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::exclusion::select_excluded_names;
+use crate::annotations::{Annotations, Version};
 use crate::hashed_bytes::HashedBytes;
-use crate::layout::{Entry, Layout, read_excluded_names};
-use crate::tensor::{parse_safetensors, read_f32_values, round_to_dtype, saturate_to_f32};
-use crate::{Dtype, ModelError, TensorView};
+use crate::layout::{Entry, Layout, Treatment};
+use crate::normalization::{find_normalizations, is_running};
+use crate::tensor::{parse_safetensors, read_f32_values};
+use crate::{Dtype, ModelError, Moments, Normalization, TensorView};
 
 /// An immutable model. Cloning copies no tensor data.
 ///
-/// Trained tensors are finite `F32` master weights, whatever dtype they were imported from.
+/// Trained tensors and statistics are finite `F32` values, whatever dtype they were imported from.
 /// Excluded tensors keep their imported dtype and bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Model {
     canonical: HashedBytes,
-    layout: Arc<Layout>,
+    pub(crate) layout: Arc<Layout>,
+}
+
+/// How rounds and banks treat a tensor. A tied copy has the role of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TensorRole {
+    /// Moved by the server step.
+    Trained,
+    /// A running statistic, averaged over the banks.
+    Statistic,
+    /// Excluded from training. Every bank uses the initial value.
+    Frozen,
+    /// An excluded counter or running statistic. Each bank continues from the initial value.
+    Local,
 }
 
 impl Model {
-    /// Creates an initial model from any safetensors file, by the rules of [`Self::from_tensors`].
-    /// A file that proofgate wrote also keeps its exclusions.
-    pub fn import(safetensors: &[u8], excluded_patterns: &[String]) -> Result<Self, ModelError> {
-        let (header, tensors) = parse_safetensors(safetensors)?;
-        let mut excluded_names = select_excluded_names(&tensors, excluded_patterns)?;
-        excluded_names.extend(read_excluded_names(&header)?.unwrap_or_default());
-        Self::encode_tensors(&tensors, &excluded_names)
-    }
-
-    /// Creates an initial model from tensors in any order.
-    ///
-    /// Excludes integer and boolean tensors, running statistics, and each tensor whose whole name
-    /// matches a pattern (`*`: any characters, `?`: one). A pattern without a match is an error.
-    pub fn from_tensors(
-        tensors: &[TensorView],
-        excluded_patterns: &[String],
-    ) -> Result<Self, ModelError> {
-        Self::encode_tensors(tensors, &select_excluded_names(tensors, excluded_patterns)?)
-    }
-
-    /// Creates a model with one trained tensor called `weights`.
-    pub fn from_flat(values: &[f32]) -> Result<Self, ModelError> {
-        let data: Vec<u8> = values
-            .iter()
-            .flat_map(|value| value.to_le_bytes())
-            .collect();
-        Self::from_tensors(
-            &[TensorView::new(
-                "weights",
-                Dtype::F32,
-                vec![values.len()],
-                &data,
-            )],
-            &[],
-        )
-    }
-
-    fn encode_tensors(
-        tensors: &[TensorView],
-        excluded_names: &BTreeSet<String>,
-    ) -> Result<Self, ModelError> {
-        let layout = Layout::new(tensors, excluded_names)?;
-        let mut file = layout.header.clone();
-        file.resize(layout.file_length, 0);
-        for tensor in tensors {
-            let entry = &layout.entries[layout.find_index(&tensor.name)?];
-            let data = &mut file[layout.get_file_range(entry)];
-            if entry.is_trained {
-                let weights = data.as_chunks_mut().0;
-                tensor
-                    .visit_floats(|index, value| weights[index] = (value as f32).to_le_bytes())?;
-            } else {
-                data.copy_from_slice(tensor.data);
-            }
-        }
-        // Decoding applies the header size limit, so every model that exists can be decoded.
-        Self::decode(file.into())
-    }
-
     /// Decodes the output of [`Self::as_bytes`] without copying it. Refuses any other encoding,
     /// so that a model has exactly one hash.
     pub fn decode(canonical: Bytes) -> Result<Self, ModelError> {
         let (header, tensors) = parse_safetensors(&canonical)?;
-        let excluded_names = read_excluded_names(&header)?.ok_or_else(|| {
+        let mut annotations = Annotations::read(&header)?.ok_or_else(|| {
             ModelError::NotCanonical("the header has no proofgate.version".into())
         })?;
-        let layout = Layout::new(&tensors, &excluded_names)?;
+        if annotations.version == Version::One {
+            find_version_1_statistics(&tensors, &mut annotations);
+        }
+        let layout = Layout::new(&tensors, annotations)?;
         if !canonical.starts_with(&layout.header) {
             return Err(ModelError::NotCanonical(
                 "the header differs from the canonical header of its tensors".into(),
             ));
         }
-        for tensor in tensors
-            .iter()
-            .filter(|tensor| !excluded_names.contains(&*tensor.name))
-        {
-            tensor.visit_floats(|_, _| ())?;
+        for (entry, tensor) in layout.entries.iter().zip(&tensors) {
+            match entry.treatment {
+                Treatment::Trained => tensor.visit_floats(|_, _| ())?,
+                Treatment::Tied { source_index } => tensor.check_tie(&tensors[source_index])?,
+                Treatment::Statistic | Treatment::Excluded => {}
+            }
+        }
+        for layer in &layout.annotations.statistics {
+            check_statistics(layer, |name| &tensors[layout.get_index(name)])?;
         }
         Ok(Self {
             canonical: HashedBytes::new(canonical),
@@ -117,32 +78,49 @@ impl Model {
         self.canonical.get_hash()
     }
 
-    /// Returns the number of trained coordinates.
+    /// Returns the number of trained coordinates. Tied tensors count once.
     pub fn get_dimension(&self) -> usize {
         self.layout.weights.len() / size_of::<f32>()
     }
 
-    /// Returns all tensors, trained and excluded, sorted by name.
+    /// Returns all tensors, sorted by name.
     pub fn get_tensors(&self) -> Vec<TensorView<'_>> {
-        self.layout
-            .entries
-            .iter()
-            .map(|entry| {
-                TensorView::new(
-                    &entry.name,
-                    entry.dtype,
-                    entry.shape.clone(),
-                    self.get_data(entry),
-                )
-            })
-            .collect()
+        let entries = self.layout.entries.iter();
+        entries.map(|entry| self.view_entry(entry)).collect()
     }
 
-    /// Returns false for an excluded tensor and for an unknown name.
+    /// Returns the names in the framework's order, if the initial model had one.
+    pub fn get_order(&self) -> Option<Vec<&str>> {
+        let order = &self.layout.annotations.order;
+        let names = order.iter().map(|&index| &*self.layout.entries[index].name);
+        (!order.is_empty()).then(|| names.collect())
+    }
+
+    /// Returns the dtype in which the tensor called `name` was imported, if it was converted.
+    pub fn get_imported_dtype(&self, name: &str) -> Option<Dtype> {
+        self.layout.annotations.dtypes.get(name).copied()
+    }
+
+    /// Returns the role of the tensor called `name`.
+    pub fn get_role(&self, name: &str) -> Result<TensorRole, ModelError> {
+        let entry = &self.layout.entries[self.layout.find_index(name)?];
+        let tensor = self.view_entry(entry);
+        let is_counter = name.ends_with("num_batches_tracked")
+            || (tensor.is_integer() && entry.shape.iter().all(|&length| length == 1));
+        Ok(match entry.treatment {
+            Treatment::Trained => TensorRole::Trained,
+            Treatment::Statistic => TensorRole::Statistic,
+            Treatment::Tied { source_index } => {
+                self.get_role(&self.layout.entries[source_index].name)?
+            }
+            Treatment::Excluded if is_counter || is_running(name) => TensorRole::Local,
+            Treatment::Excluded => TensorRole::Frozen,
+        })
+    }
+
+    /// Returns true if the tensor called `name` exists and has [`TensorRole::Trained`].
     pub fn is_trained(&self, name: &str) -> bool {
-        self.layout
-            .find_index(name)
-            .is_ok_and(|index| self.layout.entries[index].is_trained)
+        self.get_role(name) == Ok(TensorRole::Trained)
     }
 
     /// Returns the trained coordinates in canonical order: tensors by name, elements row-major.
@@ -150,66 +128,121 @@ impl Model {
         read_f32_values(&self.as_bytes()[self.layout.weights.clone()]).collect()
     }
 
-    /// Returns `trained - self` in canonical order. `trained` can have any order, and can omit
-    /// excluded tensors, whose values are ignored.
-    ///
-    /// An `F16` or `BF16` tensor is compared with the master weights rounded to that dtype, which
-    /// is where its training started. Otherwise every update would include the rounding error, and
-    /// would revert all earlier updates that are smaller than one step of the dtype.
-    pub fn compute_update(&self, trained: &[TensorView]) -> Result<Vec<f32>, ModelError> {
-        let mut update = Vec::with_capacity(self.get_dimension());
-        for (entry, tensor) in self.layout.entries.iter().zip(self.match_tensors(trained)?) {
-            if !entry.is_trained {
-                continue;
-            }
-            let tensor = tensor.ok_or_else(|| ModelError::MissingTensor {
-                name: entry.name.clone(),
-            })?;
-            let weights = self.get_data(entry).as_chunks().0;
-            tensor.visit_floats(|index, value| {
-                let baseline = round_to_dtype(f32::from_le_bytes(weights[index]), tensor.dtype);
-                update.push(saturate_to_f32(value - f64::from(baseline)));
-            })?;
-        }
-        Ok(update)
+    /// Returns the length of [`Self::get_statistics`].
+    pub fn get_statistic_count(&self) -> usize {
+        let layers = self.layout.annotations.statistics.iter();
+        layers.map(|layer| self.count_channels(layer)).sum()
     }
 
-    /// Returns, for each entry of the layout, the tensor with the same name and shape.
-    fn match_tensors<'a>(
-        &self,
-        tensors: &'a [TensorView],
-    ) -> Result<Vec<Option<&'a TensorView<'a>>>, ModelError> {
-        let mut matches = vec![None; self.layout.entries.len()];
-        for tensor in tensors {
-            let index = self.layout.find_index(&tensor.name)?;
-            let Entry { name, shape, .. } = &self.layout.entries[index];
-            if matches[index].replace(tensor).is_some() {
-                return Err(ModelError::DuplicateTensor { name: name.clone() });
-            }
-            if tensor.shape != *shape {
-                return Err(ModelError::ShapeMismatch {
-                    name: name.clone(),
-                    expected: shape.clone(),
-                    actual: tensor.shape.clone(),
-                });
-            }
-            tensor.count_elements()?;
-        }
-        Ok(matches)
+    /// Returns the statistics in canonical order: layers as the header lists them, then channels.
+    pub fn get_statistics(&self) -> Vec<Moments> {
+        let layers = self.layout.annotations.statistics.iter();
+        layers.flat_map(|layer| self.read_layer(layer)).collect()
     }
 
-    fn get_data(&self, entry: &Entry) -> &[u8] {
+    /// A layer without a mean has the mean 0. One without a spread has the variance
+    /// `max(1, mean^2)`, which gives the change of its mean a unit.
+    pub(crate) fn read_layer(&self, layer: &Normalization) -> impl Iterator<Item = Moments> {
+        let read_values = |name| read_f32_values(self.get_data(self.get_entry(name)));
+        let mut means = layer.mean.as_deref().map(read_values);
+        let mut variances = layer.spread.as_ref().map(|spread| {
+            read_values(spread.get_name()).map(move |value| spread.to_variance(value))
+        });
+        (0..self.count_channels(layer)).map(move |_| {
+            let mean = means.as_mut().and_then(Iterator::next).unwrap_or(0.0);
+            let variance = variances.as_mut().and_then(Iterator::next);
+            let variance = variance.unwrap_or((mean * mean).clamp(1.0, f32::MAX));
+            Moments { mean, variance }
+        })
+    }
+
+    fn count_channels(&self, layer: &Normalization) -> usize {
+        let name = layer.list_names().next();
+        name.map_or(0, |name| {
+            self.get_entry(name).range.len() / size_of::<f32>()
+        })
+    }
+
+    fn get_entry(&self, name: &str) -> &Entry {
+        &self.layout.entries[self.layout.get_index(name)]
+    }
+
+    pub(crate) fn get_data(&self, entry: &Entry) -> &[u8] {
         &self.as_bytes()[self.layout.get_file_range(entry)]
     }
 
-    /// Returns a copy whose trained coordinates `modify` has changed. They must remain finite.
-    pub(crate) fn modify_weights(&self, modify: impl FnOnce(&mut [[u8; 4]])) -> Self {
+    fn view_entry<'a>(&'a self, entry: &'a Entry) -> TensorView<'a> {
+        let data = self.get_data(entry);
+        TensorView::new(&entry.name, entry.dtype, entry.shape.clone(), data)
+    }
+
+    /// Returns a copy whose trained coordinates and statistics `modify` has changed. They must
+    /// remain finite, and the variances at least 0.
+    pub(crate) fn modify_values(
+        &self,
+        modify: impl FnOnce(&mut [[u8; 4]], &mut [Moments]),
+    ) -> Self {
         let mut file = self.as_bytes().to_vec();
-        modify(file[self.layout.weights.clone()].as_chunks_mut().0);
+        let mut statistics = self.get_statistics();
+        modify(
+            file[self.layout.weights.clone()].as_chunks_mut().0,
+            &mut statistics,
+        );
+        let mut statistics = statistics.into_iter();
+        for layer in &self.layout.annotations.statistics {
+            let find_range = |name| self.layout.get_file_range(self.get_entry(name));
+            let mean_range = layer.mean.as_deref().map(find_range);
+            let spread = layer.spread.as_ref();
+            let spread = spread.map(|spread| (spread, find_range(spread.get_name())));
+            for (index, (old, new)) in self.read_layer(layer).zip(&mut statistics).enumerate() {
+                if let Some(range) = &mean_range {
+                    file[range.clone()].as_chunks_mut().0[index] = new.mean.to_le_bytes();
+                }
+                // Squaring a deviation and taking the root again can change it.
+                if let Some((spread, range)) = &spread
+                    && new.variance != old.variance
+                {
+                    let value = spread.to_value(new.variance);
+                    file[range.clone()].as_chunks_mut().0[index] = value.to_le_bytes();
+                }
+            }
+        }
+        for (copy, source) in self.layout.list_ties() {
+            let destination = self.layout.get_file_range(copy).start;
+            file.copy_within(self.layout.get_file_range(source), destination);
+        }
         Self {
             canonical: HashedBytes::new(file),
             layout: Arc::clone(&self.layout),
         }
+    }
+}
+
+/// Version 1 excluded the running statistics. Those that are stored as version 2 would store them
+/// are averaged, which leaves the header as it is.
+fn find_version_1_statistics(tensors: &[TensorView], annotations: &mut Annotations) {
+    let candidates = tensors.iter().filter(|tensor| {
+        tensor.dtype == Dtype::F32
+            && annotations.excluded.contains(&*tensor.name)
+            && is_running(&tensor.name)
+    });
+    let get_tensor = |name: &str| &tensors[tensors.partition_point(|tensor| &*tensor.name < name)];
+    annotations.statistics = find_normalizations(candidates);
+    annotations
+        .statistics
+        .retain(|layer| check_statistics(layer, get_tensor).is_ok());
+}
+
+fn check_statistics<'a>(
+    layer: &Normalization,
+    get_tensor: impl Fn(&str) -> &'a TensorView<'a>,
+) -> Result<(), ModelError> {
+    if let Some(name) = &layer.mean {
+        get_tensor(name).visit_floats(|_, _| ())?;
+    }
+    match &layer.spread {
+        Some(spread) => get_tensor(spread.get_name()).visit_spreads(|_, _| ()),
+        None => Ok(()),
     }
 }
 

@@ -82,7 +82,7 @@ fn check_sum(sum: &[i32], participant_count: u32, coordinate_bound: u16) -> Resu
 }
 
 fn add_steps(model: &Model, steps: impl Iterator<Item = f64>) -> Model {
-    model.modify_weights(|weights| {
+    model.modify_values(|weights, _| {
         for (weight, step) in weights.iter_mut().zip(steps) {
             update_value(weight, |previous| previous + step);
         }

@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 
 use half::{bf16, f16};
-use safetensors::SafeTensors;
 use safetensors::tensor::Metadata;
+use safetensors::{SafeTensorError, SafeTensors};
 
+use crate::foreign_format::describe_foreign_format;
 use crate::{Dtype, ModelError};
 
 /// A named tensor that borrows its data.
@@ -70,6 +71,52 @@ impl<'a> TensorView<'a> {
         }
     }
 
+    /// Like [`Self::visit_floats`], but also fails if an element is negative.
+    pub(crate) fn visit_spreads(
+        &self,
+        mut consume: impl FnMut(usize, f64),
+    ) -> Result<(), ModelError> {
+        let mut first_negative = None;
+        self.visit_floats(|index, value| {
+            if value < 0.0 {
+                first_negative.get_or_insert((index, value));
+            }
+            consume(index, value);
+        })?;
+        first_negative.map_or(Ok(()), |(index, value)| {
+            let name = self.name.to_string();
+            Err(ModelError::NegativeSpread { name, index, value })
+        })
+    }
+
+    pub(crate) fn is_integer(&self) -> bool {
+        use Dtype::{BOOL, I8, I16, I32, I64, U8, U16, U32, U64};
+        matches!(
+            self.dtype,
+            BOOL | I8 | I16 | I32 | I64 | U8 | U16 | U32 | U64
+        )
+    }
+
+    /// Returns true if all elements are equal.
+    pub(crate) fn is_constant(&self) -> bool {
+        let shifted = self.data.get(self.dtype.bitsize().div_ceil(8)..);
+        shifted.is_none_or(|shifted| self.data.starts_with(shifted))
+    }
+
+    pub(crate) fn has_values_of(&self, other: &Self) -> bool {
+        (self.dtype, &self.shape, self.data) == (other.dtype, &other.shape, other.data)
+    }
+
+    pub(crate) fn check_tie(&self, source: &Self) -> Result<(), ModelError> {
+        if !self.has_values_of(source) {
+            return Err(ModelError::UntiedTensor {
+                name: self.name.to_string(),
+                source_name: source.name.to_string(),
+            });
+        }
+        Ok(())
+    }
+
     fn visit_elements<const SIZE: usize>(
         &self,
         decode: impl Fn([u8; SIZE]) -> f64,
@@ -99,8 +146,16 @@ pub fn read_safetensors(bytes: &[u8]) -> Result<Vec<TensorView<'_>>, ModelError>
 pub(crate) fn parse_safetensors(
     bytes: &[u8],
 ) -> Result<(Metadata, Vec<TensorView<'_>>), ModelError> {
-    let (header_length, header) = SafeTensors::read_metadata(bytes)
-        .map_err(|error| ModelError::InvalidSafetensors(error.to_string()))?;
+    let (header_length, header) = SafeTensors::read_metadata(bytes).map_err(|error| {
+        ModelError::InvalidSafetensors(match (describe_foreign_format(bytes), error) {
+            (Some(description), _) => description.into(),
+            (None, SafeTensorError::MetadataIncompleteBuffer) => format!(
+                "its {} bytes are not the length that its header states; it may be truncated",
+                bytes.len()
+            ),
+            (None, error) => error.to_string(),
+        })
+    })?;
     let data = &bytes[size_of::<u64>() + header_length..];
     let mut tensors: Vec<_> = header
         .tensors()

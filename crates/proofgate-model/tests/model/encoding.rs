@@ -1,7 +1,7 @@
 //! The canonical encodings of a model and of the optimizer state.
 
 use bytes::Bytes;
-use proofgate_model::{Model, OptimizerState, read_safetensors};
+use proofgate_model::{ImportOptions, Model, OptimizerState, read_safetensors};
 use proptest::prelude::*;
 
 use crate::support::*;
@@ -24,24 +24,104 @@ fn canonical_encoding_matches_frozen_vector() {
     assert_eq!(hex::encode(create_reference_model().get_hash()), expected);
 }
 
+/// Has every annotation of version 2.
+fn create_annotated_model() -> Model {
+    let mut tensors = list_reference_tensors().to_vec();
+    tensors.push(create_vector("bn.running_mean", &[0.5]));
+    tensors.push(create_vector("copy", &[2.0]));
+    let options = ImportOptions {
+        excluded_patterns: vec!["fro*".into()],
+        tied: [("copy".into(), "é\"\n".into())].into(),
+        is_ordered: true,
+        ..ImportOptions::default()
+    };
+    Model::from_tensors_with(&tensors, &options).unwrap()
+}
+
 #[test]
-fn import_ignores_tensor_order_and_metadata_of_the_file() {
-    let model = create_reference_model();
-    let views = model.get_tensors().into_iter().map(|tensor| {
-        (
-            tensor.name,
-            safetensors::tensor::TensorView::new(tensor.dtype, tensor.shape, tensor.data).unwrap(),
-        )
-    });
-    let file =
-        safetensors::serialize(views, Some([("format".into(), "pt".into())].into())).unwrap();
-    assert_eq!(read_safetensors(&file).unwrap(), model.get_tensors());
-    assert_eq!(Model::import(&file, &["frozen".into()]).unwrap(), model);
-    assert_ne!(
-        Model::import(&file, &[]).unwrap().get_hash(),
-        model.get_hash()
+fn version_2_header_is_as_documented() {
+    let expected = concat!(
+        r#"{"__metadata__":{"format":"pt","#,
+        r#""proofgate.dtypes":"{\"bn.running_var\":\"F16\",\"fc.weight\":\"F64\"}","#,
+        r#""proofgate.excluded":"[\"bn.num_batches_tracked\",\"frozen\"]","#,
+        r#""proofgate.order":"[7,6,5,4,2,0,1,3]","#,
+        r#""proofgate.statistics":"[{\"mean\":\"bn.running_mean\",\"spread\":{\"variance\":\"bn.running_var\"}}]","#,
+        r#""proofgate.tied":"{\"copy\":\"é\\\"\\n\"}","proofgate.version":"2"},"#,
+        r#""bn.num_batches_tracked":{"dtype":"I64","shape":[],"data_offsets":[0,8]},"#,
+        r#""bn.running_mean":{"dtype":"F32","shape":[1],"data_offsets":[28,32]},"#,
+        r#""bn.running_var":{"dtype":"F32","shape":[1],"data_offsets":[32,36]},"#,
+        r#""copy":{"dtype":"F32","shape":[1],"data_offsets":[36,40]},"#,
+        r#""empty":{"dtype":"F32","shape":[0],"data_offsets":[8,8]},"#,
+        r#""fc.weight":{"dtype":"F32","shape":[2,2],"data_offsets":[8,24]},"#,
+        r#""frozen":{"dtype":"F32","shape":[1],"data_offsets":[40,44]},"#,
+        r#""é\"\n":{"dtype":"F32","shape":[1],"data_offsets":[24,28]}}"#,
     );
+    let model = create_annotated_model();
+    let header = &model.as_bytes()[8..model.as_bytes().len() - 44];
+    assert_eq!(str::from_utf8(header).unwrap().trim_end(), expected);
+}
+
+#[test]
+fn import_keeps_only_the_format_of_the_metadata() {
+    let tensors = list_reference_tensors();
+    let import = |metadata| Model::import(&write_safetensors(&tensors, metadata), &[]).unwrap();
+    let model = Model::from_tensors(&tensors, &[]).unwrap();
+    assert_eq!(import(&[]), model);
+    assert_eq!(import(&[("format", "pt"), ("epoch", "3")]), model);
+    assert_eq!(import(&[("format", "np")]), model);
+    assert_eq!(
+        import(&[("format", "tf")]).as_bytes()[8..]
+            .strip_prefix(br#"{"__metadata__":{"format":"tf""#)
+            .map(|_| ()),
+        Some(())
+    );
+    assert_eq!(
+        read_safetensors(model.as_bytes()).unwrap(),
+        model.get_tensors()
+    );
+    let file = write_safetensors(&tensors, &[]);
     assert_error_contains(Model::decode(file.into()), "no proofgate.version");
+}
+
+#[test]
+fn import_with_a_pattern_keeps_the_other_annotations() {
+    let model = create_annotated_model();
+    assert_eq!(
+        Model::import(model.as_bytes(), &["frozen".into()]).unwrap(),
+        model
+    );
+    let model = Model::import(model.as_bytes(), &["copy".into(), "*_mean".into()]).unwrap();
+    assert_eq!((model.get_dimension(), model.get_statistic_count()), (4, 1));
+}
+
+#[test]
+fn decode_refuses_inconsistent_annotations() {
+    let model = create_annotated_model();
+    for (old, new, expected) in [
+        ("[7,6,", "[7,7,", "each tensor once"),
+        (r#"\"F64\""#, r#"\"I64\""#, "has dtype I64"),
+        (
+            r#"{\"variance\":\"bn.running_var\"}}"#,
+            r#"{\"variance\":\"frozen\"}}        "#,
+            "more than once",
+        ),
+        (
+            r#"{\"variance\":\"bn.running_var\"}}"#,
+            r#"{\"variance\":\"fc.weight\"}}     "#,
+            "has shape",
+        ),
+        (r#":\"é\\\"\\n\"}"#, r#":\"copy\"}     "#, "more than once"),
+        (r#":\"é\\\"\\n\"}"#, r#":\"frozen\"}   "#, "more than once"),
+        (r#""pt""#, r#""np""#, "canonical header"),
+    ] {
+        assert_error_contains(Model::decode(replace_text(&model, old, new)), expected);
+    }
+    for (offset_from_end, expected) in [(8, r#""copy" differs"#), (12, "at least 0")] {
+        let mut bytes = model.as_bytes().to_vec();
+        let index = bytes.len() - offset_from_end;
+        bytes[index..][..4].copy_from_slice(&(-1f32).to_le_bytes());
+        assert_error_contains(Model::decode(bytes.into()), expected);
+    }
 }
 
 #[test]
@@ -62,8 +142,8 @@ fn decode_refuses_other_encodings() {
     for (old, new, expected) in [
         (
             r#"version":"1""#,
-            r#"version":"2""#,
-            r#"proofgate.version is "2""#,
+            r#"version":"3""#,
+            r#"proofgate.version is "3""#,
         ),
         (
             r#""dtype":"F32","shape":[0]"#,
@@ -75,7 +155,11 @@ fn decode_refuses_other_encodings() {
             r#""I32","shape":[2,2]"#,
             "canonical header",
         ),
-        (r#"\"frozen\""#, r#"\"absent\""#, "canonical header"),
+        (
+            r#"\"frozen\""#,
+            r#"\"absent\""#,
+            r#""absent" is not in the model"#,
+        ),
         (r#""[\"bn"#, r#""{\"bn"#, "JSON array"),
     ] {
         assert_error_contains(Model::decode(replace_text(&model, old, new)), expected);
@@ -119,8 +203,9 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(4096))]
 
     #[test]
-    fn every_decodable_file_is_canonical(index: prop::sample::Index, byte: u8) {
-        let mut bytes = create_reference_model().as_bytes().to_vec();
+    fn every_decodable_file_is_canonical(index: prop::sample::Index, byte: u8, is_version_1: bool) {
+        let model = if is_version_1 { create_reference_model() } else { create_annotated_model() };
+        let mut bytes = model.as_bytes().to_vec();
         *index.get_mut(&mut bytes) = byte;
         if let Ok(model) = Model::decode(bytes.clone().into()) {
             prop_assert_eq!(Model::import(&bytes, &[]).unwrap(), model);

@@ -2,6 +2,7 @@
 
 mod encoding;
 mod quantization;
+mod roles;
 mod server_step;
 mod settings;
 mod support;

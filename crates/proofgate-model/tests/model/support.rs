@@ -31,17 +31,34 @@ pub fn create_vector(name: &'static str, values: &[f64]) -> TensorView<'static> 
     create_tensor(name, Dtype::F32, &[values.len()], values)
 }
 
-/// The model of the frozen vectors: 5 trained coordinates and 3 excluded tensors.
+/// The model of the frozen vectors: [`list_reference_tensors`] as version 1 of the format stores
+/// them, with 5 trained coordinates and 3 excluded tensors.
 pub fn create_reference_model() -> Model {
-    let tensors = [
+    Model::decode(include_bytes!("version-1.safetensors")[..].into()).unwrap()
+}
+
+pub fn list_reference_tensors() -> [TensorView<'static>; 6] {
+    [
         create_vector("é\"\n", &[2.0]),
         create_vector("frozen", &[4.0]),
         create_tensor("fc.weight", Dtype::F64, &[2, 2], &[0.5, -1.25, 0.1, 3e-5]),
         create_vector("empty", &[]),
         create_tensor("bn.running_var", Dtype::F16, &[1], &[1.0]),
         create_tensor("bn.num_batches_tracked", Dtype::I64, &[], &[7.0]),
-    ];
-    Model::from_tensors(&tensors, &["fro*".into()]).unwrap()
+    ]
+}
+
+/// Writes a file as the `safetensors` library does.
+pub fn write_safetensors(tensors: &[TensorView], metadata: &[(&str, &str)]) -> Vec<u8> {
+    let views = tensors.iter().map(|tensor| {
+        let view =
+            safetensors::tensor::TensorView::new(tensor.dtype, tensor.shape.clone(), tensor.data);
+        (&tensor.name, view.unwrap())
+    });
+    let metadata = metadata
+        .iter()
+        .map(|&(key, value)| (key.into(), value.into()));
+    safetensors::serialize(views, Some(metadata.collect())).unwrap()
 }
 
 pub fn resolve_toml(text: &str, dimension: usize) -> TrainingPlan {

@@ -35,28 +35,6 @@ fn non_finite_values_fail_and_name_the_tensor() {
 }
 
 #[test]
-fn adaptive_optimizer_leaves_running_statistics_unchanged() {
-    let statistics = [
-        "bn.running_mean",
-        "bn.running_var",
-        "bn/moving_variance:0",
-        "batch_stats.bn.var",
-    ];
-    let mut tensors = statistics
-        .map(|name| create_vector(name, &[0.001]))
-        .to_vec();
-    tensors.push(create_vector("moving_block.weight", &[1.0]));
-    let model = Model::from_tensors(&tensors, &[]).unwrap();
-    let plan = resolve_toml("optimizer = 'fedadam'", 1);
-    let (model, _) = apply_rounds(&model, &plan, &[(&[-32767][..], 1); 5]);
-    assert!(model.to_flat()[0] < 0.95);
-    for tensor in &tensors[..statistics.len()] {
-        assert!(!model.is_trained(&tensor.name));
-        assert!(model.get_tensors().contains(tensor));
-    }
-}
-
-#[test]
 fn integer_counter_is_not_part_of_the_update() {
     let create_tensors = |weight, step_count| {
         [
@@ -67,8 +45,8 @@ fn integer_counter_is_not_part_of_the_update() {
     };
     let model = Model::from_tensors(&create_tensors(1.0, 0.0), &[]).unwrap();
     let trained = create_tensors(1.25, 1e12);
-    assert_eq!(model.compute_update(&trained).unwrap(), [0.25]);
-    assert_eq!(model.compute_update(&trained[2..]).unwrap(), [0.25]);
+    assert_eq!(model.compute_update(&trained).unwrap().weights, [0.25]);
+    assert_eq!(model.compute_update(&trained[2..]).unwrap().weights, [0.25]);
 }
 
 #[test]
@@ -105,7 +83,7 @@ fn updates_below_one_half_precision_step_accumulate() {
         let (model, _) = apply_rounds(&model, &plan, &[(&[1][..], 1); 3]);
         assert_eq!(model.to_flat(), [1.0 + 3.0 / 8192.0]);
         // Loading the model into `dtype` gives 1.0 again. Submitting that must not revert the steps.
-        assert_eq!(model.compute_update(&initial).unwrap(), [0.0]);
+        assert_eq!(model.compute_update(&initial).unwrap().weights, [0.0]);
     }
 }
 
@@ -123,7 +101,10 @@ fn update_is_independent_of_dtype_and_key_order() {
             create_tensor("a", dtype, &[2, 1], &[2.25, 2.0]),
         ];
         for _ in 0..2 {
-            assert_eq!(model.compute_update(&trained).unwrap(), [0.25, -1.0, 0.5]);
+            assert_eq!(
+                model.compute_update(&trained).unwrap().weights,
+                [0.25, -1.0, 0.5]
+            );
             trained.reverse();
         }
     }
@@ -135,13 +116,15 @@ fn difference_of_extreme_weights_saturates() {
     for dtype in FLOAT_DTYPES {
         let update = model
             .compute_update(&[create_tensor("weights", dtype, &[1], &[1.0])])
-            .unwrap();
+            .unwrap()
+            .weights;
         assert!(update[0].is_finite() && update[0] > 0.0);
     }
     assert_eq!(
         model
             .compute_update(&[create_vector("weights", &[f32::MAX.into()])])
-            .unwrap(),
+            .unwrap()
+            .weights,
         [f32::MAX]
     );
 }
@@ -211,10 +194,29 @@ fn invalid_initial_models_are_refused() {
         Model::from_flat(&vec![0.0; MAX_DIMENSION + 1]),
         "8388609 trained coordinates",
     );
-    assert_error_contains(
-        Model::import(b"PK\x03\x04 a zip archive", &[]),
-        "invalid safetensors",
-    );
+}
+
+#[test]
+fn a_file_in_another_format_is_named() {
+    let model = Model::from_flat(&[1.0, 2.0]).unwrap();
+    let truncated = &model.as_bytes()[..model.as_bytes().len() - 1];
+    for (file, expected) in [
+        (&b"PK\x03\x04\0\0\x08\x08archive/data.pkl"[..], ".pt"),
+        (b"\x80\x02\x8a\x0al\xfc\x9cF\xf9 j\xa8P\x19.", "pickle"),
+        (b"\x93NUMPY\x01\0v\0{'descr': '<f4'", ".npy"),
+        (b"\x89HDF\r\n\x1a\n\0\0", "HDF5"),
+        (
+            b"version https://git-lfs.github.com/spec/v1\n",
+            "git lfs pull",
+        ),
+        (b"\xef\xbb\xbf\n{\"weight_map\": {}}", "sharded"),
+        (b"<!DOCTYPE html>", "HTML"),
+        (b"", "empty"),
+        (truncated, "truncated"),
+        (b"\x80\0\0\0\0\0\0\0{\"a\":", "invalid header length"),
+    ] {
+        assert_error_contains(Model::import(file, &[]), expected);
+    }
 }
 
 #[test]
@@ -225,5 +227,5 @@ fn excluded_tensor_can_be_non_finite() {
     ];
     let model = Model::from_tensors(&tensors, &["*.mas?".into()]).unwrap();
     assert_eq!(model.get_tensors(), tensors);
-    assert_eq!(model.compute_update(&tensors).unwrap(), [0.0]);
+    assert_eq!(model.compute_update(&tensors).unwrap().weights, [0.0]);
 }

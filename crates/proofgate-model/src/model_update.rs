@@ -1,0 +1,127 @@
+//! The difference between a bank's trained tensors and the model.
+
+use std::collections::BTreeMap;
+
+use crate::layout::Treatment;
+use crate::tensor::{round_to_dtype, saturate_to_f32};
+use crate::{Model, ModelError, Moments, Normalization, TensorView};
+
+/// What a bank contributes to a round, before clipping and quantization.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ModelUpdate {
+    /// The trained tensors minus the model, in canonical order.
+    pub weights: Vec<f32>,
+    /// The model's and the bank's statistics, in canonical order. Empty means no change.
+    pub statistics: Vec<[Moments; 2]>,
+    /// The bank's values of the metrics that the operator declared, by name.
+    pub metrics: BTreeMap<String, f64>,
+}
+
+impl From<Vec<f32>> for ModelUpdate {
+    fn from(weights: Vec<f32>) -> Self {
+        Self {
+            weights,
+            ..Self::default()
+        }
+    }
+}
+
+/// For each entry of a layout, the submitted tensor.
+type Matches<'a> = Vec<Option<&'a TensorView<'a>>>;
+
+impl Model {
+    /// Compares `trained` with the model. It can have any order, needs only one name of a tied
+    /// tensor, and can omit statistics and excluded tensors. Excluded values are ignored.
+    ///
+    /// An `F16` or `BF16` tensor is compared with the master weights rounded to that dtype, which
+    /// is where its training started. Otherwise every update would include the rounding error, and
+    /// would revert all earlier updates that are smaller than one step of the dtype.
+    pub fn compute_update(&self, trained: &[TensorView]) -> Result<ModelUpdate, ModelError> {
+        let matches = self.match_tensors(trained)?;
+        let mut update = ModelUpdate::from(Vec::with_capacity(self.get_dimension()));
+        for (entry, tensor) in self.layout.entries.iter().zip(&matches) {
+            if entry.treatment != Treatment::Trained {
+                continue;
+            }
+            let tensor = tensor.ok_or_else(|| ModelError::MissingTensor {
+                name: entry.name.clone(),
+            })?;
+            let weights = self.get_data(entry).as_chunks().0;
+            tensor.visit_floats(|index, value| {
+                let baseline = round_to_dtype(f32::from_le_bytes(weights[index]), tensor.dtype);
+                let difference = saturate_to_f32(value - f64::from(baseline));
+                update.weights.push(difference);
+            })?;
+        }
+        for layer in &self.layout.annotations.statistics {
+            let pairs = self.compare_layer(layer, &matches)?;
+            update.statistics.extend(pairs);
+        }
+        Ok(update)
+    }
+
+    fn compare_layer(
+        &self,
+        layer: &Normalization,
+        matches: &Matches,
+    ) -> Result<Vec<[Moments; 2]>, ModelError> {
+        let mut pairs: Vec<_> = self.read_layer(layer).map(|moments| [moments; 2]).collect();
+        let find_tensor = |name| matches[self.layout.get_index(name)];
+        if let Some(tensor) = layer.mean.as_deref().and_then(find_tensor) {
+            tensor.visit_floats(|index, value| {
+                let mean = &mut pairs[index][1].mean;
+                if value as f32 != round_to_dtype(*mean, tensor.dtype) {
+                    *mean = value as f32;
+                }
+            })?;
+        }
+        if let Some(spread) = &layer.spread
+            && let Some(tensor) = find_tensor(spread.get_name())
+        {
+            tensor.visit_spreads(|index, value| {
+                let variance = &mut pairs[index][1].variance;
+                if value as f32 != round_to_dtype(spread.to_value(*variance), tensor.dtype) {
+                    *variance = spread.to_variance(value as f32);
+                }
+            })?;
+        }
+        Ok(pairs)
+    }
+
+    /// Matches by name and checks the shapes. A tied copy stands in for its source.
+    fn match_tensors<'a>(&self, tensors: &'a [TensorView]) -> Result<Matches<'a>, ModelError> {
+        let mut matches: Matches = vec![None; self.layout.entries.len()];
+        let mut unknown_tensors = Vec::new();
+        for tensor in tensors {
+            tensor.count_elements()?;
+            let Ok(index) = self.layout.find_index(&tensor.name) else {
+                unknown_tensors.push(tensor);
+                continue;
+            };
+            let entry = &self.layout.entries[index];
+            if matches[index].replace(tensor).is_some() {
+                return Err(ModelError::DuplicateTensor {
+                    name: entry.name.clone(),
+                });
+            }
+            entry.check_shape(&tensor.shape)?;
+        }
+        // A model can store a tied tensor under one name, while the framework exports it under all.
+        for tensor in unknown_tensors {
+            let mut known_tensors = matches.iter().flatten();
+            if tensor.is_constant() || !known_tensors.any(|known| known.has_values_of(tensor)) {
+                return Err(ModelError::UnknownTensor {
+                    name: tensor.name.to_string(),
+                });
+            }
+        }
+        for (index, entry) in self.layout.entries.iter().enumerate() {
+            if let Treatment::Tied { source_index } = entry.treatment
+                && let Some(copy) = matches[index]
+            {
+                copy.check_tie(matches[source_index].get_or_insert(copy))?;
+            }
+        }
+        Ok(matches)
+    }
+}
