@@ -23,7 +23,7 @@ pub struct Commitment {
     pub model_hash: Digest,
     /// The bank.
     pub bank: BankId,
-    /// The dimension, the coordinate bound and the squared norm bound.
+    /// The dimension, the coordinate bound and the squared norm bound of the weights.
     pub limits: (u64, u16, u64),
     /// The row commitments, the seed encapsulations and the digest of the masked update.
     pub bytes: Bytes,
@@ -34,10 +34,11 @@ impl Statement for Commitment {
 }
 
 pub(crate) fn get_limits(parameters: &Parameters) -> (u64, u16, u64) {
+    let bounds = parameters.get_first_bounds();
     (
-        parameters.get_dimension() as u64,
-        parameters.get_coordinate_bound(),
-        parameters.get_squared_norm_bound(),
+        bounds.dimension as u64,
+        bounds.coordinate_bound,
+        bounds.squared_norm_bound,
     )
 }
 

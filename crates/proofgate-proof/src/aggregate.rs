@@ -7,7 +7,7 @@ use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
 use crate::error::{AuditError, SumError};
 use crate::field::{Scalar, compute_inner_product};
 use crate::generators::{Generators, sum_multiples};
-use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
+use crate::modulus::{BLOCK_LEN, Modulus, find_maximum, pack_block, unpack_block};
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
 use crate::stream::draw_weights;
@@ -22,7 +22,7 @@ pub struct Aggregate {
 }
 
 impl Aggregate {
-    /// The sum of each coordinate.
+    /// The sum of each coordinate of all segments.
     pub fn get_values(&self) -> &[i32] {
         &self.values
     }
@@ -60,19 +60,24 @@ impl Aggregate {
         let mut reader = Reader::new(
             "aggregate",
             bytes,
-            1 + block_count + 32 * parameters.get_row_count() + packed_len,
+            1 + block_count + 32 * parameters.get_end().row + packed_len,
         )?;
         let widths = reader.read_bytes(block_count);
-        let row_blinders = reader.read_scalars(parameters.get_row_count())?;
+        let row_blinders = reader.read_scalars(parameters.get_end().row)?;
+        let moduli = parameters
+            .get_segments()
+            .iter()
+            .map(|segment| segment.modulus);
+        let modulus = moduli.max().expect("a round has a segment");
         let mut values = vec![0; parameters.get_dimension()];
         for (block, (values, &width)) in values.chunks_mut(BLOCK_LEN).zip(widths).enumerate() {
-            if u32::from(width) > parameters.modulus.get_bit_len() {
+            if u32::from(width) > modulus.get_bit_len() {
                 return Err(SumError::NonCanonicalBlock { block });
             }
             let codes = bytemuck::cast_slice_mut(values);
             unpack_block(reader.read_bytes(compute_block_len(width)), width, codes)?;
             let maximum = find_maximum(codes);
-            if compute_width(maximum) != width || maximum >= parameters.modulus.value {
+            if compute_width(maximum) != width || maximum >= modulus.value {
                 return Err(SumError::NonCanonicalBlock { block });
             }
             for code in codes {
@@ -110,21 +115,28 @@ pub fn unmask(
         });
     }
     if masked_sum.parameters != *parameters
+        || masked_sum.get_blocks() != parameters.list_blocks()
         || mask_sums.iter().any(|sum| sum.parameters != *parameters)
     {
         return Err(SumError::ParameterMismatch);
     }
-    let modulus = parameters.modulus;
     let mut residues = masked_sum.residues.clone();
-    let mut row_blinders = vec![Scalar::default(); parameters.get_row_count()];
+    let mut row_blinders = vec![Scalar::default(); parameters.get_end().row];
     for mask_sum in mask_sums {
-        modulus.subtract_vector(&mut residues, &mask_sum.residues);
+        parameters.combine_blocks(
+            parameters.list_blocks(),
+            Modulus::subtract_vector,
+            &mut residues,
+            &mask_sum.residues,
+        );
         add_elements(&mut row_blinders, &mask_sum.row_blinders);
     }
-    let values = residues
-        .into_iter()
-        .map(|residue| modulus.decode_signed(residue))
-        .collect();
+    for segment in parameters.get_segments() {
+        for residue in &mut residues[segment.get_coordinates()] {
+            *residue = segment.modulus.decode_signed(*residue).cast_unsigned();
+        }
+    }
+    let values = residues.into_iter().map(u32::cast_signed).collect();
     Ok(Aggregate {
         parameters: *parameters,
         values,
@@ -141,14 +153,18 @@ pub fn audit(
     if commitments.parameters != *parameters || aggregate.parameters != *parameters {
         return Err(AuditError::ParameterMismatch);
     }
-    let generators = Generators::get(parameters);
-    let weights = draw_weights(parameters.get_row_count());
-    let columns = combine_rows(
-        &weights,
-        &aggregate.values,
-        parameters.column_count,
-        Executor::SEQUENTIAL,
-    );
+    let generators = Generators::get(parameters.get_widest_segment());
+    let weights = draw_weights(parameters.get_end().row);
+    let mut columns = vec![Scalar::default(); generators.columns.len()];
+    for segment in parameters.get_segments() {
+        let combined = combine_rows(
+            &weights[segment.get_rows()],
+            &aggregate.values[segment.get_coordinates()],
+            segment.column_count,
+            Executor::SEQUENTIAL,
+        );
+        add_elements(&mut columns, &combined);
+    }
     let blinder = compute_inner_product(&weights, &aggregate.row_blinders);
     let opened = sum_multiples(
         columns

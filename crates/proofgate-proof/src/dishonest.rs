@@ -2,13 +2,14 @@
 //!
 //! They panic if the update does not have the round's dimension or a subset key is unusable.
 
+use std::iter::{repeat, repeat_n};
+
 use crate::field::Scalar;
 use crate::generators::{Generators, decompress_point};
-
 use crate::parameters::RoundContext;
-use crate::prover::ProvenUpdate;
-use crate::prover::stages::{Prover, STAGES, Stage};
+use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
+use crate::prover::{ProvenUpdate, prove_segments};
 use crate::stream::StreamKey;
 
 /// Proves `update` without checking its bounds. The result is valid if both bounds hold.
@@ -17,18 +18,26 @@ use crate::stream::StreamKey;
 /// within the coordinate bound. An update over either bound fails with
 /// [`BoundsEquation`](crate::VerifyError::BoundsEquation).
 pub fn prove_unchecked(context: &RoundContext, bank: u32, update: &[i32]) -> ProvenUpdate {
-    let bound = i32::from(context.parameters.get_coordinate_bound());
-    let clamped: Vec<_> = update
-        .iter()
-        .map(|value| (*value).clamp(-bound, bound) as i16)
+    let segments = context.parameters.get_segments();
+    let bounds = segments.iter().flat_map(|segment| {
+        repeat_n(
+            i32::from(segment.get_coordinate_bound()),
+            segment.get_dimension(),
+        )
+    });
+    let clamped: Vec<_> = (update.iter().zip(bounds.chain(repeat(0))))
+        .map(|(&value, bound)| value.clamp(-bound, bound) as i16)
         .collect();
-    let excesses: Vec<_> = (update.iter().zip(&clamped).enumerate())
-        .map(|(index, (&value, &clamped))| (index, value - i32::from(clamped)))
-        .filter(|&(_, excess)| excess != 0)
-        .collect();
+    let list_excesses = |prover: &Prover| -> Vec<_> {
+        let values = &update[prover.witness.parameters.get_coordinates()];
+        (values.iter().zip(prover.witness.update).enumerate())
+            .map(|(index, (&value, &clamped))| (index, value - i32::from(clamped)))
+            .filter(|&(_, excess)| excess != 0)
+            .collect()
+    };
     prove_packed(context, bank, &clamped, |stage, prover| match stage {
-        Stage::MaskUpdate => add_to_masked_update(prover, &excesses),
-        Stage::ProveLink => add_to_update_projections(prover, &excesses),
+        Stage::MaskUpdate => add_to_masked_update(prover, &list_excesses(prover)),
+        Stage::ProveLink => add_to_update_projections(prover, &list_excesses(prover)),
         _ => {}
     })
 }
@@ -64,44 +73,38 @@ fn prove_packed(
         context.parameters.get_dimension(),
         "the update must have the round's dimension"
     );
-    prove_altered(
-        context,
-        bank,
-        &Witness::new(&context.parameters, update),
-        StreamKey::generate(),
-        alter,
-    )
+    let witnesses = Witness::create_all(&context.parameters, update);
+    prove_altered(context, bank, &witnesses, StreamKey::generate(), alter)
 }
 
-/// Runs the prover, and calls `alter` after each stage.
+/// Runs the prover of each segment, and calls `alter` after each stage.
 pub(crate) fn prove_altered(
     context: &RoundContext,
     bank: u32,
-    witness: &Witness,
+    witnesses: &[Witness],
     randomness: StreamKey,
     mut alter: impl FnMut(Stage, &mut Prover),
 ) -> ProvenUpdate {
-    let mut prover = Prover::new(context, bank, witness, randomness.open_stream())
-        .expect("the subset keys must be usable");
-    for stage in STAGES {
+    let run_stage = |prover: &mut Prover, stage| {
         prover.run_stage(stage);
-        alter(stage, &mut prover);
-    }
-    prover.finish()
+        alter(stage, prover);
+    };
+    prove_segments(context, bank, witnesses, randomness, run_stage)
+        .expect("the subset keys must be usable")
 }
 
 /// Adds 1 to the blinder of the first row commitment.
 pub(crate) fn increment_row_blinder(prover: &mut Prover) {
     let row = decompress_point(&prover.commitment.rows[0]).expect("the prover made the point");
-    prover.commitment.rows[0] = (row + Generators::get(&prover.context.parameters).blinding)
+    prover.commitment.rows[0] = (row + Generators::get(prover.witness.parameters).blinding)
         .compress()
         .0;
 }
 
 /// Adds each `(index, error)` to the masked update.
 pub(crate) fn add_to_masked_update(prover: &mut Prover, errors: &[(usize, i32)]) {
-    let modulus = prover.context.parameters.modulus;
-    let mut residues = vec![0; prover.context.parameters.get_dimension()];
+    let modulus = prover.witness.parameters.modulus;
+    let mut residues = vec![0; prover.witness.parameters.get_dimension()];
     modulus
         .unpack(&prover.masked_update, 0, &mut residues)
         .expect("the prover made the masked update");
@@ -121,7 +124,7 @@ pub(crate) fn add_to_update_projections(prover: &mut Prover, errors: &[(usize, i
 
 /// Attributes each `(index, error)` to the mask of `subset`.
 pub(crate) fn add_to_mask_projections(prover: &mut Prover, subset: usize, errors: &[(usize, i32)]) {
-    let modulus = prover.context.parameters.modulus;
+    let modulus = prover.witness.parameters.modulus;
     let residues: Vec<_> = project_errors(prover, errors)
         .iter()
         .map(|error| error.rem_euclid(modulus.value.into()) as u32)
@@ -131,7 +134,7 @@ pub(crate) fn add_to_mask_projections(prover: &mut Prover, subset: usize, errors
 
 /// Returns the integer `<r_m, errors>` for every link test.
 pub(crate) fn project_errors(prover: &Prover, errors: &[(usize, i32)]) -> Vec<i128> {
-    let column_count = prover.context.parameters.column_count;
+    let column_count = prover.witness.parameters.column_count;
     let project = |test: &crate::link::LinkTest| {
         let compute_term = |&(index, error): &(usize, i32)| {
             i128::from(test.rows[index / column_count])

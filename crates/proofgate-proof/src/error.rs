@@ -1,5 +1,7 @@
 //! The error types of the crate.
 
+use std::ops::RangeInclusive;
+
 use thiserror::Error;
 
 /// Round parameters outside the supported limits.
@@ -25,6 +27,25 @@ pub enum ParameterError {
         /// The largest valid product.
         maximum: u64,
     },
+}
+
+impl ParameterError {
+    pub(crate) fn check_range(
+        name: &'static str,
+        value: u64,
+        range: RangeInclusive<u64>,
+    ) -> Result<(), Self> {
+        if !range.contains(&value) {
+            let (minimum, maximum) = range.into_inner();
+            return Err(Self::OutOfRange {
+                name,
+                value,
+                minimum,
+                maximum,
+            });
+        }
+        Ok(())
+    }
 }
 
 /// A failure to wrap or unwrap a secret key.
@@ -57,13 +78,13 @@ pub enum ProveError {
     CoordinateBound {
         /// The index of the first such coordinate.
         index: usize,
-        /// The round's coordinate bound.
+        /// The coordinate bound of its segment.
         bound: u16,
     },
     /// The squared norm exceeds its bound.
-    #[error("the squared norm of the update exceeds squared_norm_bound {bound}")]
+    #[error("the squared norm of a segment of the update exceeds squared_norm_bound {bound}")]
     NormBound {
-        /// The round's squared norm bound.
+        /// The squared norm bound of the segment.
         bound: u64,
     },
     /// The context does not have one key per subset.
@@ -165,7 +186,7 @@ pub enum SumError {
         /// The index of the block.
         block: usize,
     },
-    /// A sum was created with other parameters.
+    /// A sum was created with other parameters, or covers only some blocks.
     #[error("the sum was created with other parameters")]
     ParameterMismatch,
     /// The number of mask sums is not the number of subsets.

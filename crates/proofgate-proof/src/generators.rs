@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::error::VerifyError;
 use crate::field::{Scalar, encode_scalar};
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
@@ -27,7 +27,7 @@ pub struct Generators {
 }
 
 impl Generators {
-    pub fn get(parameters: &Parameters) -> &'static Self {
+    pub fn get(parameters: &SegmentParameters) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
         CACHE.get_or_build(parameters.column_count, || Self {
             columns: derive_points(COLUMN_LABEL, parameters.column_count),

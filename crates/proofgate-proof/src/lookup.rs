@@ -8,12 +8,12 @@ use ark_ff::{AdditiveGroup, Field};
 use crate::field::{Scalar, compute_inner_product};
 use crate::messages::{Children, Round};
 use crate::multilinear::{build_equality_table, sum_equality_prefix};
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 use crate::transcript::{Challenges, Query};
 
 impl Query {
     /// Splits the point of the query to the leaves into its column part and its row part.
-    pub fn split_point(&self, parameters: &Parameters) -> (&[Scalar], &[Scalar]) {
+    pub fn split_point(&self, parameters: &SegmentParameters) -> (&[Scalar], &[Scalar]) {
         self.point.split_at(parameters.get_column_rounds().len())
     }
 
@@ -26,7 +26,7 @@ impl Query {
 
 /// Returns the weights that combine the rows of the leaf matrix into the vector `f`.
 pub fn compute_leaf_row_weights(
-    parameters: &Parameters,
+    parameters: &SegmentParameters,
     row_point: &[Scalar],
     lambda: Scalar,
 ) -> Vec<Scalar> {
@@ -53,7 +53,7 @@ pub struct LookupConstraint<'a> {
 
 impl<'a> LookupConstraint<'a> {
     pub fn new(
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         challenges: &'a Challenges,
         layer_rounds: &[Round],
     ) -> Self {
@@ -105,7 +105,7 @@ impl<'a> LookupConstraint<'a> {
 }
 
 /// Returns the value of the query to the leaves if all committed rows were zero.
-fn evaluate_public_leaves(parameters: &Parameters, challenges: &Challenges) -> Scalar {
+fn evaluate_public_leaves(parameters: &SegmentParameters, challenges: &Challenges) -> Scalar {
     let Query { point, lambda } = challenges.get_last_query();
     let digit_len = parameters.get_row_count() * parameters.column_count;
     let mut end = 0;

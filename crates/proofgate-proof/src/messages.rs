@@ -5,6 +5,7 @@ use crate::error::VerifyError;
 use crate::field::{Integer, Scalar, encode_integer};
 use crate::parameters::Parameters;
 use crate::relation::AuxiliaryLayout;
+use crate::segment::SegmentParameters;
 
 /// A compressed ristretto255 point that has not been validated.
 pub type PointBytes = [u8; 32];
@@ -28,7 +29,7 @@ pub fn read_masked_update_digest(
 
 #[derive(Clone, Default)]
 pub struct Commitment {
-    /// `C_r`.
+    /// `C_r` of all segments.
     pub rows: Vec<PointBytes>,
     /// `enc_j`.
     pub encapsulations: Vec<[u8; 32]>,
@@ -37,7 +38,7 @@ pub struct Commitment {
 
 impl Commitment {
     pub fn get_encoded_len(parameters: &Parameters) -> usize {
-        1 + 32 * (parameters.get_row_count() + parameters.get_subset_count() + 1)
+        1 + 32 * (parameters.get_end().row + parameters.get_subset_count() + 1)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -53,14 +54,29 @@ impl Commitment {
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
         let mut reader = Reader::new("commitment", bytes, Self::get_encoded_len(parameters))?;
         Ok(Self {
-            rows: reader.read_arrays(parameters.get_row_count()).to_vec(),
+            rows: reader.read_arrays(parameters.get_end().row).to_vec(),
             encapsulations: reader.read_arrays(parameters.get_subset_count()).to_vec(),
             masked_update_digest: reader.read_array(),
         })
     }
 }
 
-/// The messages of the prover, in the order of their encoding.
+/// Checks the length of `proof`, and splits it into the proof of each segment.
+pub fn split_proof<'a>(
+    parameters: &'a Parameters,
+    proof: &'a [u8],
+) -> Result<impl Iterator<Item = (&'a SegmentParameters, &'a [u8])>, VerifyError> {
+    check_length("proof", proof, parameters.get_proof_len())?;
+    let segments = parameters.get_segments().iter();
+    Ok(segments.map(|segment| {
+        (
+            segment,
+            &proof[segment.start.proof_byte..segment.end.proof_byte],
+        )
+    }))
+}
+
+/// The messages of the prover for one segment, in the order of their encoding.
 #[derive(Clone, Default)]
 pub struct Proof {
     pub header: Header,
@@ -133,7 +149,7 @@ impl Header {
 
     /// Checks the length of `proof`, and returns its header and a reader for the remainder.
     pub fn decode<'a>(
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         proof: &'a [u8],
     ) -> Result<(Self, Reader<'a>), VerifyError> {
         let mut reader = Reader::new("proof", proof, Proof::get_encoded_len(parameters))?;
@@ -159,7 +175,7 @@ impl LinkMessage {
         );
     }
 
-    fn read(parameters: &Parameters, reader: &mut Reader) -> Result<Self, VerifyError> {
+    fn read(parameters: &SegmentParameters, reader: &mut Reader) -> Result<Self, VerifyError> {
         let test_count = parameters.modulus.get_link_test_count();
         let update_projections = reader.read_scalars(test_count)?;
         let mask_projections: Vec<Vec<_>> = (0..parameters.get_subset_count())
@@ -213,7 +229,7 @@ impl Response {
 }
 
 impl Proof {
-    pub fn get_encoded_len(parameters: &Parameters) -> usize {
+    pub fn get_encoded_len(parameters: &SegmentParameters) -> usize {
         let test_count = parameters.modulus.get_link_test_count();
         let header_len = 32 * (parameters.get_proof_row_count() + 2);
         let link_len = test_count * (32 + 4 * parameters.get_subset_count());
@@ -253,7 +269,7 @@ impl Proof {
         output
     }
 
-    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
+    pub fn decode(parameters: &SegmentParameters, bytes: &[u8]) -> Result<Self, VerifyError> {
         let (header, mut reader) = Header::decode(parameters, bytes)?;
         Ok(Self {
             header,

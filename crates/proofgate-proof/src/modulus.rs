@@ -21,7 +21,7 @@ const MIN_BIT_LEN: u32 = 16;
 const PRIME_OFFSETS: [u32; 16] = [15, 1, 5, 1, 3, 9, 3, 15, 3, 39, 5, 39, 57, 3, 35, 1];
 
 /// A prime just below a power of two, at most `2^31 - 1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Modulus {
     pub value: u32,
 }

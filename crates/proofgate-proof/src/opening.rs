@@ -5,13 +5,16 @@ use ark_ff::Field;
 use crate::field::{Scalar, compute_inner_product};
 use crate::lookup::compute_leaf_row_weights;
 use crate::multilinear::build_equality_table;
-use crate::parameters::Parameters;
 use crate::seed::MaskSeed;
+use crate::segment::SegmentParameters;
 use crate::transcript::Challenges;
 
 /// Lists the challenges that the weights depend on: `c`, `delta`, the `lambda` of the leaves,
 /// `u_row`, and the row point of the leaves.
-pub fn list_opening_challenges(parameters: &Parameters, challenges: &Challenges) -> Vec<Scalar> {
+pub fn list_opening_challenges(
+    parameters: &SegmentParameters,
+    challenges: &Challenges,
+) -> Vec<Scalar> {
     let query = challenges.get_last_query();
     [
         &[challenges.sigma, challenges.delta, query.lambda],
@@ -21,7 +24,7 @@ pub fn list_opening_challenges(parameters: &Parameters, challenges: &Challenges)
     .concat()
 }
 
-pub fn count_opening_challenges(parameters: &Parameters) -> usize {
+pub fn count_opening_challenges(parameters: &SegmentParameters) -> usize {
     3 + parameters.get_row_rounds().len() + parameters.get_layer_count()
         - parameters.get_column_rounds().len()
 }
@@ -36,7 +39,7 @@ pub struct OpeningWeights {
 
 impl OpeningWeights {
     /// `challenges` is the result of [`list_opening_challenges`].
-    pub fn new(parameters: &Parameters, challenges: &[Scalar]) -> Self {
+    pub fn new(parameters: &SegmentParameters, challenges: &[Scalar]) -> Self {
         let (&[sigma, delta, lambda], points) = challenges
             .split_first_chunk()
             .expect("the list starts with three challenges");
@@ -62,7 +65,7 @@ impl OpeningWeights {
     /// Returns `nu_j`.
     pub fn compute_blinder(
         &self,
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         seed: &MaskSeed,
         nonce: &[u8; 32],
     ) -> Scalar {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 
 /// Below this dimension a proof takes a few milliseconds and never starts a thread pool.
 const MIN_PARALLEL_DIMENSION: usize = 1 << 16;
@@ -18,7 +18,7 @@ pub struct Executor {
 impl Executor {
     pub const SEQUENTIAL: Self = Self { thread_count: 1 };
 
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(parameters: &SegmentParameters) -> Self {
         let is_large = parameters.get_dimension() >= MIN_PARALLEL_DIMENSION;
         Self {
             thread_count: if is_large {

@@ -1,31 +1,24 @@
-//! The public parameters of a round and the matrix layout that they imply.
+//! The public parameters of a round.
 
-use std::ops::Range;
-
-use crate::digits::Digits;
 use crate::error::ParameterError;
-use crate::messages;
-use crate::modulus::{BLOCK_LEN, Modulus};
+use crate::messages::Commitment;
+use crate::segment::{Offsets, SegmentBounds, SegmentParameters};
 
-const MAX_DIMENSION: u64 = 1 << 23;
+const MAX_SEGMENT_COUNT: usize = 3;
 const MAX_SUBSET_COUNT: u64 = 128;
 
 /// The sizes and bounds of a round. Every byte length follows from them.
+///
+/// An update is the concatenation of 1 to 3 segments, each with its own bounds and masking modulus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parameters {
-    dimension: usize,
-    coordinate_bound: u16,
-    squared_norm_bound: u64,
-    subset_count: usize,
-    /// A power of two.
-    pub(crate) column_count: usize,
-    pub(crate) digits: Digits,
-    pub(crate) modulus: Modulus,
+    /// The entries from `segment_count` on repeat the first.
+    segments: [SegmentParameters; MAX_SEGMENT_COUNT],
+    segment_count: usize,
 }
 
 impl Parameters {
-    /// Checks every limit, and selects the smallest masking modulus in which `max_participants`
-    /// updates sum without overflow. A sum of more updates can overflow, and then fails the audit.
+    /// Returns the parameters of a round with one segment; see [`Self::from_segments`].
     pub fn new(
         dimension: usize,
         coordinate_bound: u16,
@@ -33,135 +26,92 @@ impl Parameters {
         max_participants: u32,
         subset_count: usize,
     ) -> Result<Self, ParameterError> {
-        for (name, value, minimum, maximum) in [
-            ("dimension", dimension as u64, 1, MAX_DIMENSION),
-            (
-                "coordinate_bound",
-                coordinate_bound.into(),
-                1,
-                i16::MAX as u64,
-            ),
-            ("squared_norm_bound", squared_norm_bound, 0, i64::MAX as u64),
-            (
-                "max_participants",
-                max_participants.into(),
-                1,
-                u32::MAX.into(),
-            ),
-            ("subset_count", subset_count as u64, 1, MAX_SUBSET_COUNT),
-        ] {
-            if !(minimum..=maximum).contains(&value) {
-                return Err(ParameterError::OutOfRange {
-                    name,
-                    value,
-                    minimum,
-                    maximum,
-                });
-            }
-        }
-        let digits = Digits::new(dimension, coordinate_bound);
-        // Wider rows mean fewer points to verify and a longer opening to prove and send. The width is
-        // about a quarter of the leaf count to the power 3/4; see `journal/lookup-argument.md`.
-        let leaf_count = digits.count * dimension + digits.get_table_start(digits.count);
-        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2).max(BLOCK_LEN);
-        Ok(Self {
+        let bounds = SegmentBounds {
             dimension,
             coordinate_bound,
             squared_norm_bound,
-            subset_count,
-            column_count,
-            digits,
-            modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
+        };
+        Self::from_segments(&[bounds], max_participants, subset_count)
+    }
+
+    /// Checks every limit, and selects per segment the smallest masking modulus in which
+    /// `max_participants` updates sum without overflow. A sum of more updates can overflow, and
+    /// then fails the audit.
+    pub fn from_segments(
+        bounds: &[SegmentBounds],
+        max_participants: u32,
+        subset_count: usize,
+    ) -> Result<Self, ParameterError> {
+        for (name, value, maximum) in [
+            (
+                "segment_count",
+                bounds.len() as u64,
+                MAX_SEGMENT_COUNT as u64,
+            ),
+            ("max_participants", max_participants.into(), u32::MAX.into()),
+            ("subset_count", subset_count as u64, MAX_SUBSET_COUNT),
+        ] {
+            ParameterError::check_range(name, value, 1..=maximum)?;
+        }
+        let first = SegmentParameters::new(None, bounds[0], max_participants, subset_count)?;
+        let mut segments = [first; MAX_SEGMENT_COUNT];
+        for index in 1..bounds.len() {
+            let previous = Some(&segments[index - 1]);
+            segments[index] =
+                SegmentParameters::new(previous, bounds[index], max_participants, subset_count)?;
+        }
+        Ok(Self {
+            segments,
+            segment_count: bounds.len(),
         })
     }
 
-    /// The number of coordinates of an update.
+    /// The bounds of the first segment.
+    pub fn get_first_bounds(&self) -> SegmentBounds {
+        self.segments[0].bounds
+    }
+
+    /// The number of coordinates of all segments.
     pub fn get_dimension(&self) -> usize {
-        self.dimension
-    }
-
-    /// The largest absolute value of a coordinate.
-    pub fn get_coordinate_bound(&self) -> u16 {
-        self.coordinate_bound
-    }
-
-    /// The largest sum of the squared coordinates.
-    pub fn get_squared_norm_bound(&self) -> u64 {
-        self.squared_norm_bound
+        self.get_end().coordinate
     }
 
     /// The number of coordinator subsets, each of which contributes one mask.
     pub fn get_subset_count(&self) -> usize {
-        self.subset_count
+        self.segments[0].get_subset_count()
     }
 
     /// The exact byte length of a commitment.
     pub fn get_commitment_len(&self) -> usize {
-        messages::Commitment::get_encoded_len(self)
+        Commitment::get_encoded_len(self)
     }
 
     /// The exact byte length of a proof.
     pub fn get_proof_len(&self) -> usize {
-        messages::Proof::get_encoded_len(self)
+        self.get_end().proof_byte
     }
 
     /// The exact byte length of a masked update.
     pub fn get_masked_update_len(&self) -> usize {
-        self.modulus.get_packed_len(self.dimension)
+        self.get_end().masked_update_byte
     }
 
-    pub(crate) fn get_row_count(&self) -> usize {
-        self.dimension.div_ceil(self.column_count)
+    pub(crate) fn get_segments(&self) -> &[SegmentParameters] {
+        &self.segments[..self.segment_count]
     }
 
-    /// The coordinate indices of `row`. Only the last row can be shorter than `column_count`.
-    pub(crate) fn get_row_range(&self, row: usize) -> Range<usize> {
-        row * self.column_count..self.dimension.min((row + 1) * self.column_count)
+    /// The lengths of the sequences that concatenate all segments.
+    pub(crate) fn get_end(&self) -> Offsets {
+        self.segments[self.segment_count - 1].end
     }
 
-    /// The rows of the leaf matrix that hold digits. The multiplicities follow them.
-    pub(crate) fn get_digit_row_count(&self) -> usize {
-        self.digits.count * self.get_row_count()
+    /// The segment with the most columns. The generators of any other are a prefix of its own.
+    pub(crate) fn get_widest_segment(&self) -> &SegmentParameters {
+        let segments = self.get_segments().iter();
+        segments
+            .max_by_key(|segment| segment.column_count)
+            .expect("a round has a segment")
     }
-
-    pub(crate) fn get_leaf_row_count(&self) -> usize {
-        let table_len = self.digits.get_table_start(self.digits.count);
-        self.get_digit_row_count() + table_len.div_ceil(self.column_count)
-    }
-
-    /// The number of row commitments in a proof: the leaf rows after the first digit, and the pad row.
-    pub(crate) fn get_proof_row_count(&self) -> usize {
-        self.get_leaf_row_count() - self.get_row_count() + 1
-    }
-
-    /// The depth of the fraction tree.
-    pub(crate) fn get_layer_count(&self) -> usize {
-        count_index_bits(self.get_leaf_row_count() * self.column_count)
-    }
-
-    /// The sumcheck rounds of all layers. Layer `l` has `l` of them.
-    pub(crate) fn get_layer_round_count(&self) -> usize {
-        (0..self.get_layer_count()).sum()
-    }
-
-    /// The sumcheck rounds that bind the row index.
-    pub(crate) fn get_row_rounds(&self) -> Range<usize> {
-        0..count_index_bits(self.get_row_count())
-    }
-
-    /// The sumcheck rounds that bind the column index.
-    pub(crate) fn get_column_rounds(&self) -> Range<usize> {
-        let start = self.get_row_rounds().end;
-        start..start + count_index_bits(self.column_count)
-    }
-
-    pub(crate) fn get_sumcheck_round_count(&self) -> usize {
-        self.get_column_rounds().end
-    }
-}
-
-fn count_index_bits(len: usize) -> usize {
-    len.next_power_of_two().ilog2() as usize
 }
 
 /// The public statement that all proofs of one round share.
@@ -180,21 +130,32 @@ pub struct RoundContext {
 }
 
 impl RoundContext {
-    /// Hashes every field. Only the last field has a variable length.
-    pub(crate) fn compute_digest(&self) -> [u8; 32] {
-        let parameters = &self.parameters;
-        let mut hasher = blake3::Hasher::new_derive_key("proofgate v1 round context");
+    /// Hashes every field, and the index of `segment`. Only the last field has a variable length.
+    ///
+    /// A round with one segment has its own domain, and neither a count nor an index.
+    pub(crate) fn compute_digest(&self, segment: &SegmentParameters) -> [u8; 32] {
+        let segments = self.parameters.get_segments();
+        let mut integers = vec![self.round];
+        let domain = if segments.len() == 1 {
+            "proofgate v1 round context"
+        } else {
+            integers.extend([segments.len() as u64, segment.index as u64]);
+            "proofgate v2 round context"
+        };
+        for segment in segments {
+            integers.extend([
+                segment.get_dimension() as u64,
+                segment.get_coordinate_bound().into(),
+                segment.get_squared_norm_bound(),
+                segment.column_count as u64,
+                segment.digits.count as u64,
+                segment.modulus.value.into(),
+            ]);
+        }
+        integers.push(self.parameters.get_subset_count() as u64);
+        let mut hasher = blake3::Hasher::new_derive_key(domain);
         hasher.update(&self.cluster_id).update(&self.model_hash);
-        for integer in [
-            self.round,
-            parameters.dimension as u64,
-            parameters.coordinate_bound.into(),
-            parameters.squared_norm_bound,
-            parameters.column_count as u64,
-            parameters.digits.count as u64,
-            parameters.modulus.value.into(),
-            parameters.subset_count as u64,
-        ] {
+        for integer in integers {
             hasher.update(&integer.to_le_bytes());
         }
         hasher

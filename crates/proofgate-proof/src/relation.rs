@@ -10,7 +10,7 @@ use crate::link::LinkTests;
 use crate::lookup::LookupConstraint;
 use crate::messages::Proof;
 use crate::multilinear::{Evaluator, evaluate_equality};
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 use crate::transcript::Challenges;
 
 /// The indices of the parts of the auxiliary vector `a`.
@@ -31,7 +31,7 @@ pub struct AuxiliaryLayout {
 }
 
 impl AuxiliaryLayout {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(parameters: &SegmentParameters) -> Self {
         let mut len = 0;
         let mut allocate = |count: usize| {
             len += count;
@@ -61,7 +61,7 @@ pub fn combine_evaluations(values: &[Scalar], delta: Scalar) -> Scalar {
 /// The polynomial `F`, which is zero at `a` if the sumcheck verifier accepts the unpadded messages
 /// and the slack bits are bits.
 pub struct Relation<'a> {
-    parameters: &'a Parameters,
+    parameters: &'a SegmentParameters,
     proof: &'a Proof,
     challenges: &'a Challenges,
     lookup: LookupConstraint<'a>,
@@ -71,7 +71,7 @@ pub struct Relation<'a> {
 
 impl<'a> Relation<'a> {
     pub fn new(
-        parameters: &'a Parameters,
+        parameters: &'a SegmentParameters,
         proof: &'a Proof,
         challenges: &'a Challenges,
         link_tests: &LinkTests,

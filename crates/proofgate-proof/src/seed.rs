@@ -6,7 +6,8 @@ use crate::encapsulation::{decapsulate_secret, encapsulate_secret};
 use crate::field::SecretScalars;
 use crate::keys::SecretKey;
 use crate::modulus::Modulus;
-use crate::parameters::{Parameters, RoundContext};
+use crate::parameters::RoundContext;
+use crate::segment::SegmentParameters;
 use crate::stream::{ResidueStream, Stream, StreamKey};
 
 /// Separates the keys derived from one seed.
@@ -17,6 +18,7 @@ pub enum Purpose {
     ProofBlinders,
     LinkPads,
     ClaimTag,
+    Segment,
 }
 
 pub struct MaskSeed(Zeroizing<[u8; 32]>);
@@ -52,8 +54,17 @@ impl MaskSeed {
             Purpose::ProofBlinders => "proof blinders",
             Purpose::LinkPads => "link pads",
             Purpose::ClaimTag => "claim tag",
+            Purpose::Segment => "segment",
         };
         StreamKey::derive(&self.0, label, suffix)
+    }
+
+    /// Derives the seed of `segment` from the encapsulated one, which is that of the first segment.
+    pub fn derive_segment_seed(&self, segment: &SegmentParameters) -> Self {
+        match segment.index {
+            0 => Self(self.0.clone()),
+            index => Self(self.derive_key(Purpose::Segment, &[index as u8]).0),
+        }
     }
 
     /// The residues `mask_j`.
@@ -63,7 +74,7 @@ impl MaskSeed {
     }
 
     /// The blinder shares `mu_j[C_r]`.
-    pub fn derive_row_blinders(&self, parameters: &Parameters) -> SecretScalars {
+    pub fn derive_row_blinders(&self, parameters: &SegmentParameters) -> SecretScalars {
         self.derive_key(Purpose::RowBlinders, &[])
             .open_stream()
             .read_scalars(parameters.get_row_count())
@@ -72,7 +83,7 @@ impl MaskSeed {
     /// The blinder shares `mu_j[A_r]`, followed by `mu_j[S]`.
     pub fn derive_proof_blinders(
         &self,
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         nonce: &[u8; 32],
     ) -> SecretScalars {
         let mut stream = self.derive_key(Purpose::ProofBlinders, nonce).open_stream();
@@ -82,7 +93,7 @@ impl MaskSeed {
     /// The pads `kappa_j[m]`.
     pub fn derive_link_pads(
         &self,
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         nonce: &[u8; 32],
     ) -> Zeroizing<Vec<u32>> {
         let key = self.derive_key(Purpose::LinkPads, nonce);

@@ -1,9 +1,12 @@
 //! Running sums of masked updates, masks and commitments.
 
+use std::ops::Range;
+
 use crrl::ristretto255::Point;
 use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
+use crate::blocks::{VectorOperation, assert_within};
 use crate::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
 use crate::error::{SumError, VerifyError};
 use crate::field::{Scalar, SecretScalars};
@@ -14,23 +17,34 @@ use crate::modulus::{CHUNK_LEN, Modulus};
 use crate::parameters::{Parameters, RoundContext};
 use crate::seed::MaskSeed;
 
-/// `Modulus::add_vector` or `Modulus::subtract_vector`.
-type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
-
-/// The sum of masked updates modulo the masking modulus.
+/// The sum of masked updates modulo the masking moduli, in all of their blocks or in a range.
 #[derive(Clone)]
 pub struct MaskedSum {
     pub(crate) parameters: Parameters,
+    blocks: Range<usize>,
     pub(crate) residues: Vec<u32>,
 }
 
 impl MaskedSum {
-    /// Returns the empty sum.
+    /// Returns the empty sum of whole masked updates.
     pub fn new(parameters: &Parameters) -> Self {
+        Self::new_range(parameters, parameters.list_blocks())
+    }
+
+    /// Returns the empty sum of `blocks`. Its terms are the bytes of a masked update that
+    /// [`Parameters::get_packed_range`] selects. Panics if `blocks` exceeds the block count.
+    pub fn new_range(parameters: &Parameters, blocks: Range<usize>) -> Self {
+        assert_within(&blocks, &parameters.list_blocks());
         Self {
             parameters: *parameters,
-            residues: vec![0; parameters.get_dimension()],
+            residues: vec![0; parameters.count_residues(blocks.clone())],
+            blocks,
         }
+    }
+
+    /// The blocks that this sum covers.
+    pub fn get_blocks(&self) -> Range<usize> {
+        self.blocks.clone()
     }
 
     /// Adds a masked update. On error the sum is unchanged.
@@ -43,33 +57,61 @@ impl MaskedSum {
         self.apply(masked_update, Modulus::subtract_vector, Modulus::add_vector)
     }
 
-    /// Adds another sum. Panics if it was created with other parameters.
+    /// Adds another sum. Panics if it has other parameters, or a block that this sum lacks.
     pub fn merge(&mut self, other: &Self) {
         assert_eq!(
             self.parameters, other.parameters,
             "merged sums must have equal parameters"
         );
-        self.parameters
-            .modulus
-            .add_vector(&mut self.residues, &other.residues);
+        let indices = self.locate_blocks(other.get_blocks());
+        self.parameters.combine_blocks(
+            other.get_blocks(),
+            Modulus::add_vector,
+            &mut self.residues[indices],
+            &other.residues,
+        );
     }
 
-    /// Returns the versioned, canonical encoding.
+    /// Returns a copy of `blocks`. Panics if this sum lacks one of them.
+    pub fn extract_range(&self, blocks: Range<usize>) -> Self {
+        Self {
+            parameters: self.parameters,
+            residues: self.residues[self.locate_blocks(blocks.clone())].to_vec(),
+            blocks,
+        }
+    }
+
+    /// Returns the versioned, canonical encoding. It does not name the blocks.
     pub fn encode(&self) -> Vec<u8> {
-        [
-            vec![FORMAT_VERSION],
-            self.parameters.modulus.pack(&self.residues),
-        ]
-        .concat()
+        let mut output = vec![FORMAT_VERSION];
+        self.parameters
+            .pack_blocks(self.get_blocks(), &self.residues, &mut output);
+        output
     }
 
-    /// The inverse of [`Self::encode`].
+    /// The inverse of [`Self::encode`], for a sum of whole masked updates.
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
-        let packed_len = parameters.get_masked_update_len();
+        Self::decode_range(parameters, parameters.list_blocks(), bytes)
+    }
+
+    /// The inverse of [`Self::encode`]. Panics if `blocks` exceeds the block count.
+    pub fn decode_range(
+        parameters: &Parameters,
+        blocks: Range<usize>,
+        bytes: &[u8],
+    ) -> Result<Self, SumError> {
+        let packed_len = parameters.get_packed_range(blocks.clone()).len();
         let packed = Reader::new("masked sum", bytes, 1 + packed_len)?.read_bytes(packed_len);
-        let mut sum = Self::new(parameters);
-        parameters.modulus.unpack(packed, 0, &mut sum.residues)?;
+        let mut sum = Self::new_range(parameters, blocks.clone());
+        parameters.unpack_blocks(blocks, packed, &mut sum.residues)?;
         Ok(sum)
+    }
+
+    /// Returns the indices of `blocks` in `residues`.
+    fn locate_blocks(&self, blocks: Range<usize>) -> Range<usize> {
+        assert_within(&blocks, &self.blocks);
+        let count_residues = |end| self.parameters.count_residues(self.blocks.start..end);
+        count_residues(blocks.start)..count_residues(blocks.end)
     }
 
     /// Applies `operation` in one pass. If a chunk is malformed, reverts the chunks before it.
@@ -79,17 +121,19 @@ impl MaskedSum {
         operation: VectorOperation,
         inverse: VectorOperation,
     ) -> Result<(), SumError> {
-        check_length(
-            "masked update",
-            packed,
-            self.parameters.get_masked_update_len(),
-        )?;
-        let modulus = self.parameters.modulus;
+        let packed_len = self.parameters.get_packed_range(self.get_blocks()).len();
+        check_length("masked update", packed, packed_len)?;
         let mut apply_until_error = |operation: VectorOperation| {
             let mut buffer = [0; CHUNK_LEN];
-            for (index, sums) in self.residues.chunks_mut(CHUNK_LEN).enumerate() {
-                modulus.unpack(packed, index * CHUNK_LEN, &mut buffer[..sums.len()])?;
-                operation(modulus, sums, &buffer);
+            for part in self.parameters.list_parts(self.blocks.clone()) {
+                let (modulus, packed) = (part.modulus, &packed[part.bytes]);
+                for (index, sums) in self.residues[part.residues]
+                    .chunks_mut(CHUNK_LEN)
+                    .enumerate()
+                {
+                    modulus.unpack(packed, index * CHUNK_LEN, &mut buffer[..sums.len()])?;
+                    operation(modulus, sums, &buffer);
+                }
             }
             Ok(())
         };
@@ -111,7 +155,7 @@ impl MaskSum {
         Self {
             parameters: *parameters,
             residues: vec![0; parameters.get_dimension()].into(),
-            row_blinders: vec![Scalar::default(); parameters.get_row_count()].into(),
+            row_blinders: vec![Scalar::default(); parameters.get_end().row].into(),
         }
     }
 
@@ -136,16 +180,20 @@ impl MaskSum {
         let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
         let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key)
             .ok_or(SumError::Decapsulation { subset })?;
-        let mut mask = seed.open_mask_stream(parameters.modulus);
         let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
-        for (index, sums) in self.residues.chunks_mut(CHUNK_LEN).enumerate() {
-            mask.fill(index * CHUNK_LEN, &mut buffer[..sums.len()]);
-            parameters.modulus.add_vector(sums, &*buffer);
+        for segment in parameters.get_segments() {
+            let seed = seed.derive_segment_seed(segment);
+            let mut mask = seed.open_mask_stream(segment.modulus);
+            let chunks = self.residues[segment.get_coordinates()].chunks_mut(CHUNK_LEN);
+            for (index, sums) in chunks.enumerate() {
+                mask.fill(index * CHUNK_LEN, &mut buffer[..sums.len()]);
+                segment.modulus.add_vector(sums, &*buffer);
+            }
+            add_elements(
+                &mut self.row_blinders[segment.get_rows()],
+                &seed.derive_row_blinders(segment),
+            );
         }
-        add_elements(
-            &mut self.row_blinders,
-            &seed.derive_row_blinders(parameters),
-        );
         Ok(())
     }
 
@@ -155,9 +203,12 @@ impl MaskSum {
             self.parameters, other.parameters,
             "merged sums must have equal parameters"
         );
-        self.parameters
-            .modulus
-            .add_vector(&mut self.residues, &other.residues);
+        self.parameters.combine_blocks(
+            self.parameters.list_blocks(),
+            Modulus::add_vector,
+            &mut self.residues,
+            &other.residues,
+        );
         add_elements(&mut self.row_blinders, &other.row_blinders);
     }
 
@@ -165,7 +216,8 @@ impl MaskSum {
     pub fn encode(&self) -> Vec<u8> {
         let mut output = vec![FORMAT_VERSION];
         write_scalars(&mut output, self.row_blinders.iter());
-        output.extend(self.parameters.modulus.pack(&self.residues));
+        self.parameters
+            .pack_blocks(self.parameters.list_blocks(), &self.residues, &mut output);
         output
     }
 
@@ -175,13 +227,15 @@ impl MaskSum {
         let mut reader = Reader::new(
             "mask sum",
             bytes,
-            1 + 32 * parameters.get_row_count() + packed_len,
+            1 + 32 * parameters.get_end().row + packed_len,
         )?;
         let mut sum = Self::new(parameters);
-        sum.row_blinders = reader.read_scalars(parameters.get_row_count())?.into();
-        parameters
-            .modulus
-            .unpack(reader.read_bytes(packed_len), 0, &mut sum.residues)?;
+        sum.row_blinders = reader.read_scalars(parameters.get_end().row)?.into();
+        parameters.unpack_blocks(
+            parameters.list_blocks(),
+            reader.read_bytes(packed_len),
+            &mut sum.residues,
+        )?;
         Ok(sum)
     }
 }
@@ -199,7 +253,7 @@ impl CommitmentSum {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
             parameters: *parameters,
-            rows: vec![Point::NEUTRAL; parameters.get_row_count()],
+            rows: vec![Point::NEUTRAL; parameters.get_end().row],
         }
     }
 

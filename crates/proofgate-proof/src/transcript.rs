@@ -4,7 +4,8 @@ use std::mem;
 
 use crate::field::{Scalar, decode_scalar, encode_scalar};
 use crate::messages::{Announcement, Children, Commitment, Header, LinkMessage, Proof, Round};
-use crate::parameters::{Parameters, RoundContext};
+use crate::parameters::RoundContext;
+use crate::segment::SegmentParameters;
 
 /// The challenges derived so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,7 +48,7 @@ impl Challenges {
 
 /// A hash chain: each message is hashed with the previous state as the key.
 pub struct Transcript {
-    parameters: Parameters,
+    parameters: SegmentParameters,
     state: [u8; 32],
     /// The round challenges of the current layer.
     layer_point: Vec<Scalar>,
@@ -55,13 +56,13 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    pub fn new(context: &RoundContext, bank: u32) -> Self {
+    pub fn new(context: &RoundContext, parameters: &SegmentParameters, bank: u32) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("proofgate v1 transcript");
         hasher
-            .update(&context.compute_digest())
+            .update(&context.compute_digest(parameters))
             .update(&bank.to_le_bytes());
         Self {
-            parameters: context.parameters,
+            parameters: *parameters,
             state: hasher.finalize().into(),
             layer_point: Vec::new(),
             challenges: Challenges {
@@ -74,16 +75,15 @@ impl Transcript {
     /// Derives all challenges of a complete proof.
     pub fn replay(
         context: &RoundContext,
+        parameters: &SegmentParameters,
         bank: u32,
         commitment: &Commitment,
         proof: &Proof,
     ) -> Challenges {
-        let mut transcript = Self::new(context, bank);
+        let mut transcript = Self::new(context, parameters, bank);
         transcript.absorb_header(commitment, &proof.header);
         transcript.absorb_link(&proof.link);
-        let (row_rounds, column_rounds) = proof
-            .rounds
-            .split_at(context.parameters.get_row_rounds().end);
+        let (row_rounds, column_rounds) = proof.rounds.split_at(parameters.get_row_rounds().end);
         for round in row_rounds {
             transcript.absorb_round(round);
         }
@@ -102,7 +102,7 @@ impl Transcript {
         transcript.challenges
     }
 
-    /// Derives `link_seed`, which it returns, and `thetas`.
+    /// Absorbs the commitment to all segments. Derives `link_seed`, which it returns, and `thetas`.
     pub fn absorb_header(&mut self, commitment: &Commitment, header: &Header) -> [u8; 32] {
         let mut message = commitment.encode();
         header.write(&mut message);

@@ -14,7 +14,7 @@ use super::prefetch::prefetch;
 use super::subset_sums::SubsetSums;
 use super::witness::Witness;
 use crate::generators::{COLUMN_LABEL, Cache, derive_generator_bytes};
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 
 /// Up to this width, a row has too few columns to amortize buckets, and its subset sums are stored.
 const MAX_TABULATED_COLUMN_COUNT: usize = 512;
@@ -68,7 +68,7 @@ enum Method {
 }
 
 impl ColumnTables {
-    pub fn get(parameters: &Parameters) -> &'static Self {
+    pub fn get(parameters: &SegmentParameters) -> &'static Self {
         static CACHE: Cache<usize, ColumnTables> = Cache::new();
         CACHE.get_or_build(parameters.column_count, || {
             let halves = derive_half_generators(COLUMN_LABEL, parameters.column_count);
@@ -192,7 +192,7 @@ pub fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
 }
 
 /// Covers the largest possible value of each row with windows of `window_len` bits.
-fn list_windows(parameters: &Parameters, window_len: usize) -> Vec<Window> {
+fn list_windows(parameters: &SegmentParameters, window_len: usize) -> Vec<Window> {
     let row_count = parameters.get_row_count();
     let largest_multiplicity = (row_count * parameters.column_count) as u32;
     let list_row_windows = |row: usize| {
@@ -207,7 +207,7 @@ fn list_windows(parameters: &Parameters, window_len: usize) -> Vec<Window> {
 }
 
 /// Returns the bits per window and the windows per group that take the fewest additions.
-fn select_bucket_layout(parameters: &Parameters) -> (usize, usize) {
+fn select_bucket_layout(parameters: &SegmentParameters) -> (usize, usize) {
     let layouts = (1..=MAX_WINDOW_LEN).flat_map(|window_len| {
         let window_count = list_windows(parameters, window_len).len();
         (1..=MAX_GROUP_LEN).map(move |group_len| {

@@ -11,7 +11,7 @@ use super::witness::Witness;
 use crate::field::{Scalar, encode_scalar};
 use crate::generators::BLINDING_LABEL;
 use crate::messages::PointBytes;
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 
 /// The subset sums of `2^bit * H`, with one table per byte of a blinder.
 static BLINDING_TABLES: LazyLock<SubsetSums> = LazyLock::new(|| {
@@ -20,7 +20,7 @@ static BLINDING_TABLES: LazyLock<SubsetSums> = LazyLock::new(|| {
     SubsetSums::new(&Vec::from_iter(multiples.skip(1).take(256)), 8)
 });
 
-pub fn prepare_tables(parameters: &Parameters) {
+pub fn prepare_tables(parameters: &SegmentParameters) {
     ColumnTables::get(parameters);
     LazyLock::force(&BLINDING_TABLES);
 }

@@ -8,14 +8,12 @@ use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
-use super::ProvenUpdate;
 use super::commit::commit_rows;
 use super::gram::multiply_coordinates;
 use super::lookup::prove_lookup;
 use super::sumcheck::{Sender, prove_columns, prove_rows};
 use super::witness::Witness;
-use crate::claim::MaskClaim;
-use crate::error::ProveError;
+use crate::claim::{MaskClaim, SegmentClaim};
 use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_word_product};
 use crate::generators::{Generators, sum_multiples};
 use crate::link::LinkTests;
@@ -65,12 +63,14 @@ pub const STAGES: [Stage; 11] = [
     Stage::TagClaims,
 ];
 
+/// The prover of one segment.
 pub struct Prover<'a> {
     pub context: &'a RoundContext,
     pub bank: u32,
     pub witness: &'a Witness<'a>,
     pub seeds: Vec<MaskSeed>,
     pub masked_update: Vec<u8>,
+    /// It has only this segment's rows until [`Stage::CommitRows`] has run for all segments.
     pub commitment: Commitment,
     pub proof: Proof,
     pub transcript: Transcript,
@@ -93,33 +93,27 @@ pub struct Prover<'a> {
 }
 
 impl<'a> Prover<'a> {
-    /// Draws the mask seeds and the nonce.
+    /// Derives the seeds of the segment of `witness` from the encapsulated `seeds`, and draws its nonce.
     pub fn new(
         context: &'a RoundContext,
         bank: u32,
         witness: &'a Witness<'a>,
+        encapsulations: &[[u8; 32]],
+        seeds: &[MaskSeed],
         mut randomness: Stream,
-    ) -> Result<Self, ProveError> {
-        let subset_count = context.parameters.get_subset_count();
-        if context.subset_keys.len() != subset_count {
-            return Err(ProveError::SubsetKeyCount {
-                expected: subset_count,
-                actual: context.subset_keys.len(),
-            });
-        }
-        // The full capacity is reserved so that growth leaves no copy of a seed in freed memory.
-        let mut seeds = Vec::with_capacity(subset_count);
-        let mut commitment = Commitment::default();
-        for subset in 0..subset_count {
-            let (encapsulation, seed) =
-                MaskSeed::encapsulate(context, bank, subset, &mut randomness)
-                    .ok_or(ProveError::InvalidSubsetKey { subset })?;
-            commitment.encapsulations.push(encapsulation);
-            seeds.push(seed);
-        }
+    ) -> Self {
+        let parameters = witness.parameters;
+        let seeds = seeds
+            .iter()
+            .map(|seed| seed.derive_segment_seed(parameters))
+            .collect();
+        let commitment = Commitment {
+            encapsulations: encapsulations.to_vec(),
+            ..Commitment::default()
+        };
         let mut proof = Proof::default();
         proof.header.nonce = randomness.read_bytes();
-        Ok(Self {
+        Self {
             context,
             bank,
             witness,
@@ -127,7 +121,7 @@ impl<'a> Prover<'a> {
             masked_update: Vec::new(),
             commitment,
             proof,
-            transcript: Transcript::new(context, bank),
+            transcript: Transcript::new(context, parameters, bank),
             auxiliary: Default::default(),
             auxiliary_mask: Default::default(),
             link_row_sums: Vec::new(),
@@ -136,8 +130,8 @@ impl<'a> Prover<'a> {
             row_blinders: Default::default(),
             proof_blinders: Default::default(),
             randomness,
-            executor: Executor::new(&context.parameters),
-        })
+            executor: Executor::new(parameters),
+        }
     }
 
     pub fn run_stage(&mut self, stage: Stage) {
@@ -156,18 +150,10 @@ impl<'a> Prover<'a> {
         }
     }
 
-    pub fn finish(self) -> ProvenUpdate {
-        ProvenUpdate {
-            commitment: self.commitment.encode(),
-            proof: self.proof.encode(),
-            masked_update: self.masked_update,
-        }
-    }
-
     fn mask_update(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         let modulus = parameters.modulus;
-        self.masked_update = vec![0; parameters.get_masked_update_len()];
+        self.masked_update = vec![0; modulus.get_packed_len(parameters.get_dimension())];
         let packed_rows = self
             .masked_update
             .chunks_mut(modulus.get_packed_len(parameters.column_count));
@@ -188,7 +174,7 @@ impl<'a> Prover<'a> {
     }
 
     fn commit_rows(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         self.row_blinders = vec![Scalar::ZERO; parameters.get_row_count()].into();
         self.proof_blinders = vec![Scalar::ZERO; parameters.get_proof_row_count() + 1].into();
         for seed in &self.seeds {
@@ -203,11 +189,10 @@ impl<'a> Prover<'a> {
         }
         [self.commitment.rows, self.proof.header.rows] =
             commit_rows(self.witness, [&self.row_blinders, &self.proof_blinders]);
-        self.commitment.masked_update_digest = blake3::hash(&self.masked_update).into();
     }
 
     fn sample_auxiliary(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         let modulus = parameters.modulus;
         let layout = AuxiliaryLayout::new(parameters);
         self.auxiliary = self.randomness.read_scalars(layout.len + 1);
@@ -260,7 +245,7 @@ impl<'a> Prover<'a> {
 
     /// Returns `<values, G> + blinder * H`.
     pub fn commit_vector(&self, values: &[Scalar], blinder: &Scalar) -> PointBytes {
-        let generators = Generators::get(&self.context.parameters);
+        let generators = Generators::get(self.witness.parameters);
         let partial_sums = self.executor.map_ranges(values.len(), |range| {
             let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
             let term_count = range.len() + blinding_term.iter().len();
@@ -281,7 +266,7 @@ impl<'a> Prover<'a> {
     }
 
     fn prove_link(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         let link_seed = self
             .transcript
             .absorb_header(&self.commitment, &self.proof.header);
@@ -301,7 +286,7 @@ impl<'a> Prover<'a> {
     }
 
     fn create_sender(&mut self) -> Sender<'_> {
-        let layout = AuxiliaryLayout::new(&self.context.parameters);
+        let layout = AuxiliaryLayout::new(self.witness.parameters);
         Sender {
             transcript: &mut self.transcript,
             proof: &mut self.proof,
@@ -324,7 +309,7 @@ impl<'a> Prover<'a> {
     }
 
     fn prove_columns(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         self.opened_rows[0] = self
             .witness
             .combine_leaf_rows(self.transcript.challenges.get_last_query());
@@ -336,7 +321,7 @@ impl<'a> Prover<'a> {
     }
 
     fn announce(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         let layout = AuxiliaryLayout::new(parameters);
         self.transcript.absorb_evaluations(&self.proof.evaluations);
         self.auxiliary_mask = self.randomness.read_scalars(layout.len + 1);
@@ -375,7 +360,7 @@ impl<'a> Prover<'a> {
     }
 
     fn respond(&mut self) {
-        let parameters = &self.context.parameters;
+        let parameters = self.witness.parameters;
         self.transcript
             .absorb_announcement(&self.proof.announcement);
         let challenges = &self.transcript.challenges;
@@ -414,23 +399,17 @@ impl<'a> Prover<'a> {
 
     fn tag_claims(&mut self) {
         self.proof.tags = vec![[0; 32]; self.seeds.len()];
-        let claims = MaskClaim::extract_all(
-            self.context,
-            self.bank,
-            &self.commitment,
-            &self.proof,
-            &self.transcript.challenges,
-        );
-        self.proof.tags = claims
-            .iter()
-            .zip(&self.seeds)
-            .map(|(claim, seed)| claim.compute_tag(self.context, seed))
+        let parameters = self.witness.parameters;
+        let parts = SegmentClaim::extract_all(parameters, &self.proof, &self.transcript.challenges);
+        let claims = MaskClaim::create_all(self.bank, &self.commitment);
+        self.proof.tags = (claims.iter().zip(&parts).zip(&self.seeds))
+            .map(|((claim, part), seed)| claim.compute_tag(self.context, parameters, part, seed))
             .collect();
     }
 
     pub fn expand_link_tests(&self) -> LinkTests {
         LinkTests::new(
-            &self.context.parameters,
+            self.witness.parameters,
             &self.transcript.challenges.link_seed,
         )
     }

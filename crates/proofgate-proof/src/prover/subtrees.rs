@@ -14,7 +14,7 @@ use super::packed::{LANE_COUNT, LinearMap, Packed, Words, multiply, multiply_cro
 use super::witness::Witness;
 use crate::field::Scalar;
 use crate::messages::Children;
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 
 /// Shorter rows fill the lanes and balance the threads, but leave more nodes to scalar arithmetic.
 const MAX_ROW_LEN: usize = 4096;
@@ -37,7 +37,7 @@ struct Shape {
 }
 
 impl Shape {
-    fn new(parameters: &Parameters) -> Self {
+    fn new(parameters: &SegmentParameters) -> Self {
         let row_len = parameters.column_count.min(MAX_ROW_LEN);
         Self {
             row_len,
@@ -156,7 +156,7 @@ fn add_fractions([numerator, denominator]: &mut Fraction, children: &[Fraction])
 
 /// Writes the leaves `multiplicity / (entry - theta)`. After the last table, the denominator is 1.
 fn write_table_leaves(
-    parameters: &Parameters,
+    parameters: &SegmentParameters,
     starts: [usize; LANE_COUNT],
     multiplicities: [&[u32]; LANE_COUNT],
     thetas: &[Scalar],

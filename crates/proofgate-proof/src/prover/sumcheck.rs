@@ -15,7 +15,7 @@ use crate::lookup::LookupConstraint;
 use crate::messages::{Children, Proof, Round};
 use crate::multilinear::{bind_variable, build_equality_table, get_pair};
 use crate::parallel::Executor;
-use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 use crate::transcript::Transcript;
 use crate::unreduced::WideSum;
 
@@ -121,7 +121,7 @@ pub fn prove_rows(
 
 /// Runs the column rounds on the vectors `f`, `x` and `o`, and returns their values at `u_col`.
 pub fn prove_columns(
-    parameters: &Parameters,
+    parameters: &SegmentParameters,
     sender: &mut Sender,
     link_tests: &LinkTests,
     [leaves, update, pads]: [SecretScalars; 3],

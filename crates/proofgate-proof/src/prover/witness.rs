@@ -8,11 +8,12 @@ use crate::field::{Scalar, SecretScalars};
 use crate::lookup::compute_leaf_row_weights;
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 use crate::transcript::Query;
 
-/// An update within the coordinate bound.
+/// One segment of an update, within its coordinate bound.
 pub struct Witness<'a> {
-    pub parameters: &'a Parameters,
+    pub parameters: &'a SegmentParameters,
     pub update: &'a [i16],
     /// The rows of each digit of `x + B`, and then the multiplicity of each table entry.
     pub leaves: Zeroizing<Box<[u32]>>,
@@ -20,8 +21,16 @@ pub struct Witness<'a> {
 }
 
 impl<'a> Witness<'a> {
-    pub fn new(parameters: &'a Parameters, update: &'a [i16]) -> Self {
-        let Parameters {
+    /// Splits `update` into its segments.
+    pub fn create_all(parameters: &'a Parameters, update: &'a [i16]) -> Vec<Self> {
+        let segments = parameters.get_segments().iter();
+        segments
+            .map(|segment| Self::new(segment, &update[segment.get_coordinates()]))
+            .collect()
+    }
+
+    pub fn new(parameters: &'a SegmentParameters, update: &'a [i16]) -> Self {
+        let SegmentParameters {
             column_count,
             digits,
             ..

@@ -8,9 +8,10 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, OpModeR};
 use rayon::prelude::*;
 
-use super::support::{Outcome, Round, compute_squared_norm, create_stream_key, run_after};
+use super::support::{
+    Outcome, Round, compute_squared_norm, create_stream_key, prove_single, run_after,
+};
 use crate::VerifyError::*;
-use crate::dishonest::prove_altered;
 use crate::encapsulation::{EXPORT_CONTEXT, decapsulate_secret, encapsulate_secret};
 use crate::field::{Scalar, compute_integer_product, convert_integer, encode_scalar};
 use crate::generators::{Generators, decompress_point};
@@ -33,7 +34,7 @@ fn create_round() -> Round {
 fn check_altered(alter: impl FnMut(Stage, &mut Prover)) -> Outcome {
     let round = create_round();
     let witness = Witness::new(&round.context.parameters, &[1; DIMENSION]);
-    let update = prove_altered(&round.context, 0, &witness, create_stream_key(0), alter);
+    let update = prove_single(&round.context, 0, &witness, create_stream_key(0), alter);
     round.check(0, &update)
 }
 
@@ -112,12 +113,12 @@ fn every_row_commitment_changes_theta() {
     let update = prove(&context, 0, &[1; DIMENSION]).unwrap();
     let commitment = Commitment::decode(&context.parameters, &update.commitment).unwrap();
     let proof = Proof::decode(&context.parameters, &update.proof).unwrap();
-    let original = Transcript::replay(&context, 0, &commitment, &proof);
+    let original = Transcript::replay(&context, &context.parameters, 0, &commitment, &proof);
     for row in 0..commitment.rows.len() + proof.header.rows.len() {
         let (mut commitment, mut proof) = (commitment.clone(), proof.clone());
         let mut rows = commitment.rows.iter_mut().chain(&mut proof.header.rows);
         rows.nth(row).unwrap()[0] ^= 1;
-        let altered = Transcript::replay(&context, 0, &commitment, &proof);
+        let altered = Transcript::replay(&context, &context.parameters, 0, &commitment, &proof);
         assert_ne!(altered.thetas[0], original.thetas[0], "row {row}");
     }
 }
@@ -188,7 +189,7 @@ fn largest_openings_in_a_batch_do_not_affect_a_valid_proof() {
             let error = (expected - compute_integer_product(&weights, opening)) / weights[0];
             opening[0] = (convert_integer(opening[0]) + error).into_bigint();
         });
-        prove_altered(&round.context, bank, &witness, create_stream_key(0), alter)
+        prove_single(&round.context, bank, &witness, create_stream_key(0), alter)
     };
     let updates: Vec<_> = (0..16).map(prove_bank).collect();
     for (bank, result) in round.verify_all(&updates).into_iter().enumerate() {

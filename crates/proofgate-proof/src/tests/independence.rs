@@ -5,8 +5,7 @@ use std::hash::Hash;
 
 use ark_ff::{AdditiveGroup, PrimeField};
 
-use super::support::{Round, create_stream_key};
-use crate::dishonest::prove_altered;
+use super::support::{Round, create_stream_key, prove_single};
 use crate::field::Scalar;
 use crate::generators::Generators;
 use crate::link::LinkTests;
@@ -15,6 +14,7 @@ use crate::prover::witness::Witness;
 use crate::relation::AuxiliaryLayout;
 use crate::seed::{MaskSeed, Purpose};
 use crate::stream::draw_weights;
+use crate::transcript::Transcript;
 use crate::*;
 
 const DIMENSION: usize = 1000;
@@ -63,6 +63,32 @@ fn batch_weights_are_fresh_and_wide() {
     assert_distinct(weights);
 }
 
+/// With shorter challenges, a prover could try transcripts until one accepts a false statement.
+#[test]
+fn challenges_use_all_252_bits() {
+    let context = create_round().context;
+    let mut transcript = Transcript::new(&context, &context.parameters, 0);
+    let (mut set_bits, mut clear_bits) = ([0; 4], [0; 4]);
+    for _ in 0..64 {
+        let limbs = transcript.absorb_round(&Default::default()).into_bigint().0;
+        for (index, limb) in limbs.into_iter().enumerate() {
+            set_bits[index] |= limb;
+            clear_bits[index] |= !limb;
+        }
+    }
+    assert_eq!(set_bits, [u64::MAX, u64::MAX, u64::MAX, u64::MAX >> 4]);
+    assert_eq!(clear_bits, [u64::MAX; 4]);
+}
+
+#[test]
+fn context_digest_depends_on_the_modulus() {
+    let compute_digest = |max_participants| {
+        let parameters = Parameters::new(DIMENSION, 32767, 0, max_participants, 3).unwrap();
+        Round::new(parameters).context.compute_digest(&parameters)
+    };
+    assert_distinct([1000, 2000, 4000].map(compute_digest));
+}
+
 #[test]
 fn challenges_pads_and_masks_are_distinct() {
     let context = create_round().context;
@@ -71,7 +97,7 @@ fn challenges_pads_and_masks_are_distinct() {
     let witness = Witness::new(parameters, &[0; DIMENSION]);
     let (mut scalars, mut factors, mut pad_limbs) = (vec![Scalar::ZERO], Vec::new(), Vec::new());
     for seed in 0..2 {
-        prove_altered(
+        prove_single(
             &context,
             0,
             &witness,
@@ -142,6 +168,7 @@ fn seed_outputs_differ_across_seeds_purposes_and_nonces() {
             Purpose::ProofBlinders,
             Purpose::LinkPads,
             Purpose::ClaimTag,
+            Purpose::Segment,
         ];
         assert_distinct(keys.map(|purpose| *seed.derive_key(purpose, &[]).0));
     }
@@ -157,30 +184,33 @@ fn tag_depends_on_the_seed_the_context_and_every_field() {
         .unwrap()
         .remove(0);
     let seed = create_seed(&round, 0);
+    let compute_tag = |claim: &MaskClaim, context: &RoundContext, seed: &MaskSeed| {
+        claim.compute_tag(context, &context.parameters, &claim.segments[0], seed)
+    };
     let alterations: [fn(&mut MaskClaim); 10] = [
         |_| {},
         |claim| claim.bank ^= 1,
         |claim| claim.subset ^= 1,
         |claim| claim.encapsulation[0] ^= 1,
-        |claim| claim.nonce[0] ^= 1,
-        |claim| claim.link_seed[0] ^= 1,
-        |claim| claim.challenges[0][0] ^= 1,
-        |claim| claim.challenges.last_mut().unwrap()[0] ^= 1,
-        |claim| *claim.mask_projections.last_mut().unwrap() ^= 1,
-        |claim| claim.opening_blinder[0] ^= 1,
+        |claim| claim.segments[0].nonce[0] ^= 1,
+        |claim| claim.segments[0].link_seed[0] ^= 1,
+        |claim| claim.segments[0].challenges[0][0] ^= 1,
+        |claim| claim.segments[0].challenges.last_mut().unwrap()[0] ^= 1,
+        |claim| *claim.segments[0].mask_projections.last_mut().unwrap() ^= 1,
+        |claim| claim.segments[0].opening_blinder[0] ^= 1,
     ];
     let tags = alterations.map(|alter| {
         let mut altered = claim.clone();
         alter(&mut altered);
-        altered.compute_tag(&round.context, &seed)
+        compute_tag(&altered, &round.context, &seed)
     });
     let other_context = RoundContext {
         model_hash: [0; 32],
         ..round.context.clone()
     };
     let other_tags = [
-        claim.compute_tag(&other_context, &seed),
-        claim.compute_tag(&round.context, &create_seed(&round, 1)),
+        compute_tag(&claim, &other_context, &seed),
+        compute_tag(&claim, &round.context, &create_seed(&round, 1)),
     ];
     assert_distinct(tags.into_iter().chain(other_tags));
 }

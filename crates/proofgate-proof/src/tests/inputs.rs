@@ -3,7 +3,7 @@
 use ark_ff::{BigInteger, Field, PrimeField};
 use rayon::prelude::*;
 
-use super::support::{Outcome, Round, create_input};
+use super::support::{Outcome, Round, create_input, update_tag};
 use crate::field::{Scalar, decode_integer, encode_integer};
 use crate::messages::{Commitment, Proof};
 use crate::transcript::{Challenges, Transcript};
@@ -104,11 +104,11 @@ fn every_message_changes_the_next_challenge() {
     let parameters = &round.context.parameters;
     let commitment = Commitment::decode(parameters, &update.commitment).unwrap();
     let proof = Proof::decode(parameters, &update.proof).unwrap();
-    let original = Transcript::replay(&round.context, 0, &commitment, &proof);
+    let original = Transcript::replay(&round.context, parameters, 0, &commitment, &proof);
     let replay = |alter: &dyn Fn(&mut Commitment, &mut Proof)| -> Challenges {
         let (mut commitment, mut proof) = (commitment.clone(), proof.clone());
         alter(&mut commitment, &mut proof);
-        Transcript::replay(&round.context, 0, &commitment, &proof)
+        Transcript::replay(&round.context, parameters, 0, &commitment, &proof)
     };
     let one = Scalar::ONE;
     for altered in [
@@ -121,14 +121,14 @@ fn every_message_changes_the_next_challenge() {
     ] {
         assert!(altered.link_seed != original.link_seed && altered.thetas != original.thetas);
     }
-    assert_ne!(
-        replay(&|_, proof| proof.link.update_projections[4] += one).alpha,
-        original.alpha
-    );
-    assert_ne!(
-        replay(&|_, proof| proof.link.mask_projections[2][4] ^= 1).alpha,
-        original.alpha
-    );
+    for test in 0..parameters.modulus.get_link_test_count() {
+        let altered = replay(&|_, proof| proof.link.update_projections[test] += one);
+        assert_ne!(altered.alpha, original.alpha);
+        for subset in 0..3 {
+            let altered = replay(&|_, proof| proof.link.mask_projections[subset][test] ^= 1);
+            assert_ne!(altered.alpha, original.alpha);
+        }
+    }
     for index in 0..2 * proof.rounds.len() {
         let altered = replay(&|_, proof| proof.rounds[index / 2][index % 2] += one);
         assert_ne!(altered.point[index / 2], original.point[index / 2]);
@@ -199,16 +199,14 @@ fn altered_claims_and_projections_are_rejected() {
     let seed =
         seed::MaskSeed::decapsulate(&round.context, 0, 1, &claim.encapsulation, &round.keys[1])
             .unwrap();
-    for challenges in [vec![], vec![[255; 32]; claim.challenges.len()]] {
-        let mut altered = MaskClaim {
-            challenges,
-            ..claim.clone()
-        };
-        altered.tag = altered.compute_tag(&round.context, &seed);
+    for challenges in [vec![], vec![[255; 32]; claim.segments[0].challenges.len()]] {
+        let mut altered = claim.clone();
+        altered.segments[0].challenges = challenges;
+        update_tag(&mut altered, &round.context, &seed);
         assert!(!altered.check(&round.context, &round.keys[1]));
     }
     let mut projection = round.project(0, &update).unwrap();
-    while projection.residues.pop().is_some() {
+    while projection.segments[0].residues.pop().is_some() {
         let result =
             verify_batch(&round.context, &[create_input(0, &update, &projection)]).remove(0);
         assert_eq!(result.err(), Some(VerifyError::LinkEquation));

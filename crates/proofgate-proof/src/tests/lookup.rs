@@ -2,13 +2,13 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use super::support::{Outcome, Round, create_stream_key, run_after};
+use super::support::{Outcome, Round, create_stream_key, prove_single, run_after};
 use crate::VerifyError::*;
-use crate::dishonest::prove_altered;
 use crate::field::Scalar;
-use crate::prover::stages::{Prover, STAGES, Stage};
+use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
 use crate::relation::AuxiliaryLayout;
+use crate::segment::SegmentParameters;
 use crate::*;
 
 const DIMENSION: usize = 700;
@@ -19,12 +19,12 @@ fn create_round(bound: u16) -> Round {
     Round::new(Parameters::new(DIMENSION, bound, 1 << 40, 100, 3).unwrap())
 }
 
-fn get_digit_len(parameters: &Parameters) -> usize {
+fn get_digit_len(parameters: &SegmentParameters) -> usize {
     parameters.get_row_count() * parameters.column_count
 }
 
 /// Returns the index in the leaf matrix of the multiplicity of `entry`.
-fn get_multiplicity_index(parameters: &Parameters, digit: usize, entry: u32) -> usize {
+fn get_multiplicity_index(parameters: &SegmentParameters, digit: usize, entry: u32) -> usize {
     parameters.digits.count * get_digit_len(parameters)
         + parameters.digits.get_table_start(digit)
         + entry as usize
@@ -52,15 +52,12 @@ fn commit_literally(prover: &mut Prover) {
 }
 
 /// Commits to `witness`, and runs the layer sumchecks on the tree of `tree_witness`.
-fn check_with_tree(round: &Round, witness: &Witness, tree_witness: &Witness) -> Outcome {
-    let mut prover = Prover::new(
-        &round.context,
-        0,
-        witness,
-        create_stream_key(0).open_stream(),
-    )
-    .unwrap();
-    for stage in STAGES {
+fn check_with_tree<'a>(
+    round: &'a Round,
+    witness: &'a Witness,
+    tree_witness: &'a Witness,
+) -> Outcome {
+    let run_stage = |prover: &mut Prover<'a>, stage| {
         prover.witness = if stage == Stage::ProveLookup {
             tree_witness
         } else {
@@ -68,10 +65,12 @@ fn check_with_tree(round: &Round, witness: &Witness, tree_witness: &Witness) -> 
         };
         prover.run_stage(stage);
         if stage == Stage::CommitRows {
-            commit_literally(&mut prover);
+            commit_literally(prover);
         }
-    }
-    round.check(0, &prover.finish())
+    };
+    let (witnesses, randomness) = (std::slice::from_ref(witness), create_stream_key(0));
+    let update = prover::prove_segments(&round.context, 0, witnesses, randomness, run_stage);
+    round.check(0, &update.unwrap())
 }
 
 #[test]
@@ -92,8 +91,8 @@ fn bucket_commitments_equal_the_literal_ones() {
         let witness = Witness::new(&parameters, &update);
         let literal = run_after(Stage::CommitRows, commit_literally);
         assert!(
-            prove_altered(&context, 1, &witness, create_stream_key(0), literal)
-                == prove_altered(&context, 1, &witness, create_stream_key(0), |_, _| {}),
+            prove_single(&context, 1, &witness, create_stream_key(0), literal)
+                == prove_single(&context, 1, &witness, create_stream_key(0), |_, _| {}),
             "{parameters:?}"
         );
     }
@@ -178,7 +177,7 @@ fn every_message_of_the_tree_is_constrained() {
         let children_pads = AuxiliaryLayout::new(parameters).children_pads;
         let round_pads = (0..2 * parameters.get_layer_round_count()).map(|index| (true, index));
         for (is_round_pad, index) in round_pads.chain(children_pads.map(|index| (false, index))) {
-            let update = prove_altered(
+            let update = prove_single(
                 &round.context,
                 0,
                 &witness,
@@ -208,6 +207,6 @@ fn pad_row_changed_after_its_commitment_is_rejected() {
     let alter = run_after(Stage::ProveRows, |prover| {
         prover.opened_rows[2][0] = Scalar::ZERO
     });
-    let update = prove_altered(&round.context, 0, &witness, create_stream_key(0), alter);
+    let update = prove_single(&round.context, 0, &witness, create_stream_key(0), alter);
     assert_eq!(round.check(0, &update), Outcome::Rejected(GroupEquation));
 }

@@ -8,6 +8,7 @@ mod inputs;
 mod lookup;
 mod reference;
 mod round_trip;
+mod segments;
 mod soundness;
 mod sums;
 mod support;

@@ -7,14 +7,14 @@ use std::array;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 
-use super::support::{Outcome, Round, create_stream_key};
+use super::support::{Outcome, Round, create_stream_key, prove_single};
 use crate::VerifyError::*;
-use crate::dishonest::prove_altered;
 use crate::field::Scalar;
 use crate::multilinear::{bind_variable, build_equality_table};
-use crate::prover::stages::{Prover, STAGES, Stage};
+use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
 use crate::relation::AuxiliaryLayout;
+use crate::segment::SegmentParameters;
 use crate::*;
 
 const DIMENSION: usize = 700;
@@ -31,7 +31,7 @@ fn create_round(bound: u16) -> Round {
     Round::new(Parameters::new(DIMENSION, bound, 1 << 40, 100, 3).unwrap())
 }
 
-fn get_digit_len(parameters: &Parameters) -> usize {
+fn get_digit_len(parameters: &SegmentParameters) -> usize {
     parameters.get_row_count() * parameters.column_count
 }
 
@@ -43,7 +43,7 @@ struct Assignment {
 }
 
 impl Assignment {
-    fn new(parameters: &Parameters, update: Vec<i16>) -> Self {
+    fn new(parameters: &SegmentParameters, update: Vec<i16>) -> Self {
         let (digits, digit_len) = (parameters.digits, get_digit_len(parameters));
         let mut matrix =
             vec![Scalar::ZERO; parameters.get_leaf_row_count() * parameters.column_count];
@@ -62,7 +62,13 @@ impl Assignment {
     }
 
     /// Adds `excess` to coordinate `index`, and lets `digit` alone absorb it.
-    fn add_excess(&self, parameters: &Parameters, index: usize, digit: usize, excess: i16) -> Self {
+    fn add_excess(
+        &self,
+        parameters: &SegmentParameters,
+        index: usize,
+        digit: usize,
+        excess: i16,
+    ) -> Self {
         let mut altered = self.clone();
         altered.update[index] += excess;
         altered.matrix[digit * get_digit_len(parameters) + index] +=
@@ -265,26 +271,29 @@ fn prove_assignment(
         update: &assignment.update,
         ..Witness::new(parameters, &zero_update)
     };
-    let randomness = create_stream_key(0).open_stream();
-    let mut prover = Prover::new(&round.context, 0, &witness, randomness).unwrap();
-    for stage in STAGES {
-        match stage {
-            Stage::CommitRows => {
-                prover.run_stage(stage);
-                assignment.commit_rows(&mut prover);
-            }
-            Stage::ProveLookup => {
-                let tree = select_tree(&mut prover, &mut opened);
-                prove_tree(&mut prover, &tree);
-            }
-            Stage::ProveColumns => {
-                let leaves = opened.combine_rows(&prover);
-                prove_columns(&mut prover, leaves);
-            }
-            _ => prover.run_stage(stage),
+    let run_stage = |prover: &mut Prover, stage| match stage {
+        Stage::CommitRows => {
+            prover.run_stage(stage);
+            assignment.commit_rows(prover);
         }
-    }
-    prover.finish()
+        Stage::ProveLookup => {
+            let tree = select_tree(prover, &mut opened);
+            prove_tree(prover, &tree);
+        }
+        Stage::ProveColumns => {
+            let leaves = opened.combine_rows(prover);
+            prove_columns(prover, leaves);
+        }
+        _ => prover.run_stage(stage),
+    };
+    prover::prove_segments(
+        &round.context,
+        0,
+        &[witness],
+        create_stream_key(0),
+        run_stage,
+    )
+    .unwrap()
 }
 
 fn prove_with_true_tree(round: &Round, assignment: &Assignment) -> ProvenUpdate {
@@ -294,7 +303,7 @@ fn prove_with_true_tree(round: &Round, assignment: &Assignment) -> ProvenUpdate 
 }
 
 /// Returns a valid assignment, and one in which the first coordinate is `-B - 1`.
-fn create_assignments(parameters: &Parameters) -> [Assignment; 2] {
+fn create_assignments(parameters: &SegmentParameters) -> [Assignment; 2] {
     let bound = parameters.get_coordinate_bound().cast_signed();
     let valid = Assignment::new(parameters, vec![-bound; DIMENSION]);
     let invalid = valid.add_excess(parameters, 0, 0, -1);
@@ -325,7 +334,7 @@ fn literal_prover_and_packed_prover_give_identical_submissions() {
             .map(|index| (bound - index / 2 * 7919 % (2 * bound + 1)) as i16)
             .collect();
         let witness = Witness::new(&parameters, &update);
-        let packed = prove_altered(&round.context, 0, &witness, create_stream_key(0), |_, _| {});
+        let packed = prove_single(&round.context, 0, &witness, create_stream_key(0), |_, _| {});
         let literal = prove_with_true_tree(&round, &Assignment::new(&parameters, update.clone()));
         assert!(literal == packed, "{parameters:?}");
         assert_eq!(round.check(0, &literal), Outcome::Accepted);

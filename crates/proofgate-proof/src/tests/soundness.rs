@@ -2,8 +2,11 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use super::support::{Outcome, Round, create_input, create_stream_key, run_after};
+use super::support::{
+    Outcome, Round, create_input, create_stream_key, prove_single, run_after, update_tag,
+};
 use crate::VerifyError::*;
+use crate::claim::SegmentClaim;
 use crate::dishonest::*;
 use crate::field::{Scalar, encode_scalar};
 use crate::generators::{Generators, decompress_point, sum_multiples};
@@ -50,7 +53,7 @@ fn prove_changed(
         .map(|&value| value as i16)
         .collect();
     let witness = Witness::new(&context.parameters, &update);
-    prove_altered(&context, bank, &witness, create_stream_key(seed), alter)
+    prove_single(&context, bank, &witness, create_stream_key(seed), alter)
 }
 
 fn check_altered(changes: &[(usize, i32)], alter: impl FnMut(Stage, &mut Prover)) -> Outcome {
@@ -109,6 +112,53 @@ fn squared_norm_one_over_the_bound_is_rejected() {
             }),
         );
         assert_eq!(outcome, Outcome::Rejected(BoundsEquation));
+    }
+}
+
+/// The entries sum to a slack of -1, and their errors `s (s - 1)` cancel under equal weights.
+#[test]
+fn slack_entries_whose_errors_cancel_are_rejected() {
+    // With `s_0 = remainder - 2 s_1`, the sum of the errors is a quadratic in `s_1`.
+    let solve_entries = |third: u64| {
+        let third = Scalar::from(third);
+        let remainder = -Scalar::ONE - Scalar::from(4) * third;
+        let linear = Scalar::ONE - Scalar::from(4) * remainder;
+        let constant = remainder.square() - remainder + third.square() - third;
+        let root = (linear.square() - Scalar::from(20) * constant).sqrt()?;
+        let second = (root - linear) / Scalar::from(10);
+        Some([remainder - second.double(), second, third])
+    };
+    let entries = (0..).find_map(solve_entries).unwrap();
+    let errors = entries.iter().map(|entry| entry.square() - entry);
+    assert_eq!(errors.sum::<Scalar>(), Scalar::ZERO);
+    let alter = run_after(Stage::SampleAuxiliary, |prover| {
+        prover.auxiliary[get_layout().slack_bits].fill(Scalar::ZERO);
+        prover.auxiliary[..3].copy_from_slice(&entries);
+    });
+    let changes = [&OVER_NORM[..], &[(4, 0)]].concat();
+    assert_eq!(
+        check_altered(&changes, alter),
+        Outcome::Rejected(BoundsEquation)
+    );
+}
+
+/// The relation is linear in each `z_m`, so one that the transcript omitted could cancel any error.
+#[test]
+fn link_response_solved_after_the_challenges_is_rejected() {
+    let context = create_round().context;
+    for test in 0..context.parameters.modulus.get_link_test_count() {
+        let alter = run_after(Stage::TagClaims, |prover| {
+            let error = evaluate_relation(prover);
+            prover.proof.link.update_projections[test] += Scalar::ONE;
+            let slope = evaluate_relation(prover) - error;
+            prover.proof.link.update_projections[test] -= Scalar::ONE + error / slope;
+            assert_eq!(evaluate_relation(prover), Scalar::ZERO);
+        });
+        let update = prove_changed(BANK, 0, &OVER_NORM, alter);
+        assert_eq!(
+            verify_bounds(&context, BANK, &update.commitment, &update.proof),
+            Err(BoundsEquation)
+        );
     }
 }
 
@@ -271,7 +321,7 @@ fn masked_update_of_another_update_fails_the_link() {
 fn nonzero_tail_fails_the_link() {
     let round = create_round();
     let witness = Witness::new(&round.context.parameters, &[1; DIMENSION + 1]);
-    let update = prove_altered(
+    let update = prove_single(
         &round.context,
         BANK,
         &witness,
@@ -318,10 +368,12 @@ fn link_pad_beyond_the_integer_range_is_rejected() {
     let modulus = create_round().context.parameters.modulus;
     let excess = Scalar::from(modulus.value)
         * Scalar::from(2).pow([u64::from(RESPONSE_BITS + 1 - modulus.get_bit_len())]);
-    let alter = run_after(Stage::SampleAuxiliary, |prover| {
-        prover.auxiliary[get_layout().link_pads][0] += excess
-    });
-    assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkRange));
+    for index in get_layout().link_pads {
+        let alter = run_after(Stage::SampleAuxiliary, |prover| {
+            prover.auxiliary[index] += excess
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkRange));
+    }
 }
 
 #[test]
@@ -449,24 +501,29 @@ fn altered_claim_with_correct_values_fails_on_its_tag() {
         &round.keys[0],
     )
     .unwrap();
-    let mask_projections = LinkTests::new(parameters, &[1; 32]).project_mask(&seed, &claim.nonce);
-    let point = vec![Scalar::ONE; claim.challenges.len()];
+    let part = &claim.segments[0];
+    let mask_projections = LinkTests::new(parameters, &[1; 32]).project_mask(&seed, &part.nonce);
+    let point = vec![Scalar::ONE; part.challenges.len()];
     let blinder =
-        OpeningWeights::new(parameters, &point).compute_blinder(parameters, &seed, &claim.nonce);
-    for mut altered in [
-        MaskClaim {
+        OpeningWeights::new(parameters, &point).compute_blinder(parameters, &seed, &part.nonce);
+    for altered_part in [
+        SegmentClaim {
             link_seed: [1; 32],
             mask_projections,
-            ..claim.clone()
+            ..part.clone()
         },
-        MaskClaim {
+        SegmentClaim {
             challenges: point.iter().map(encode_scalar).collect(),
             opening_blinder: encode_scalar(&blinder),
-            ..claim.clone()
+            ..part.clone()
         },
     ] {
+        let mut altered = MaskClaim {
+            segments: vec![altered_part],
+            ..claim.clone()
+        };
         assert!(!altered.check(&round.context, &round.keys[0]));
-        altered.tag = altered.compute_tag(&round.context, &seed);
+        update_tag(&mut altered, &round.context, &seed);
         assert!(altered.check(&round.context, &round.keys[0]));
     }
 }

@@ -64,14 +64,13 @@ fn audit_fails_when_one_term_is_dropped_doubled_or_replaced() {
             Err(AuditError::Mismatch)
         );
     }
-    // The last pair of errors would cancel if all rows had the same weight.
-    for errors in [
-        &[(0, 1)][..],
-        &[(DIMENSION - 1, 1)],
-        &[(0, 1), (parameters.column_count, -1)],
-    ] {
+    // A pair of errors would cancel if the weights of two rows had a fixed small ratio.
+    let pairs = (-4..=4).flat_map(|first| {
+        (1..=4).map(move |second| vec![(0, first), (parameters.column_count, second)])
+    });
+    for errors in pairs.chain([vec![(0, 1)], vec![(DIMENSION - 1, 1)]]) {
         let mut altered = masked_sum.clone();
-        for &(index, error) in errors {
+        for (index, error) in errors {
             parameters.modulus.add_vector(
                 &mut altered.residues[index..],
                 &[parameters.modulus.encode_signed(error)],

@@ -1,11 +1,25 @@
 //! A round with all its subset keys, driven through the public API.
 
+use std::ops::Deref;
+use std::slice;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::prover::stages::{Prover, Stage};
+use crate::prover::witness::Witness;
+use crate::segment::SegmentParameters;
 use crate::stream::StreamKey;
 use crate::*;
+
+/// Most tests have one segment, and read its layout from the parameters of the round.
+impl Deref for Parameters {
+    type Target = SegmentParameters;
+
+    fn deref(&self) -> &SegmentParameters {
+        &self.get_segments()[0]
+    }
+}
 
 pub type Sums = (MaskedSum, Vec<MaskSum>, CommitmentSum);
 
@@ -152,6 +166,23 @@ pub fn generate_update(rng: &mut StdRng, dimension: usize, bound: i16) -> Vec<i1
 
 pub fn create_stream_key(seed: u8) -> StreamKey {
     StreamKey([seed; 32].into())
+}
+
+/// Runs the prover of a round with one segment, and calls `alter` after each stage.
+pub fn prove_single(
+    context: &RoundContext,
+    bank: u32,
+    witness: &Witness,
+    randomness: StreamKey,
+    alter: impl FnMut(Stage, &mut Prover),
+) -> ProvenUpdate {
+    dishonest::prove_altered(context, bank, slice::from_ref(witness), randomness, alter)
+}
+
+/// Sets the tag of the first segment of `claim`, as the bank that knows `seed` can.
+pub fn update_tag(claim: &mut MaskClaim, context: &RoundContext, seed: &seed::MaskSeed) {
+    claim.segments[0].tag =
+        claim.compute_tag(context, &context.parameters, &claim.segments[0], seed);
 }
 
 /// Returns an alteration that runs `alter` after `target` only.

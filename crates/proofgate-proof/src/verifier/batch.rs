@@ -10,12 +10,13 @@ use crate::generators::{Generators, decompress_point, sum_multiples};
 use crate::messages::{Commitment, Proof};
 use crate::opening::{OpeningWeights, list_opening_challenges};
 use crate::parameters::Parameters;
+use crate::segment::SegmentParameters;
 use crate::stream::draw_weights;
 use crate::sums::add_elements;
 use crate::transcript::Challenges;
 use crate::unreduced::WideSum;
 
-/// A random combination of the two group equations of one proof, as terms that sum to the identity.
+/// A random combination of the two group equations of one segment, as terms that sum to the identity.
 pub struct GroupEquation {
     /// The points of this proof, and their coefficients.
     points: Vec<RistrettoPoint>,
@@ -31,7 +32,7 @@ pub struct GroupEquation {
 impl GroupEquation {
     /// Decompresses the points. Each equation gets a fresh random weight.
     pub fn new(
-        parameters: &Parameters,
+        parameters: &SegmentParameters,
         commitment: &Commitment,
         proof: Proof,
         challenges: &Challenges,
@@ -52,9 +53,11 @@ impl GroupEquation {
             (&announcement.auxiliary_mask, -auxiliary_weight),
             (&announcement.opening_mask, -opening_weight),
         ];
-        let row_terms = (commitment.rows.iter().zip(weights.rows))
-            .chain(header.rows.iter().zip(weights.proof_rows))
-            .map(|(row, weight)| (row, -opening_weight * weight));
+        let row_terms = (commitment.rows[parameters.get_rows()]
+            .iter()
+            .zip(weights.rows))
+        .chain(header.rows.iter().zip(weights.proof_rows))
+        .map(|(row, weight)| (row, -opening_weight * weight));
         let (encodings, point_coefficients): (Vec<_>, _) = row_terms.chain(single_terms).unzip();
         let blinder = auxiliary_weight * response.auxiliary_blinder
             + opening_weight * response.opening_blinders.iter().sum::<Scalar>();
@@ -103,8 +106,8 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 
 /// Sums the terms of all `equations`.
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
-    let generators = Generators::get(parameters);
-    let mut column_sums = vec![WideSum::default(); parameters.column_count];
+    let generators = Generators::get(parameters.get_widest_segment());
+    let mut column_sums = vec![WideSum::default(); generators.columns.len()];
     for equation in equations {
         for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {
             sum.add_product(value, &equation.opening_weight);

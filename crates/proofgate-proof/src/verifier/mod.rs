@@ -4,16 +4,18 @@ mod batch;
 
 use ark_ff::{BigInteger, PrimeField};
 
-use crate::claim::MaskClaim;
+use crate::claim::{MaskClaim, SegmentClaim};
 use crate::error::VerifyError;
 use crate::field::compute_integer_product;
 use crate::generators::Generators;
-use crate::link::{LinkTests, Projection, RESPONSE_BITS};
-use crate::messages::{Commitment, LinkMessage, Proof};
+use crate::link::{LinkTests, RESPONSE_BITS};
+use crate::messages::{Commitment, LinkMessage, Proof, split_proof};
 use crate::modulus::Modulus;
 use crate::multilinear::Evaluator;
 use crate::parameters::{Parameters, RoundContext};
+use crate::projection::Projection;
 use crate::relation::{AuxiliaryLayout, Relation, combine_evaluations};
+use crate::segment::SegmentParameters;
 use crate::transcript::{Challenges, Transcript};
 use batch::{GroupEquation, find_failures};
 
@@ -45,7 +47,7 @@ impl VerifiedProof {
 
 /// Builds the generators now, so that the first verification does not.
 pub fn prepare_verifier(parameters: &Parameters) {
-    Generators::get(parameters);
+    Generators::get(parameters.get_widest_segment());
 }
 
 /// Verifies proofs of one round on the calling thread, and returns one result per input.
@@ -66,9 +68,9 @@ pub fn verify_batch(
             projection,
         } = *input;
         let result = check_scalar_equations(context, bank, commitment, proof, Some(projection));
-        results.push(result.map(|(mask_claims, equation)| {
-            equations.push(equation);
-            input_indices.push(index);
+        results.push(result.map(|(mask_claims, own_equations)| {
+            equations.extend(own_equations);
+            input_indices.resize(equations.len(), index);
             VerifiedProof { mask_claims }
         }));
     }
@@ -78,15 +80,15 @@ pub fn verify_batch(
     results
 }
 
-/// Verifies that the committed update satisfies both bounds, without its masked update.
+/// Verifies that every committed segment satisfies both of its bounds, without its masked update.
 pub fn verify_bounds(
     context: &RoundContext,
     bank: u32,
     commitment: &[u8],
     proof: &[u8],
 ) -> Result<(), VerifyError> {
-    let (_, equation) = check_scalar_equations(context, bank, commitment, proof, None)?;
-    if !find_failures(&context.parameters, &[equation]).is_empty() {
+    let (_, equations) = check_scalar_equations(context, bank, commitment, proof, None)?;
+    if !find_failures(&context.parameters, &equations).is_empty() {
         return Err(VerifyError::GroupEquation);
     }
     Ok(())
@@ -99,23 +101,37 @@ fn check_scalar_equations(
     commitment: &[u8],
     proof: &[u8],
     projection: Option<&Projection>,
-) -> Result<(Vec<MaskClaim>, GroupEquation), VerifyError> {
-    let parameters = &context.parameters;
-    let commitment = Commitment::decode(parameters, commitment)?;
-    let proof = Proof::decode(parameters, proof)?;
-    let challenges = Transcript::replay(context, bank, &commitment, &proof);
-    if let Some(projection) = projection {
-        if projection.link_seed != challenges.link_seed {
-            return Err(VerifyError::ProjectionMismatch);
-        }
-        check_link(parameters.modulus, &proof.link, &projection.residues)?;
+) -> Result<(Vec<MaskClaim>, Vec<GroupEquation>), VerifyError> {
+    let commitment = Commitment::decode(&context.parameters, commitment)?;
+    let segment_count = context.parameters.get_segments().len();
+    if projection.is_some_and(|projection| projection.segments.len() != segment_count) {
+        return Err(VerifyError::ProjectionMismatch);
     }
-    check_relation(parameters, &proof, &challenges)?;
-    let mask_claims = MaskClaim::extract_all(context, bank, &commitment, &proof, &challenges);
-    Ok((
-        mask_claims,
-        GroupEquation::new(parameters, &commitment, proof, &challenges)?,
-    ))
+    let mut mask_claims = MaskClaim::create_all(bank, &commitment);
+    let mut equations = Vec::new();
+    for (parameters, proof) in split_proof(&context.parameters, proof)? {
+        let proof = Proof::decode(parameters, proof)?;
+        let challenges = Transcript::replay(context, parameters, bank, &commitment, &proof);
+        if let Some(projection) = projection {
+            let projection = &projection.segments[parameters.index];
+            if projection.link_seed != challenges.link_seed {
+                return Err(VerifyError::ProjectionMismatch);
+            }
+            check_link(parameters.modulus, &proof.link, &projection.residues)?;
+        }
+        check_relation(parameters, &proof, &challenges)?;
+        let parts = SegmentClaim::extract_all(parameters, &proof, &challenges);
+        for (claim, part) in mask_claims.iter_mut().zip(parts) {
+            claim.segments.push(part);
+        }
+        equations.push(GroupEquation::new(
+            parameters,
+            &commitment,
+            proof,
+            &challenges,
+        )?);
+    }
+    Ok((mask_claims, equations))
 }
 
 /// Checks `z_m + sum_j v_{j,m} = <r_m, y> mod q` over the integers `z_m`.
@@ -139,7 +155,7 @@ fn check_link(modulus: Modulus, link: &LinkMessage, projected: &[u32]) -> Result
 
 /// Checks the quadratic relation and the evaluation of the opening.
 fn check_relation(
-    parameters: &Parameters,
+    parameters: &SegmentParameters,
     proof: &Proof,
     challenges: &Challenges,
 ) -> Result<(), VerifyError> {

@@ -1,0 +1,176 @@
+//! One segment of a submission: its bounds, and the matrix layout that they imply.
+
+use std::ops::Range;
+
+use crate::digits::Digits;
+use crate::error::ParameterError;
+use crate::messages::Proof;
+use crate::modulus::{BLOCK_LEN, Modulus};
+
+const MAX_DIMENSION: u64 = 1 << 23;
+
+/// What a bank proves about one segment of its update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentBounds {
+    /// The number of coordinates.
+    pub dimension: usize,
+    /// The largest absolute value of a coordinate.
+    pub coordinate_bound: u16,
+    /// The largest sum of the squared coordinates.
+    pub squared_norm_bound: u64,
+}
+
+/// A position between two segments, in each sequence that concatenates all segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Offsets {
+    pub coordinate: usize,
+    pub row: usize,
+    pub block: usize,
+    pub masked_update_byte: usize,
+    pub proof_byte: usize,
+}
+
+/// The sizes and bounds of the proof of one segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentParameters {
+    pub index: usize,
+    pub bounds: SegmentBounds,
+    pub start: Offsets,
+    pub end: Offsets,
+    subset_count: usize,
+    /// A power of two.
+    pub column_count: usize,
+    pub digits: Digits,
+    pub modulus: Modulus,
+}
+
+impl SegmentParameters {
+    /// Lays out the segment that follows `previous`, or the first one.
+    pub fn new(
+        previous: Option<&Self>,
+        bounds: SegmentBounds,
+        max_participants: u32,
+        subset_count: usize,
+    ) -> Result<Self, ParameterError> {
+        let SegmentBounds {
+            dimension,
+            coordinate_bound,
+            squared_norm_bound,
+        } = bounds;
+        ParameterError::check_range("dimension", dimension as u64, 1..=MAX_DIMENSION)?;
+        ParameterError::check_range(
+            "coordinate_bound",
+            coordinate_bound.into(),
+            1..=i16::MAX as u64,
+        )?;
+        ParameterError::check_range(
+            "squared_norm_bound",
+            squared_norm_bound,
+            0..=i64::MAX as u64,
+        )?;
+        let digits = Digits::new(dimension, coordinate_bound);
+        // Wider rows mean fewer points to verify and a longer opening to prove and send. The width is
+        // about a quarter of the leaf count to the power 3/4; see `journal/lookup-argument.md`.
+        let leaf_count = digits.count * dimension + digits.get_table_start(digits.count);
+        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2).max(BLOCK_LEN);
+        let start = previous.map(|previous| previous.end).unwrap_or_default();
+        let segment = Self {
+            index: previous.map_or(0, |previous| previous.index + 1),
+            bounds,
+            start,
+            end: start,
+            subset_count,
+            column_count,
+            digits,
+            modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
+        };
+        let end = Offsets {
+            coordinate: start.coordinate + dimension,
+            row: start.row + segment.get_row_count(),
+            block: start.block + dimension.div_ceil(BLOCK_LEN),
+            masked_update_byte: start.masked_update_byte
+                + segment.modulus.get_packed_len(dimension),
+            proof_byte: start.proof_byte + Proof::get_encoded_len(&segment),
+        };
+        Ok(Self { end, ..segment })
+    }
+
+    pub fn get_dimension(&self) -> usize {
+        self.bounds.dimension
+    }
+
+    pub fn get_coordinate_bound(&self) -> u16 {
+        self.bounds.coordinate_bound
+    }
+
+    pub fn get_squared_norm_bound(&self) -> u64 {
+        self.bounds.squared_norm_bound
+    }
+
+    pub fn get_subset_count(&self) -> usize {
+        self.subset_count
+    }
+
+    /// The indices of this segment in an update or an aggregate.
+    pub fn get_coordinates(&self) -> Range<usize> {
+        self.start.coordinate..self.end.coordinate
+    }
+
+    /// The indices of this segment among the row commitments and their blinders.
+    pub fn get_rows(&self) -> Range<usize> {
+        self.start.row..self.end.row
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.bounds.dimension.div_ceil(self.column_count)
+    }
+
+    /// The coordinate indices of `row`. Only the last row can be shorter than `column_count`.
+    pub fn get_row_range(&self, row: usize) -> Range<usize> {
+        row * self.column_count..self.bounds.dimension.min((row + 1) * self.column_count)
+    }
+
+    /// The rows of the leaf matrix that hold digits. The multiplicities follow them.
+    pub fn get_digit_row_count(&self) -> usize {
+        self.digits.count * self.get_row_count()
+    }
+
+    pub fn get_leaf_row_count(&self) -> usize {
+        let table_len = self.digits.get_table_start(self.digits.count);
+        self.get_digit_row_count() + table_len.div_ceil(self.column_count)
+    }
+
+    /// The number of row commitments in a proof: the leaf rows after the first digit, and the pad row.
+    pub fn get_proof_row_count(&self) -> usize {
+        self.get_leaf_row_count() - self.get_row_count() + 1
+    }
+
+    /// The depth of the fraction tree.
+    pub fn get_layer_count(&self) -> usize {
+        count_index_bits(self.get_leaf_row_count() * self.column_count)
+    }
+
+    /// The sumcheck rounds of all layers. Layer `l` has `l` of them.
+    pub fn get_layer_round_count(&self) -> usize {
+        (0..self.get_layer_count()).sum()
+    }
+
+    /// The sumcheck rounds that bind the row index.
+    pub fn get_row_rounds(&self) -> Range<usize> {
+        0..count_index_bits(self.get_row_count())
+    }
+
+    /// The sumcheck rounds that bind the column index.
+    pub fn get_column_rounds(&self) -> Range<usize> {
+        let start = self.get_row_rounds().end;
+        start..start + count_index_bits(self.column_count)
+    }
+
+    pub fn get_sumcheck_round_count(&self) -> usize {
+        self.get_column_rounds().end
+    }
+}
+
+fn count_index_bits(len: usize) -> usize {
+    len.next_power_of_two().ilog2() as usize
+}
