@@ -19,10 +19,12 @@ pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     sync_parent(path)
 }
 
-/// Creates `directory` durably, and removes what interrupted calls of [`write_durably`] left in it.
+/// Creates `directory` durably, and cleans up after interrupted calls of [`write_durably`]: it removes
+/// their temporary files, and makes their renames durable, since callers trust the files that they find.
 pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
     sync_parent(directory)?;
+    File::open(directory)?.sync_all()?;
     list_file_names(directory)?
         .into_iter()
         .filter(|name| name.starts_with(TEMPORARY_PREFIX))

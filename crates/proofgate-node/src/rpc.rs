@@ -17,7 +17,7 @@ use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, RaftTypes, SnapshotMeta, Vote};
+pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
 pub use crate::view::{IngestView, View};
 
 /// The limit of a message that holds a sum or a batch of log entries.
@@ -45,11 +45,11 @@ define_rpcs! { "Node":
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
-    GetRecordedWriteCount -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RaftAppend -> (AppendResponse, u64), [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RaftVote -> (VoteResponse<RaftTypes>, u64), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RaftTransfer -> (TransferLeaderResponse<RaftTypes>, u64), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RaftSnapshot -> (SnapshotResponse<RaftTypes>, u64), [Coordinator], 64 * 1_024, SMALL_MESSAGE_BYTES;
+    GetWriteClaim -> Option<WriteClaim>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftAppend -> (AppendResponse, WriteClaim), [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftVote -> (VoteResponse<RaftTypes>, WriteClaim), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftTransfer -> (TransferLeaderResponse<RaftTypes>, WriteClaim), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RaftSnapshot -> (SnapshotResponse<RaftTypes>, WriteClaim), [Coordinator], 64 * 1_024, SMALL_MESSAGE_BYTES;
 }
 
 /// Tells the leader that a node is up. Any other coordinator answers `Unavailable`.
@@ -235,21 +235,19 @@ pub struct Join {
     pub has_caught_up: bool,
 }
 
-/// Asks for the highest write count that a peer has seen from the disk with this Raft id.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetRecordedWriteCount(pub u64);
+/// Asks for the highest claim that a peer has seen from the caller's disk with this Raft id.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetWriteClaim(pub u64);
 
-/// Binds a Raft message to two disks. Each response ends with the responder's write count.
+/// Binds a Raft message to two disks. Each response ends with the responder's claim.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    /// The sender's Raft id.
-    pub sender: u64,
-    /// The sender's write count.
-    pub sender_write_count: u64,
+    /// The sender's Raft id and write count.
+    pub sender: WriteClaim,
     /// The Raft id that the message is for.
     pub target: u64,
-    /// The highest write count that the sender has seen from `target`.
-    pub target_write_count: u64,
+    /// The highest claim that the sender has seen from `target`.
+    pub target_claim: Option<WriteClaim>,
 }
 
 /// Raft's AppendEntries.

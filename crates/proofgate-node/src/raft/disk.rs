@@ -1,23 +1,47 @@
-//! Decides at start-up whether a coordinator may vote with the data that it finds.
+//! Decides at start-up which stored log, if any, a coordinator may vote with.
+//!
+//! The log in use lies in `raft`, and every other in `raft.set-aside-*`. Nothing here deletes or
+//! overwrites a log or its write counter, so a log that comes back intact is used again.
 
-use std::{fs, path::PathBuf, sync::Arc, time::SystemTime};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::{Context, ensure};
 
 use super::{
-    OpenError, log_store::LogStore, snapshot::SnapshotStore, state_machine::StateMachine,
+    LogId, OpenError,
+    log_store::{LogStore, StoredLog},
+    snapshot::SnapshotStore,
+    state_machine::StateMachine,
     write_counter::WriteCounter,
 };
-use crate::{files::prepare_directory, node::Node};
+use crate::{
+    failpoint,
+    files::{list_file_names, prepare_directory, sync_parent},
+    node::Node,
+};
 
 /// Founding voters use their coordinator ids as Raft ids. Every later disk has a random id with this bit set.
 const REJOINED_BIT: u64 = 1 << 63;
+const SET_ASIDE_PREFIX: &str = "raft.set-aside-";
 
-/// A coordinator's checked Raft storage.
+/// A coordinator's open Raft storage.
 pub(super) struct Disk {
     pub counter: Arc<WriteCounter>,
     pub log: LogStore,
     pub state_machine: StateMachine,
+}
+
+/// Storage that holds every write that it has acknowledged. Reading it changes no file.
+struct IntactDisk {
+    directory: PathBuf,
+    counter: WriteCounter,
+    log: StoredLog,
+    state_machine: StateMachine,
 }
 
 /// Creates the storage of a founding voter. It refuses a coordinator that has had storage before.
@@ -31,76 +55,133 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
         "{principal} is not a founding coordinator; start it without --format, and it joins the cluster"
     );
     ensure!(
-        !WriteCounter::exists(&node.config.identity_directory) && !get_directory(node).exists(),
+        !WriteCounter::any_exists(&node.config.identity_directory)?
+            && !get_directory(node).exists(),
         "{principal} was formatted or started before; start it without --format, and it rejoins by itself if its data is lost"
     );
     create_storage(node, principal.id.into())
 }
 
 impl Disk {
-    /// Opens the storage. Data that is missing, corrupt or old is replaced by an empty disk with a fresh Raft id.
+    /// Opens the best intact storage. If there is none, it creates an empty disk with a fresh Raft id.
     pub fn open(node: &Node) -> anyhow::Result<Self> {
-        let directory = get_directory(node);
-        let opened = match Self::open_existing(node) {
-            Err(OpenError::Unusable(cause)) => {
-                node.monitor.raise_alarm(
-                    "disk_replaced",
-                    format!("rejoining with an empty log: {cause}"),
-                );
-                if directory.exists() {
-                    let unix_time_ms = SystemTime::UNIX_EPOCH
-                        .elapsed()
-                        .unwrap_or_default()
-                        .as_millis();
-                    fs::rename(
-                        &directory,
-                        directory.with_extension(format!("set-aside-{unix_time_ms}")),
-                    )?;
-                }
-                create_storage(node, rand::random::<u64>() | REJOINED_BIT)?;
-                Self::open_existing(node)
-            }
-            opened => opened,
+        let open = || {
+            let disk = select_disk(node)?;
+            prepare_directory(&disk.directory)?;
+            let counter = Arc::new(disk.counter);
+            anyhow::Ok(Self {
+                log: disk.log.open(counter.clone())?,
+                counter,
+                state_machine: disk.state_machine,
+            })
         };
-        opened.with_context(|| format!("cannot open {}", directory.display()))
+        open().with_context(|| format!("cannot open {}", get_directory(node).display()))
     }
 
     pub fn is_founding_voter(&self) -> bool {
         self.counter.raft_id & REJOINED_BIT == 0
     }
+}
 
-    fn open_existing(node: &Node) -> Result<Self, OpenError> {
+impl IntactDisk {
+    fn read(node: &Node, directory: &Path) -> Result<Self, OpenError> {
         let describe = |subject: &'static str| {
             move |error| match error {
                 OpenError::Unusable(cause) => OpenError::Unusable(format!("{subject}: {cause}")),
                 OpenError::Failed(error) => OpenError::Failed(error.context(subject)),
             }
         };
-        let directory = get_directory(node);
-        let counter = Arc::new(
-            WriteCounter::open(&node.config.identity_directory)
-                .map_err(describe("write counter"))?,
-        );
-        let log = LogStore::open(&directory, node.consortium.cluster_id, counter.clone())
-            .map_err(describe("log"))?;
-        prepare_directory(&directory)?;
-        let state_machine = StateMachine::open(SnapshotStore::new(&directory), &node.consortium)
+        let log =
+            StoredLog::read(directory, node.consortium.cluster_id).map_err(describe("log"))?;
+        let position = log.get_metadata().position;
+        let counter = WriteCounter::open(&node.config.identity_directory, position.raft_id)
+            .map_err(describe("write counter"))?;
+        if position.write_count < counter.get_count() {
+            return Err(OpenError::Unusable(format!(
+                "the log of Raft id {} has {} writes; its write counter has {}",
+                position.raft_id,
+                position.write_count,
+                counter.get_count()
+            )));
+        }
+        let state_machine = StateMachine::open(SnapshotStore::new(directory), &node.consortium)
             .map_err(describe("snapshot"))?;
-        if log.get_last_purged() > state_machine.get_last_applied() {
+        if log.get_metadata().last_purged > state_machine.get_meta().last_log_id {
             return Err(OpenError::Unusable(
                 "the snapshot is older than the start of the log".into(),
             ));
         }
         Ok(Self {
+            directory: directory.to_owned(),
             counter,
             log,
             state_machine,
         })
     }
+
+    /// Any intact disk is safe to use. One that votes, by its own log, can restore a majority, and
+    /// among those the most recent has replaced the others.
+    fn get_rank(&self) -> (bool, Option<LogId>) {
+        let (meta, raft_id) = (self.state_machine.get_meta(), self.counter.raft_id);
+        let membership = self.log.find_last_membership();
+        let membership = membership.unwrap_or(meta.last_membership.membership());
+        (
+            membership.voter_ids().any(|voter| voter == raft_id),
+            self.log.get_last_log_id().max(meta.last_log_id),
+        )
+    }
+}
+
+/// Moves the best intact storage, or else an empty one, to the directory `raft`.
+fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
+    let (data_directory, directory) = (&node.config.data_directory, get_directory(node));
+    prepare_directory(data_directory)?;
+    let spare = list_file_names(data_directory)?
+        .into_iter()
+        .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
+        .filter_map(|name| IntactDisk::read(node, &data_directory.join(name)).ok())
+        .max_by_key(IntactDisk::get_rank);
+    match (IntactDisk::read(node, &directory), &spare) {
+        (Err(OpenError::Failed(error)), _) => return Err(error),
+        (Ok(current), Some(spare)) if current.get_rank() < spare.get_rank() => {
+            tracing::info!(path = %spare.directory.display(), "using a log that was set aside");
+        }
+        (Ok(current), _) => return Ok(current),
+        (Err(OpenError::Unusable(cause)), _) => {
+            let source = spare.as_ref().map_or("an empty log".into(), |spare| {
+                format!("the log in {}", spare.directory.display())
+            });
+            node.monitor
+                .raise_alarm("disk_replaced", format!("rejoining with {source}: {cause}"));
+        }
+    }
+    if directory.exists() {
+        move_directory(&directory, &create_set_aside_path(node))?;
+    }
+    failpoint::trigger("disk_set_aside");
+    match spare {
+        Some(spare) => move_directory(&spare.directory, &directory)?,
+        None => create_storage(node, rand::random::<u64>() | REJOINED_BIT)?,
+    }
+    Ok(IntactDisk::read(node, &directory)?)
 }
 
 fn get_directory(node: &Node) -> PathBuf {
     node.config.data_directory.join("raft")
+}
+
+fn create_set_aside_path(node: &Node) -> PathBuf {
+    let unix_time_ns = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_nanos();
+    let name = format!("{SET_ASIDE_PREFIX}{unix_time_ns}");
+    node.config.data_directory.join(name)
+}
+
+fn move_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::rename(source, destination)?;
+    sync_parent(destination)
 }
 
 fn create_storage(node: &Node, raft_id: u64) -> anyhow::Result<()> {
@@ -109,10 +190,7 @@ fn create_storage(node: &Node, raft_id: u64) -> anyhow::Result<()> {
         prepare_directory(&node.config.data_directory)?;
         prepare_directory(&directory)?;
         LogStore::create(&directory, node.consortium.cluster_id, raft_id)?;
-        anyhow::Ok(WriteCounter::create(
-            &node.config.identity_directory,
-            raft_id,
-        )?)
+        WriteCounter::create(&node.config.identity_directory, raft_id)
     };
     create().with_context(|| format!("cannot create {}", directory.display()))
 }

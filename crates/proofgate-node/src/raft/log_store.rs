@@ -1,11 +1,18 @@
 //! The Raft log. Readers use a copy in memory; one thread appends every change to a file, in order,
 //! and commits all that are waiting with one sync.
 
-use std::{collections::BTreeMap, fmt::Debug, io, ops::RangeBounds, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fmt::Debug,
+    io,
+    ops::RangeBounds,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use openraft::{
-    EntryPayload, LogState, RaftLogReader,
+    EntryPayload, LogState, Membership, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::RwLock;
@@ -14,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    Entry, LogId, OpenError, RaftTypes, Vote, log_v2,
+    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, log_v2,
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
@@ -70,6 +77,74 @@ pub(crate) struct LogStore {
     writes: mpsc::Sender<Write>,
 }
 
+/// The intact records of a log file that is not open for writing.
+pub(super) struct StoredLog {
+    path: PathBuf,
+    payloads: Vec<Bytes>,
+    log: Log,
+}
+
+impl StoredLog {
+    pub fn read(directory: &Path, cluster_id: Digest) -> Result<Self, OpenError> {
+        let path = directory.join(FILE_NAME);
+        let payloads = RecordFile::read_payloads(&path)?;
+        let log = replay_records(&payloads)?;
+        if log.metadata.cluster_id != cluster_id {
+            return Err(anyhow::anyhow!(
+                "it belongs to cluster {}, and the consortium file names cluster {cluster_id}",
+                log.metadata.cluster_id
+            )
+            .into());
+        }
+        Ok(Self {
+            path,
+            payloads,
+            log,
+        })
+    }
+
+    pub fn get_metadata(&self) -> &Metadata {
+        &self.log.metadata
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.log.get_last_log_id()
+    }
+
+    pub fn find_last_membership(&self) -> Option<&Membership<u64, DiskOwner>> {
+        let mut entries = self.log.entries.values().rev();
+        entries.find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        })
+    }
+
+    /// Opens the log for writing. It must hold every write that `counter` has counted.
+    pub fn open(self, counter: Arc<WriteCounter>) -> io::Result<LogStore> {
+        let file = RecordFile::create(&self.path, &self.payloads)?;
+        let metadata = self.log.metadata.clone();
+        // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
+        counter.store_count(metadata.position.write_count)?;
+        let (writes, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        std::thread::Builder::new()
+            .name("raft-log".into())
+            .spawn(move || run_writer(file, metadata, &counter, receiver))?;
+        Ok(LogStore {
+            log: Arc::new(RwLock::new(self.log)),
+            writes,
+        })
+    }
+}
+
+impl Log {
+    fn get_last_log_id(&self) -> Option<LogId> {
+        let last_entry = self.entries.values().next_back();
+        last_entry
+            .map(|entry| entry.log_id)
+            .or(self.metadata.last_purged)
+    }
+}
+
 impl LogStore {
     pub(super) fn create(directory: &Path, cluster_id: Digest, raft_id: u64) -> io::Result<()> {
         let metadata = Metadata {
@@ -87,54 +162,7 @@ impl LogStore {
             changes: Vec::new(),
         };
         let payload = encoding::encode_versioned(FORMAT_VERSION, &record);
-        RecordFile::create(&directory.join(FILE_NAME), &payload).map(drop)
-    }
-
-    /// Opens the log, and checks that it holds every write that `counter` has counted.
-    pub(super) fn open(
-        directory: &Path,
-        cluster_id: Digest,
-        counter: Arc<WriteCounter>,
-    ) -> Result<Self, OpenError> {
-        let path = directory.join(FILE_NAME);
-        let (payloads, end_offset) = RecordFile::read_payloads(&path)?;
-        let log = replay_records(&payloads)?;
-        let (found, expected) = (
-            log.metadata.position,
-            DiskPosition {
-                raft_id: counter.raft_id,
-                write_count: counter.get_count(),
-            },
-        );
-        if log.metadata.cluster_id != cluster_id {
-            return Err(anyhow::anyhow!(
-                "it belongs to cluster {}, and the consortium file names cluster {cluster_id}",
-                log.metadata.cluster_id
-            )
-            .into());
-        }
-        if found.raft_id != expected.raft_id || found.write_count < expected.write_count {
-            return Err(OpenError::Unusable(format!(
-                "it has Raft id {} and {} writes; the write counter has Raft id {} and {} writes",
-                found.raft_id, found.write_count, expected.raft_id, expected.write_count
-            )));
-        }
-        let file = RecordFile::open_at(&path, end_offset)?;
-        // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
-        counter.store_count(found.write_count)?;
-        let (writes, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let metadata = log.metadata.clone();
-        std::thread::Builder::new()
-            .name("raft-log".into())
-            .spawn(move || run_writer(file, metadata, &counter, receiver))?;
-        Ok(Self {
-            log: Arc::new(RwLock::new(log)),
-            writes,
-        })
-    }
-
-    pub(super) fn get_last_purged(&self) -> Option<LogId> {
-        self.log.read().metadata.last_purged
+        RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
     }
 
     async fn queue_change(
@@ -286,15 +314,9 @@ impl RaftLogStorage<RaftTypes> for LogStore {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
         let log = self.log.read();
-        let last_purged_log_id = log.metadata.last_purged;
-        let last_log_id = log
-            .entries
-            .last_key_value()
-            .map(|(_, entry)| entry.log_id)
-            .or(last_purged_log_id);
         Ok(LogState {
-            last_purged_log_id,
-            last_log_id,
+            last_purged_log_id: log.metadata.last_purged,
+            last_log_id: log.get_last_log_id(),
         })
     }
 

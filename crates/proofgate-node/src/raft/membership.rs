@@ -81,7 +81,7 @@ impl Replica {
             .map_err(describe_write_error)
     }
 
-    fn get_membership(&self) -> Arc<StoredMembershipOf<RaftTypes>> {
+    pub(super) fn get_membership(&self) -> Arc<StoredMembershipOf<RaftTypes>> {
         let metrics = self.raft.server_metrics();
         metrics.borrow_watched().membership_config.clone()
     }

@@ -1,19 +1,23 @@
 //! The replicated log: openraft with its storage and transport.
 
 mod applied;
+mod config;
 mod disk;
 mod forwarder;
 mod leadership;
 mod log_store;
 mod log_v2;
 mod membership;
+mod message_check;
 mod network;
 mod record_file;
 mod replica;
+mod routes;
 mod snapshot;
 mod state_machine;
 #[cfg(test)]
 mod tests;
+mod write_claims;
 mod write_counter;
 
 use std::fmt;
@@ -25,6 +29,7 @@ use proofgate_core::{CoordinatorId, Member, state::Command, v1};
 use proofgate_transport::Endpoint;
 pub(crate) use replica::Replica;
 use serde::{Deserialize, Serialize};
+pub use write_claims::WriteClaim;
 
 /// The commands of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,8 +87,11 @@ openraft::declare_raft_types!(
     pub RaftTypes: D = CommandBatch, R = (), Node = DiskOwner
 );
 
+/// The term and the index of a log entry.
 pub type LogId = alias::LogIdOf<RaftTypes>;
+/// A term, and the disk that leads or stands in it.
 pub type Vote = alias::VoteOf<RaftTypes>;
+/// The last entry and the membership that a snapshot includes.
 pub type SnapshotMeta = alias::SnapshotMetaOf<RaftTypes>;
 type Entry = alias::EntryOf<RaftTypes>;
 type Snapshot = alias::SnapshotOf<RaftTypes, bytes::Bytes>;

@@ -1,7 +1,6 @@
-//! Raft's messages. Each names the disk that it is for, and peers remember each other's write
-//! counts, which exposes a machine that was rolled back together with its write counter.
+//! Sends Raft's messages. Each names the disk that it is for, and carries write claims.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{
@@ -13,75 +12,17 @@ use openraft::{
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use parking_lot::Mutex;
-use proofgate_transport::{
-    ChunkReader, Client, Endpoint, Peer, Router, Rpc, Status, split_into_chunks,
-};
-use tokio::sync::Notify;
+use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
 
-use super::{DiskOwner, RaftTypes, Replica, Snapshot, Vote, write_counter::WriteCounter};
-use crate::{
-    node::to_retry,
-    rpc::{
-        AppendResponse, Envelope, GetRecordedWriteCount, RaftAppend, RaftSnapshot, RaftTransfer,
-        RaftVote,
-    },
-};
+use super::{DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, write_claims::WriteClaims};
+use crate::rpc::{AppendResponse, Envelope, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// This disk's write count, and the highest that it has seen from each other disk.
-pub(super) struct WriteCounts {
-    pub own: Arc<WriteCounter>,
-    recorded: Mutex<HashMap<u64, u64>>,
-    /// Notified when a peer has seen a higher count from this disk than it now has.
-    pub rolled_back: Notify,
-}
-
-impl WriteCounts {
-    pub fn new(own: Arc<WriteCounter>) -> Arc<Self> {
-        Arc::new(Self {
-            own,
-            recorded: Mutex::default(),
-            rolled_back: Notify::new(),
-        })
-    }
-
-    fn get_recorded(&self, raft_id: u64) -> u64 {
-        self.recorded.lock().get(&raft_id).copied().unwrap_or(0)
-    }
-
-    fn record(&self, raft_id: u64, write_count: u64) {
-        let mut recorded = self.recorded.lock();
-        let highest = recorded.entry(raft_id).or_default();
-        *highest = write_count.max(*highest);
-    }
-
-    /// Runs `handle` if `envelope` is for this disk as it is now, and adds the write count to its response.
-    async fn handle<T, E: std::fmt::Display>(
-        &self,
-        envelope: Envelope,
-        handle: impl Future<Output = Result<T, E>>,
-    ) -> Result<(T, u64), Status> {
-        if envelope.target != self.own.raft_id {
-            return Err(Status::not_found(format!(
-                "the message is for Raft id {}; this disk has id {}",
-                envelope.target, self.own.raft_id
-            )));
-        }
-        if envelope.target_write_count > self.own.get_count() {
-            self.rolled_back.notify_one();
-            return Err(Status::unavailable("this disk was rolled back"));
-        }
-        self.record(envelope.sender, envelope.sender_write_count);
-        Ok((handle.await.map_err(to_retry)?, self.own.get_count()))
-    }
-}
-
 pub(super) struct Network {
     pub client: Client,
-    pub counts: Arc<WriteCounts>,
+    pub claims: Arc<WriteClaims>,
 }
 
 impl RaftNetworkFactory<RaftTypes> for Network {
@@ -90,7 +31,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
     async fn new_client(&mut self, target: u64, owner: &DiskOwner) -> Connection {
         Connection {
             client: self.client.clone(),
-            counts: self.counts.clone(),
+            claims: self.claims.clone(),
             target,
             endpoint: owner.to_endpoint(),
         }
@@ -99,7 +40,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
 
 pub(super) struct Connection {
     client: Client,
-    counts: Arc<WriteCounts>,
+    claims: Arc<WriteClaims>,
     target: u64,
     endpoint: Endpoint,
 }
@@ -107,23 +48,22 @@ pub(super) struct Connection {
 impl Connection {
     fn create_envelope(&self) -> Envelope {
         Envelope {
-            sender: self.counts.own.raft_id,
-            sender_write_count: self.counts.own.get_count(),
+            sender: self.claims.issue_claim(),
             target: self.target,
-            target_write_count: self.counts.get_recorded(self.target),
+            target_claim: self.claims.find_claim(self.endpoint.principal, self.target),
         }
     }
 
     fn open_response<T>(
         &self,
-        result: Result<(T, u64), Status>,
+        result: Result<(T, WriteClaim), Status>,
     ) -> Result<T, Unreachable<RaftTypes>> {
-        let (response, write_count) = result.map_err(|status| Unreachable::new(&status))?;
-        self.counts.record(self.target, write_count);
+        let (response, claim) = result.map_err(|status| Unreachable::new(&status))?;
+        self.claims.record_claim(self.endpoint.principal, claim);
         Ok(response)
     }
 
-    async fn call<T, R: Rpc<Response = (T, u64)>>(
+    async fn call<T, R: Rpc<Response = (T, WriteClaim)>>(
         &self,
         request: R,
     ) -> Result<T, RPCError<RaftTypes>> {
@@ -203,84 +143,4 @@ impl RaftNetworkV2<RaftTypes> for Connection {
             closed = cancel => Err(closed.into()),
         }
     }
-}
-
-pub(super) fn add_routes(router: Router, replica: &Arc<Replica>) -> Router {
-    router
-        .route(
-            replica,
-            |replica: Arc<Replica>, _, GetRecordedWriteCount(raft_id)| async move {
-                Ok(replica.counts.get_recorded(raft_id))
-            },
-        )
-        .route(
-            replica,
-            |replica: Arc<Replica>, _, RaftTransfer(envelope, request)| async move {
-                replica
-                    .counts
-                    .handle(envelope, replica.raft.handle_transfer_leader(request))
-                    .await
-            },
-        )
-        .route(replica, handle_append)
-        .route(replica, handle_vote)
-        .route_upload(replica, handle_snapshot)
-}
-
-async fn handle_append(
-    replica: Arc<Replica>,
-    _: Peer,
-    RaftAppend(envelope, request): RaftAppend,
-) -> Result<(AppendResponse, u64), Status> {
-    let (result, write_count) = replica
-        .counts
-        .handle(envelope, replica.raft.append_entries(request))
-        .await?;
-    let response = match result {
-        Ok(log_id) => AppendResponse::Matched(log_id),
-        Err(AppendError::Conflict { log_id, .. }) => AppendResponse::Conflict(log_id),
-        Err(AppendError::HigherVote(vote)) => AppendResponse::HigherVote(vote),
-    };
-    Ok((response, write_count))
-}
-
-async fn handle_vote(
-    replica: Arc<Replica>,
-    _: Peer,
-    vote: RaftVote,
-) -> Result<(VoteResponse<RaftTypes>, u64), Status> {
-    let handle = async {
-        if vote.is_pre_vote {
-            replica.raft.pre_vote(vote.request).await
-        } else {
-            replica.raft.vote(vote.request).await
-        }
-    };
-    replica.counts.handle(vote.envelope, handle).await
-}
-
-async fn handle_snapshot(
-    replica: Arc<Replica>,
-    _: Peer,
-    RaftSnapshot(envelope, vote, meta): RaftSnapshot,
-    mut chunks: ChunkReader,
-) -> Result<(SnapshotResponse<RaftTypes>, u64), Status> {
-    let install = async {
-        let mut bytes = Vec::new();
-        while let Some(chunk) = chunks.read_chunk().await? {
-            bytes.extend_from_slice(&chunk);
-        }
-        replica
-            .raft
-            .install_full_snapshot(
-                vote,
-                Snapshot {
-                    meta,
-                    snapshot: bytes.into(),
-                },
-            )
-            .await
-            .map_err(to_retry)
-    };
-    replica.counts.handle(envelope, install).await
 }

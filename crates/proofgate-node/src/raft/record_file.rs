@@ -14,7 +14,7 @@ use bytes::Bytes;
 use proofgate_core::Digest;
 
 use super::write_counter::verify_checksum;
-use crate::files::{sync_parent, write_durably};
+use crate::files::write_durably;
 
 /// The file grows by this many pages of zeros at a time, so that most syncs write no file metadata.
 /// Each page has its own write: after one large write, Linux caches and dirties them as one folio.
@@ -29,41 +29,40 @@ pub(super) struct RecordFile {
 }
 
 impl RecordFile {
-    /// Creates or replaces the file atomically, with `payload` as its only record.
-    pub fn create(path: &Path, payload: &[u8]) -> io::Result<Self> {
-        let record = encode_record(payload);
-        write_durably(path, &[&record])?;
-        Self::open_at(path, record.len() as u64)
+    /// Creates or replaces the file atomically, with `payloads` as its records.
+    ///
+    /// This is also the only way to reopen a file. After a failed sync, Linux keeps the unwritten
+    /// pages in its cache and marks them clean: a later process reads them, and its own sync of the
+    /// same file succeeds without writing them. Only a copy makes what was read durable.
+    pub fn create(path: &Path, payloads: &[impl AsRef<[u8]>]) -> io::Result<Self> {
+        let records: Vec<_> = payloads
+            .iter()
+            .map(|payload| encode_record(payload.as_ref()))
+            .collect();
+        let bytes = records.concat();
+        write_durably(path, &[&bytes])?;
+        Ok(Self {
+            path: path.to_owned(),
+            file: File::options().write(true).open(path)?,
+            end_offset: bytes.len() as u64,
+            file_length: bytes.len() as u64,
+        })
     }
 
-    /// Returns the payloads of the intact records, and the offset of the end of the last one.
-    pub fn read_payloads(path: &Path) -> io::Result<(Vec<Bytes>, u64)> {
+    /// Returns the payloads of the intact records. They are not known to be durable.
+    pub fn read_payloads(path: &Path) -> io::Result<Vec<Bytes>> {
         let bytes = Bytes::from(fs::read(path)?);
         let (mut payloads, mut unread) = (Vec::new(), &bytes[..]);
         while let Some((payload, rest)) = split_record(unread) {
             payloads.push(bytes.slice_ref(payload));
             unread = rest;
         }
-        Ok((payloads, (bytes.len() - unread.len()) as u64))
-    }
-
-    /// Opens the file for appending at `end_offset`, and makes the records before it durable.
-    pub fn open_at(path: &Path, end_offset: u64) -> io::Result<Self> {
-        let file = File::options().write(true).open(path)?;
-        file.set_len(end_offset)?;
-        file.sync_data()?;
-        sync_parent(path)?;
-        Ok(Self {
-            path: path.to_owned(),
-            file,
-            end_offset,
-            file_length: end_offset,
-        })
+        Ok(payloads)
     }
 
     /// Replaces every record with `payload`, atomically and durably.
     pub fn replace(&mut self, payload: &[u8]) -> io::Result<()> {
-        *self = Self::create(&self.path, payload)?;
+        *self = Self::create(&self.path, &[payload])?;
         Ok(())
     }
 
@@ -105,13 +104,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("log");
         let payloads: [&[u8]; 3] = [b"first", b"second", b"third"];
-        let mut file = RecordFile::create(&path, payloads[0]).unwrap();
+        let mut file = RecordFile::create(&path, &payloads[..1]).unwrap();
         let mut end_offsets = vec![file.end_offset];
         for payload in &payloads[1..] {
             file.append(payload).unwrap();
             end_offsets.push(file.end_offset);
         }
-        assert_eq!(RecordFile::read_payloads(&path).unwrap().0, payloads);
+        assert_eq!(RecordFile::read_payloads(&path).unwrap(), payloads);
         let intact = fs::read(&path).unwrap()[..file.end_offset as usize + 64].to_vec();
         for offset in 0..file.end_offset as usize {
             let mut flipped = intact.clone();
@@ -119,7 +118,7 @@ mod tests {
             let intact_count = end_offsets.partition_point(|&end| end <= offset as u64);
             for damaged in [&flipped, &intact[..offset]] {
                 fs::write(&path, damaged).unwrap();
-                let (found, _) = RecordFile::read_payloads(&path).unwrap();
+                let found = RecordFile::read_payloads(&path).unwrap();
                 assert_eq!(found, payloads[..intact_count], "offset {offset}");
             }
         }
@@ -129,14 +128,14 @@ mod tests {
     fn records_after_a_damaged_one_do_not_reappear() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("log");
-        let mut file = RecordFile::create(&path, b"first").unwrap();
+        let mut file = RecordFile::create(&path, &[b"first"]).unwrap();
         file.append(b"stale").unwrap();
         file.file.write_all_at(b"?", file.end_offset - 1).unwrap();
         file.append(b"later").unwrap();
-        let (_, end_offset) = RecordFile::read_payloads(&path).unwrap();
-        let mut file = RecordFile::open_at(&path, end_offset).unwrap();
+        let payloads = RecordFile::read_payloads(&path).unwrap();
+        let mut file = RecordFile::create(&path, &payloads).unwrap();
         file.append(b"fresh").unwrap();
-        let (found, _) = RecordFile::read_payloads(&path).unwrap();
+        let found = RecordFile::read_payloads(&path).unwrap();
         assert_eq!(found, [&b"first"[..], b"fresh"]);
     }
 }

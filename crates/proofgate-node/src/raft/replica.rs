@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use anyhow::bail;
 use futures::future::join_all;
-use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
+use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{CoordinatorId, state::Command};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Router, Status};
@@ -12,28 +12,32 @@ use tokio::time::sleep;
 
 use super::{
     AppliedState, DiskOwner, Raft,
+    config::create_config,
     disk::Disk,
     forwarder::{Forwarder, commit_as_leader, get_read_index},
-    network::{self, Network, SNAPSHOT_TIMEOUT, WriteCounts},
+    network::Network,
+    routes,
+    write_claims::{ClaimVerdict, WriteClaims},
 };
 use crate::{
     batcher::Batcher,
     node::{Node, run_blocking},
-    rpc::{GetReadIndex, GetRecordedWriteCount, Join, Propose},
+    rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BATCH_PROPOSALS: usize = 256;
 const CONCURRENT_BATCHES: usize = 3;
 /// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
-const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
+pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 /// Keeps a snapshot out of the time in which banks download the model.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
-    pub(super) counts: Arc<WriteCounts>,
+    pub(super) node: Arc<Node>,
+    pub(super) claims: Arc<WriteClaims>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
@@ -41,19 +45,16 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub async fn start(node: &Arc<Node>) -> anyhow::Result<Arc<Self>> {
-        let disk = open_checked_disk(node).await?;
-        let (applied, counts) = (
-            disk.state_machine.applied.clone(),
-            WriteCounts::new(disk.counter.clone()),
-        );
+        let (disk, claims) = open_checked_disk(node).await?;
+        let applied = disk.state_machine.applied.clone();
         let is_founding_voter = disk.is_founding_voter();
         let network = Network {
             client: node.client.clone(),
-            counts: counts.clone(),
+            claims: claims.clone(),
         };
         let config = Arc::new(create_config(node.config.election_timeout).validate()?);
         let raft = Raft::new(
-            counts.own.raft_id,
+            claims.get_raft_id(),
             config,
             network,
             disk.log,
@@ -99,7 +100,8 @@ impl Replica {
         Ok(Arc::new(Self {
             applied,
             raft,
-            counts,
+            node: node.clone(),
+            claims,
             proposals,
             reads,
             membership_change: tokio::sync::Mutex::default(),
@@ -107,7 +109,7 @@ impl Replica {
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        network::add_routes(router, self)
+        routes::add_routes(router, self)
             .route(self, |replica: Arc<Self>, _, Propose(commands)| {
                 commit_as_leader(replica.raft.clone(), commands)
             })
@@ -138,7 +140,7 @@ impl Replica {
     }
 
     pub fn get_raft_id(&self) -> u64 {
-        self.counts.own.raft_id
+        self.claims.get_raft_id()
     }
 
     /// Returns once this replica must stop.
@@ -150,8 +152,7 @@ impl Replica {
                 self.raft.metrics().borrow_watched().running_state.clone()?;
                 bail!("Raft has stopped");
             }
-            () = self.counts.rolled_back.notified() => {
-                self.counts.own.invalidate()?;
+            () = self.claims.rolled_back.notified() => {
                 bail!("a peer has seen newer writes than this disk holds; at the next start, the coordinator rejoins with an empty log");
             }
         }
@@ -180,59 +181,33 @@ impl Replica {
     }
 }
 
-/// Opens the disk, and replaces it if a reachable peer has seen more writes from it than it holds.
-async fn open_checked_disk(node: &Arc<Node>) -> anyhow::Result<Disk> {
-    let open = |node: Arc<Node>| run_blocking(move || Disk::open(&node));
-    let disk = open(node.clone()).await?;
-    let members = disk
-        .state_machine
-        .applied
-        .read()
-        .committees
-        .get_latest()
-        .members
-        .clone();
-    let peers: Vec<_> = members
-        .iter()
-        .map(get_endpoint)
-        .filter(|peer| peer.principal != node.principal)
-        .collect();
-    let probes = peers.iter().map(|peer| {
-        node.client.call(
-            peer,
-            GetRecordedWriteCount(disk.counter.raft_id),
-            PROBE_TIMEOUT,
-        )
-    });
-    if join_all(probes)
-        .await
-        .into_iter()
-        .flatten()
-        .all(|recorded| recorded <= disk.counter.get_count())
-    {
-        return Ok(disk);
-    }
-    tracing::error!("a peer has seen newer writes than this disk holds");
-    disk.counter.invalidate()?;
-    open(node.clone()).await
-}
-
-fn create_config(election_timeout: Duration) -> Config {
-    // A follower waits for the leader's lease, `election_timeout_max`, and then for a random election timeout.
-    let election_timeout_ms = election_timeout.as_millis() as u64;
-    Config {
-        cluster_name: "proofgate".into(),
-        heartbeat_interval: election_timeout_ms / 6,
-        election_timeout_min: election_timeout_ms * 2 / 3,
-        election_timeout_max: election_timeout_ms,
-        enable_pre_vote: Some(true),
-        // Otherwise a restarted leader raises its term without a pre-vote, which deposes its successor.
-        enable_leader_restore: Some(false),
-        install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(*SNAPSHOT_ENTRIES.end()),
-        replication_lag_threshold: *SNAPSHOT_ENTRIES.end(),
-        max_in_snapshot_log_to_keep: 256,
-        backoff: Some("50ms 100ms 200ms 200ms".into()),
-        ..Config::default()
+/// Opens the disk, and replaces it if a reachable peer shows that it has held more writes.
+async fn open_checked_disk(node: &Arc<Node>) -> anyhow::Result<(Disk, Arc<WriteClaims>)> {
+    loop {
+        let owner = node.clone();
+        let disk = run_blocking(move || Disk::open(&owner)).await?;
+        let claims = WriteClaims::new(node, disk.counter.clone());
+        let committee = disk
+            .state_machine
+            .applied
+            .read()
+            .committees
+            .get_latest()
+            .clone();
+        let peers: Vec<_> = (committee.members.iter().map(get_endpoint))
+            .filter(|peer| peer.principal != node.principal)
+            .collect();
+        let request = GetWriteClaim(claims.get_raft_id());
+        let probes = peers
+            .iter()
+            .map(|peer| node.client.call(peer, request, PROBE_TIMEOUT));
+        let mut is_rolled_back = false;
+        for claim in join_all(probes).await.into_iter().flatten().flatten() {
+            is_rolled_back |= claims.check_claim(claim)? == ClaimVerdict::RolledBack;
+        }
+        if !is_rolled_back {
+            return Ok((disk, claims));
+        }
+        tracing::error!("a peer has seen newer writes than this disk holds");
     }
 }

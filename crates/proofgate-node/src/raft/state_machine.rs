@@ -94,8 +94,8 @@ impl StateMachine {
         }
     }
 
-    pub(super) fn get_last_applied(&self) -> Option<LogId> {
-        self.meta.last_log_id
+    pub(super) fn get_meta(&self) -> &SnapshotMeta {
+        &self.meta
     }
 }
 

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use openraft::{
     RaftLogReader, StorageError,
@@ -11,9 +11,18 @@ use proofgate_core::{Consortium, Digest};
 use tempfile::TempDir;
 
 use super::{
-    Entry, RaftTypes, Vote, log_store::LogStore, snapshot::SnapshotStore,
-    state_machine::StateMachine, write_counter::WriteCounter,
+    Entry, RaftTypes, Vote,
+    log_store::{LogStore, StoredLog},
+    snapshot::SnapshotStore,
+    state_machine::StateMachine,
+    write_counter::WriteCounter,
 };
+
+fn open_log(directory: &TempDir) -> LogStore {
+    let counter = Arc::new(WriteCounter::open(directory.path(), 1).unwrap());
+    let log = StoredLog::read(directory.path(), Digest::default()).unwrap();
+    log.open(counter).unwrap()
+}
 
 struct TemporaryStores;
 
@@ -28,8 +37,7 @@ impl StoreBuilder<RaftTypes, LogStore, StateMachine, TempDir> for TemporaryStore
         };
         LogStore::create(directory.path(), consortium.cluster_id, 1).unwrap();
         WriteCounter::create(directory.path(), 1).unwrap();
-        let counter = Arc::new(WriteCounter::open(directory.path()).unwrap());
-        let log = LogStore::open(directory.path(), consortium.cluster_id, counter).unwrap();
+        let log = open_log(&directory);
         let state_machine =
             StateMachine::open(SnapshotStore::new(directory.path()), &consortium).unwrap();
         Ok((directory, log, state_machine))
@@ -57,8 +65,7 @@ async fn reopened_log_has_every_change() {
     log.blocking_append([create_entry(2, 7)]).await.unwrap();
     drop(log);
 
-    let counter = Arc::new(WriteCounter::open(directory.path()).unwrap());
-    let mut log = LogStore::open(directory.path(), Digest::default(), counter).unwrap();
+    let mut log = open_log(&directory);
     let entries = log.try_get_log_entries(..).await.unwrap();
     let log_ids: Vec<_> = entries.iter().map(|entry| entry.log_id).collect();
     let expected = [(1, 4), (1, 5), (1, 6), (2, 7)];
@@ -67,5 +74,23 @@ async fn reopened_log_has_every_change() {
         expected.map(|(term, index)| create_entry(term, index).log_id)
     );
     assert_eq!(log.read_vote().await.unwrap(), Some(vote));
-    assert_eq!(log.get_last_purged(), Some(create_entry(1, 3).log_id));
+    let last_purged = log.get_log_state().await.unwrap().last_purged_log_id;
+    assert_eq!(last_purged, Some(create_entry(1, 3).log_id));
+}
+
+/// After a failed sync, a record can be read from the page cache although the disk never got it.
+/// Here a second link to the file stands for its blocks, which lose the record after the restart.
+#[tokio::test]
+async fn record_that_only_the_page_cache_held_is_durable_after_a_restart() {
+    let (directory, mut log, _) = TemporaryStores.build().await.unwrap();
+    let blocks = directory.path().join("blocks");
+    fs::hard_link(directory.path().join("log"), &blocks).unwrap();
+    let synced_bytes = fs::read(&blocks).unwrap();
+    let vote = Vote::new(2, 1);
+    log.save_vote(&vote).await.unwrap();
+    drop(log);
+
+    assert_eq!(open_log(&directory).read_vote().await.unwrap(), Some(vote));
+    fs::write(blocks, synced_bytes).unwrap();
+    assert_eq!(open_log(&directory).read_vote().await.unwrap(), Some(vote));
 }

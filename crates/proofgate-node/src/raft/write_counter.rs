@@ -1,8 +1,9 @@
 //! Detects a data directory that has gone back in time.
 //!
-//! The log and this file, which lies in the identity directory, both count the log's commits. The
-//! file is synced after the log and before any acknowledgement, so a log whose count is lower has
-//! lost an acknowledged write.
+//! The log and its counter, which lies in the identity directory, both count the log's commits. The
+//! counter is synced after the log and before any acknowledgement, so a log whose count is lower has
+//! lost an acknowledged write. Each Raft id has its own counter, and none is ever deleted or lowered:
+//! a log that was absent for a while is still recognized as intact.
 
 use std::{
     fs::{self, File},
@@ -12,15 +13,17 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+use parking_lot::Mutex;
 use proofgate_core::{Digest, encoding};
 use serde::{Deserialize, Serialize};
 
 use super::OpenError;
 use crate::{
     failpoint,
-    files::{sync_parent, write_durably},
+    files::{list_file_names, write_durably},
 };
 
+/// The counter of a coordinator's first disk. Later ones append their Raft id.
 const FILE_NAME: &str = "write-counter";
 const FORMAT_VERSION: u8 = 1;
 
@@ -34,36 +37,46 @@ pub(super) struct DiskPosition {
 }
 
 pub(super) struct WriteCounter {
-    path: PathBuf,
-    file: File,
+    /// `None` once the log is known to be behind, after which no write is acknowledged.
+    file: Mutex<Option<File>>,
     pub raft_id: u64,
     write_count: AtomicU64,
 }
 
 impl WriteCounter {
-    pub fn exists(identity_directory: &Path) -> bool {
-        identity_directory.join(FILE_NAME).exists()
+    /// Returns whether the coordinator has had any disk.
+    pub fn any_exists(identity_directory: &Path) -> io::Result<bool> {
+        let names = list_file_names(identity_directory)?;
+        Ok(names.iter().any(|name| name.starts_with(FILE_NAME)))
     }
 
     pub fn create(identity_directory: &Path, raft_id: u64) -> io::Result<()> {
-        write_durably(
-            &identity_directory.join(FILE_NAME),
-            &[&encode(DiskPosition {
-                raft_id,
-                write_count: 0,
-            })],
-        )
+        let path = match Self::any_exists(identity_directory)? {
+            true => get_later_path(identity_directory, raft_id),
+            false => identity_directory.join(FILE_NAME),
+        };
+        let position = DiskPosition {
+            raft_id,
+            write_count: 0,
+        };
+        write_durably(&path, &[&encode(position)])
     }
 
-    pub fn open(identity_directory: &Path) -> Result<Self, OpenError> {
-        let path = identity_directory.join(FILE_NAME);
+    pub fn open(identity_directory: &Path, raft_id: u64) -> Result<Self, OpenError> {
+        let mut path = get_later_path(identity_directory, raft_id);
+        if !path.try_exists()? {
+            path = identity_directory.join(FILE_NAME);
+        }
         let position: DiskPosition =
             encoding::decode_versioned(FORMAT_VERSION, verify_checksum(&fs::read(&path)?)?)?;
-        let file = File::options().write(true).open(&path)?;
+        if position.raft_id != raft_id {
+            return Err(OpenError::Unusable(format!(
+                "there is none for Raft id {raft_id}"
+            )));
+        }
         Ok(Self {
-            path,
-            file,
-            raft_id: position.raft_id,
+            file: Mutex::new(Some(File::options().write(true).open(&path)?)),
+            raft_id,
             write_count: position.write_count.into(),
         })
     }
@@ -72,26 +85,40 @@ impl WriteCounter {
         self.write_count.load(Ordering::Acquire)
     }
 
-    /// Overwrites the record, which has a fixed length and lies within one sector.
     pub fn store_count(&self, write_count: u64) -> io::Result<()> {
         failpoint::trigger("counter_write");
-        self.file.write_all_at(
-            &encode(DiskPosition {
-                raft_id: self.raft_id,
-                write_count,
-            }),
-            0,
-        )?;
-        self.file.sync_data()?;
+        let file = self.file.lock();
+        let file = file
+            .as_ref()
+            .ok_or_else(|| io::Error::other("the log is behind its write counter"))?;
+        self.write_record(file, write_count)?;
         self.write_count.store(write_count, Ordering::Release);
         Ok(())
     }
 
-    /// Deletes the record, so that the next start sets the data aside.
-    pub fn invalidate(&self) -> io::Result<()> {
-        fs::remove_file(&self.path)?;
-        sync_parent(&self.path)
+    /// Records that the disk has had `write_count` commits, more than the open log holds. That log
+    /// acknowledges no further write, and the next start sets it aside.
+    pub fn raise_above_log(&self, write_count: u64) -> io::Result<()> {
+        let Some(file) = self.file.lock().take() else {
+            return Ok(());
+        };
+        // The log can be one commit ahead of its counter.
+        self.write_record(&file, write_count.max(self.get_count().saturating_add(2)))
     }
+
+    /// Overwrites the record, which has a fixed length and lies within one sector.
+    fn write_record(&self, file: &File, write_count: u64) -> io::Result<()> {
+        let position = DiskPosition {
+            raft_id: self.raft_id,
+            write_count,
+        };
+        file.write_all_at(&encode(position), 0)?;
+        file.sync_data()
+    }
+}
+
+fn get_later_path(identity_directory: &Path, raft_id: u64) -> PathBuf {
+    identity_directory.join(format!("{FILE_NAME}.{raft_id:016x}"))
 }
 
 fn encode(position: DiskPosition) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! Coordinators that return with an empty or an old disk.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
 use proofgate_core::{Principal, state::Phase};
 use proofgate_proto::bank::GetOutcomes;
@@ -21,6 +21,8 @@ enum Damage {
 
 define_tests! {
     one_of_3_is_wiped: rejoin_minority(3, Wipe);
+    one_of_4_is_wiped: rejoin_minority(4, Wipe);
+    two_of_6_are_rolled_back: rejoin_minority(6, RollBack);
     two_of_5_are_wiped: rejoin_minority(5, Wipe);
     three_of_7_are_wiped: rejoin_minority(7, Wipe);
     one_of_3_is_rolled_back: rejoin_minority(3, RollBack);
@@ -37,19 +39,22 @@ define_tests! {
     old_disk_completes_no_majority_of_5: lose_acknowledging_majority(5, RollBack);
     old_disk_completes_no_majority_of_7: lose_acknowledging_majority(7, RollBack);
 
+    intact_data_of_2_of_3_comes_back: start_on_empty_directories(3, 2);
+    intact_data_of_4_of_4_comes_back: start_on_empty_directories(4, 4);
+
     one_of_3_rejoins_through_a_snapshot: rejoin_through_snapshot(3);
     one_of_5_rejoins_through_a_snapshot: rejoin_through_snapshot(5);
     one_of_7_rejoins_through_a_snapshot: rejoin_through_snapshot(7);
 }
 
+fn get_counter_path(cluster: &Cluster, coordinator: Principal) -> PathBuf {
+    let directory = cluster.nodes.get_directory().get_node(coordinator);
+    directory.get_identity_path().join("write-counter")
+}
+
 /// Backs up `coordinator`, and returns the function that later kills it and applies `damage`.
 fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> impl FnOnce() {
-    let counter_path = cluster
-        .nodes
-        .get_directory()
-        .get_node(coordinator)
-        .get_identity_path()
-        .join("write-counter");
+    let counter_path = get_counter_path(cluster, coordinator);
     // The counter is read first, so it is not ahead of the saved log.
     let counter = fs::read(&counter_path).unwrap();
     cluster.nodes.save_node_data(coordinator).unwrap();
@@ -64,8 +69,8 @@ fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> 
     }
 }
 
-/// The leader and further coordinators, `f` in all, lose the receipts of an open round. After they
-/// have rejoined, `f` others die.
+/// The leader and further coordinators, as many as may fail, lose the receipts of an open round.
+/// After they have rejoined, as many others die.
 async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
     let mut targets = cluster.list_leader_first().await;
@@ -73,7 +78,7 @@ async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
     targets.rotate_left(usize::from(
         damage == RollBackWithIdentity && coordinator_count > 3,
     ));
-    targets.truncate(coordinator_count as usize / 2);
+    targets.truncate((coordinator_count as usize - 1) / 2);
     let damages: Vec<_> = targets
         .iter()
         .map(|&target| prepare_damage(&cluster, target, damage))
@@ -137,6 +142,82 @@ async fn lose_acknowledging_majority(coordinator_count: u32, damage: Damage) {
     round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();
+}
+
+/// Restarts `coordinator` as if its volume were not mounted. Returns the function that mounts it again.
+fn unmount_data(cluster: &Cluster, coordinator: Principal) -> impl FnOnce() {
+    let path = cluster.get_data_path(coordinator);
+    let volume = path.with_extension("volume");
+    cluster.nodes.kill_node(coordinator);
+    fs::rename(&path, &volume).unwrap();
+    cluster.start_nodes(&[coordinator]);
+    move || {
+        cluster.nodes.kill_node(coordinator);
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(volume, path).unwrap();
+        cluster.start_nodes(&[coordinator]);
+    }
+}
+
+/// So many coordinators start on empty directories that no majority can admit them.
+async fn start_on_empty_directories(coordinator_count: u32, empty_count: usize) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    let targets = &cluster.list_leader_first().await[..empty_count];
+    cluster.kill_nodes(targets);
+    let unmount = |&target| unmount_data(&cluster, target);
+    let mounts: Vec<_> = targets.iter().map(unmount).collect();
+    for &target in targets {
+        cluster.wait_for_status(target, "an answer", |_| true).await;
+    }
+    mounts.into_iter().for_each(|mount| mount());
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+/// The intact log was replaced as a voter while it was away, and must be admitted again.
+#[tokio::test]
+async fn intact_data_comes_back_after_the_empty_disk_was_admitted() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let target = cluster.wait_for_leader().await;
+    let mount = unmount_data(&cluster, target);
+    cluster.wait_until_caught_up(target).await;
+    mount();
+    cluster.make_indispensable(&[target]).await;
+    round.finish().await;
+    let names = fs::read_dir(cluster.get_data_path(target)).unwrap();
+    let is_set_aside = |entry: fs::DirEntry| entry.path().to_string_lossy().contains("set-aside");
+    assert!(!names.flatten().any(is_set_aside));
+}
+
+/// Without its counter a log cannot be trusted, and is set aside until the counter comes back.
+#[tokio::test]
+async fn logs_that_were_set_aside_are_used_when_their_counters_come_back() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let targets = &cluster.list_leader_first().await[..2];
+    cluster.kill_nodes(targets);
+    let mut counters = Vec::new();
+    for &target in targets {
+        let path = get_counter_path(&cluster, target);
+        counters.push((path.clone(), fs::read(&path).unwrap()));
+        fs::write(path, "damaged").unwrap();
+        cluster.start_nodes(&[target]);
+        cluster.wait_for_status(target, "an answer", |_| true).await;
+    }
+    cluster.kill_nodes(targets);
+    for (path, bytes) in counters {
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.start_nodes(targets);
+    round.finish().await;
 }
 
 async fn rejoin_through_snapshot(coordinator_count: u32) {

@@ -22,6 +22,7 @@ mod failing_disks;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
+mod lying_raft;
 mod support;
 mod unmasking;
 mod verifiers;

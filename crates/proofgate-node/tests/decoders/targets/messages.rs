@@ -22,7 +22,7 @@ pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     rpc::Heartbeat, rpc::ReportBodies, rpc::ListAccepted, rpc::LeaseWork, rpc::ReportVerdicts,
     rpc::StoreReplica, rpc::RepairBody, rpc::FetchProofs, rpc::SumBodies, rpc::Propose,
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::StoreBlob,
-    rpc::Join, rpc::GetRecordedWriteCount, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
+    rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::SignReceipts
 };
 

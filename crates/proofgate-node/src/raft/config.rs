@@ -1,0 +1,27 @@
+//! The configuration of openraft.
+
+use std::time::Duration;
+
+use openraft::{Config, SnapshotPolicy};
+
+use super::{network::SNAPSHOT_TIMEOUT, replica::SNAPSHOT_ENTRIES};
+
+pub(super) fn create_config(election_timeout: Duration) -> Config {
+    // A follower waits for the leader's lease, `election_timeout_max`, and then for a random election timeout.
+    let election_timeout_ms = election_timeout.as_millis() as u64;
+    Config {
+        cluster_name: "proofgate".into(),
+        heartbeat_interval: election_timeout_ms / 6,
+        election_timeout_min: election_timeout_ms * 2 / 3,
+        election_timeout_max: election_timeout_ms,
+        enable_pre_vote: Some(true),
+        // Otherwise a restarted leader raises its term without a pre-vote, which deposes its successor.
+        enable_leader_restore: Some(false),
+        install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(*SNAPSHOT_ENTRIES.end()),
+        replication_lag_threshold: *SNAPSHOT_ENTRIES.end(),
+        max_in_snapshot_log_to_keep: 256,
+        backoff: Some("50ms 100ms 200ms 200ms".into()),
+        ..Config::default()
+    }
+}

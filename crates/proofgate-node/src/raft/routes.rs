@@ -1,0 +1,184 @@
+//! Receives Raft's messages. Nothing that a peer sends is passed to openraft unchecked.
+
+use std::{fmt::Display, sync::Arc};
+
+use bytes::Bytes;
+use openraft::{
+    async_runtime::WatchReceiver,
+    raft::{AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse},
+};
+use proofgate_transport::{ChunkReader, Peer, Router, Status};
+
+use super::{
+    LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
+    message_check::{MessageError, check_append, check_snapshot_meta, check_vote},
+    snapshot::decode_snapshot,
+    write_claims::ClaimVerdict,
+};
+use crate::{
+    node::{run_blocking, to_retry},
+    rpc::{
+        AppendResponse, Envelope, GetWriteClaim, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote,
+    },
+};
+
+/// Bounds the memory that a peer's snapshot can take.
+const MAX_SNAPSHOT_BYTES: usize = 2 << 30;
+
+pub(super) fn add_routes(router: Router, replica: &Arc<Replica>) -> Router {
+    router
+        .route(
+            replica,
+            |replica: Arc<Replica>, peer: Peer, GetWriteClaim(raft_id)| async move {
+                Ok(replica.claims.find_claim(peer.principal, raft_id))
+            },
+        )
+        .route(replica, handle_transfer)
+        .route(replica, handle_append)
+        .route(replica, handle_vote)
+        .route_upload(replica, handle_snapshot)
+}
+
+async fn handle_transfer(
+    replica: Arc<Replica>,
+    peer: Peer,
+    RaftTransfer(envelope, request): RaftTransfer,
+) -> Result<(TransferLeaderResponse<RaftTypes>, WriteClaim), Status> {
+    replica.check_sender(&peer, envelope, request.from_leader())?;
+    replica.add_claim(replica.raft.handle_transfer_leader(request).await)
+}
+
+async fn handle_append(
+    replica: Arc<Replica>,
+    peer: Peer,
+    RaftAppend(envelope, request): RaftAppend,
+) -> Result<(AppendResponse, WriteClaim), Status> {
+    replica.check_sender(&peer, envelope, &request.vote)?;
+    check_append(&request, replica.get_committed_for(&request.vote))
+        .map_err(|error| replica.refuse_message(&peer, error))?;
+    let result = replica.raft.append_entries(request).await;
+    replica.add_claim(result.map(|result| match result {
+        Ok(log_id) => AppendResponse::Matched(log_id),
+        Err(AppendError::Conflict { log_id, .. }) => AppendResponse::Conflict(log_id),
+        Err(AppendError::HigherVote(vote)) => AppendResponse::HigherVote(vote),
+    }))
+}
+
+async fn handle_vote(
+    replica: Arc<Replica>,
+    peer: Peer,
+    vote: RaftVote,
+) -> Result<(VoteResponse<RaftTypes>, WriteClaim), Status> {
+    replica.check_sender(&peer, vote.envelope, &vote.request.vote)?;
+    replica.add_claim(if vote.is_pre_vote {
+        replica.raft.pre_vote(vote.request).await
+    } else {
+        replica.raft.vote(vote.request).await
+    })
+}
+
+async fn handle_snapshot(
+    replica: Arc<Replica>,
+    peer: Peer,
+    RaftSnapshot(envelope, vote, meta): RaftSnapshot,
+    mut chunks: ChunkReader,
+) -> Result<(SnapshotResponse<RaftTypes>, WriteClaim), Status> {
+    replica.check_sender(&peer, envelope, &vote)?;
+    let mut bytes = Vec::new();
+    while let Some(chunk) = chunks.read_chunk().await? {
+        if bytes.len() + chunk.len() > MAX_SNAPSHOT_BYTES {
+            return Err(to_retry(format!(
+                "the snapshot exceeds {MAX_SNAPSHOT_BYTES} bytes"
+            )));
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    let snapshot = Snapshot {
+        meta,
+        snapshot: bytes.into(),
+    };
+    let check = {
+        let (replica, meta, bytes) = (
+            replica.clone(),
+            snapshot.meta.clone(),
+            snapshot.snapshot.clone(),
+        );
+        move || replica.check_snapshot(&vote, &meta, &bytes)
+    };
+    run_blocking(check)
+        .await
+        .map_err(|error| replica.refuse_message(&peer, error))?;
+    replica.add_claim(replica.raft.install_full_snapshot(vote, snapshot).await)
+}
+
+impl Replica {
+    /// Checks that a message with `vote` is for this disk as it is now, and that `peer` speaks for itself.
+    fn check_sender(&self, peer: &Peer, envelope: Envelope, vote: &Vote) -> Result<(), Status> {
+        if envelope.target != self.get_raft_id() {
+            return Err(Status::not_found(format!(
+                "the message is for Raft id {}; this disk has id {}",
+                envelope.target,
+                self.get_raft_id()
+            )));
+        }
+        let verdict = envelope
+            .target_claim
+            .map(|claim| self.claims.check_claim(claim));
+        match verdict.transpose().map_err(to_retry)? {
+            Some(ClaimVerdict::RolledBack) => return Err(to_retry("this disk was rolled back")),
+            Some(ClaimVerdict::Forged) => {
+                return Err(self.refuse_message(peer, MessageError::ForgedWriteCount));
+            }
+            Some(ClaimVerdict::Consistent) | None => {}
+        }
+        let sender = envelope.sender.raft_id;
+        let owner = self
+            .get_membership()
+            .get_node(&sender)
+            .map(|owner| owner.id);
+        if owner.is_some_and(|owner| owner != peer.principal.id) {
+            return Err(self.refuse_message(peer, MessageError::ForeignVote));
+        }
+        check_vote(vote, sender).map_err(|error| self.refuse_message(peer, error))?;
+        self.claims.record_claim(peer.principal, envelope.sender);
+        Ok(())
+    }
+
+    fn check_snapshot(
+        &self,
+        vote: &Vote,
+        meta: &SnapshotMeta,
+        bytes: &Bytes,
+    ) -> Result<(), MessageError> {
+        check_snapshot_meta(meta, vote, self.get_committed_for(vote))?;
+        let describe = |cause: &dyn Display| MessageError::InvalidSnapshot(cause.to_string());
+        let (stored_meta, _) = decode_snapshot(bytes).map_err(|error| describe(&error))?;
+        if stored_meta != *meta {
+            return Err(describe(&"its metadata differs from the message's"));
+        }
+        Ok(())
+    }
+
+    /// Returns the last entry that a leader with `vote` must hold. Raft itself refuses an older vote.
+    fn get_committed_for(&self, vote: &Vote) -> Option<LogId> {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        metrics
+            .local_committed
+            .filter(|_| vote.leader_id() >= metrics.vote.leader_id())
+    }
+
+    fn refuse_message(&self, peer: &Peer, error: MessageError) -> Status {
+        let message = format!("refused a Raft message of {}: {error}", peer.principal);
+        if !matches!(error, MessageError::ContradictsCommitted(_)) {
+            self.node
+                .monitor
+                .raise_alarm("invalid_raft_message", message.clone());
+        }
+        to_retry(message)
+    }
+
+    fn add_claim<T>(&self, result: Result<T, impl Display>) -> Result<(T, WriteClaim), Status> {
+        Ok((result.map_err(to_retry)?, self.claims.issue_claim()))
+    }
+}

@@ -1,0 +1,116 @@
+//! Exposes a machine that was rolled back together with its write counter.
+//!
+//! Each Raft message carries the sender's claim of its write count. Peers remember the highest, and
+//! show it to its issuer. A claim has a MAC that only the issuer can compute, so a peer can withhold
+//! a claim but cannot invent one.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use proofgate_core::{Digest, Principal};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use zeroize::Zeroizing;
+
+use super::write_counter::WriteCounter;
+use crate::node::Node;
+
+/// Bounds the memory that one peer can use by naming Raft ids.
+const MAX_DISKS_PER_PEER: usize = 1_024;
+
+/// A disk's own statement of how many commits it holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteClaim {
+    /// The Raft id of the disk.
+    pub raft_id: u64,
+    /// The number of commits.
+    pub write_count: u64,
+    /// The MAC of both, under a key that only the disk's coordinator has.
+    pub tag: Digest,
+}
+
+/// What a claim that a peer has shown says about this disk.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum ClaimVerdict {
+    Consistent,
+    /// This coordinator never issued the claim.
+    Forged,
+    /// The disk has lost writes. Its counter now says so, and it acknowledges no further write.
+    RolledBack,
+}
+
+/// Issues this disk's claims, and remembers those of other disks.
+pub(super) struct WriteClaims {
+    counter: Arc<WriteCounter>,
+    key: Zeroizing<[u8; 32]>,
+    recorded: Mutex<HashMap<Principal, BTreeMap<u64, WriteClaim>>>,
+    /// Notified after the verdict [`ClaimVerdict::RolledBack`].
+    pub rolled_back: Notify,
+}
+
+impl WriteClaims {
+    pub fn new(node: &Node, counter: Arc<WriteCounter>) -> Arc<Self> {
+        let mut hasher = blake3::Hasher::new_derive_key("proofgate/write-claim/v1");
+        hasher.update(node.identity.get_signing_key().as_bytes());
+        hasher.update(&node.consortium.cluster_id.0);
+        Arc::new(Self {
+            counter,
+            key: Zeroizing::new(hasher.finalize().into()),
+            recorded: Mutex::default(),
+            rolled_back: Notify::new(),
+        })
+    }
+
+    pub fn get_raft_id(&self) -> u64 {
+        self.counter.raft_id
+    }
+
+    pub fn issue_claim(&self) -> WriteClaim {
+        let write_count = self.counter.get_count();
+        WriteClaim {
+            raft_id: self.counter.raft_id,
+            write_count,
+            tag: Digest(self.compute_tag(write_count).into()),
+        }
+    }
+
+    /// Judges a claim that a peer has recorded for this disk.
+    pub fn check_claim(&self, claim: WriteClaim) -> io::Result<ClaimVerdict> {
+        if claim.write_count <= self.counter.get_count() {
+            return Ok(ClaimVerdict::Consistent);
+        }
+        // `blake3::Hash` compares in constant time.
+        if self.compute_tag(claim.write_count) != claim.tag.0 {
+            return Ok(ClaimVerdict::Forged);
+        }
+        let result = self.counter.raise_above_log(claim.write_count);
+        self.rolled_back.notify_one();
+        result.map(|()| ClaimVerdict::RolledBack)
+    }
+
+    /// Remembers a claim that `issuer` has sent about its own disk.
+    pub fn record_claim(&self, issuer: Principal, claim: WriteClaim) {
+        let mut recorded = self.recorded.lock();
+        let disks = recorded.entry(issuer).or_default();
+        let highest = disks.entry(claim.raft_id).or_insert(claim);
+        if claim.write_count > highest.write_count {
+            *highest = claim;
+        }
+        if disks.len() > MAX_DISKS_PER_PEER {
+            disks.pop_first();
+        }
+    }
+
+    pub fn find_claim(&self, issuer: Principal, raft_id: u64) -> Option<WriteClaim> {
+        self.recorded.lock().get(&issuer)?.get(&raft_id).copied()
+    }
+
+    fn compute_tag(&self, write_count: u64) -> blake3::Hash {
+        let fields = [self.counter.raft_id, write_count].map(u64::to_le_bytes);
+        blake3::keyed_hash(&self.key, fields.as_flattened())
+    }
+}

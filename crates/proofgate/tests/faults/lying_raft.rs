@@ -1,0 +1,183 @@
+//! A coordinator that sends false Raft messages, with its real certificate.
+
+use std::time::Duration;
+
+use openraft::{
+    EntryPayload,
+    raft::{AppendEntriesRequest, VoteRequest},
+    testing::log_id,
+    type_config::alias::EntryOf,
+};
+use proofgate_core::{Digest, Principal};
+use proofgate_node::rpc::{Envelope, LogId, RaftAppend, RaftTypes, RaftVote, Vote, WriteClaim};
+use proofgate_transport::{Client, Status};
+
+use crate::support::{Cluster, Setup};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Higher than the term of any honest leader in these tests.
+const FORGED_TERM: u64 = 1_000_000;
+
+/// A follower whose process is stopped, and whose key the test uses.
+pub struct Liar<'a> {
+    cluster: &'a Cluster,
+    client: Client,
+    pub principal: Principal,
+    pub victims: Vec<Principal>,
+}
+
+impl<'a> Liar<'a> {
+    pub async fn take_over_follower(cluster: &'a Cluster) -> Self {
+        let mut victims = cluster.list_leader_first().await;
+        let principal = victims.pop().unwrap();
+        for &victim in &victims {
+            cluster.wait_until_caught_up(victim).await;
+        }
+        cluster.nodes.kill_node(principal);
+        Self {
+            cluster,
+            client: cluster.open_node_client(principal),
+            principal,
+            victims,
+        }
+    }
+
+    /// Founding voters use their coordinator ids as Raft ids.
+    fn create_envelope(&self, victim: Principal) -> Envelope {
+        Envelope {
+            sender: forge_claim(self.principal, 0),
+            target: victim.id.into(),
+            target_claim: None,
+        }
+    }
+
+    fn create_vote(&self) -> Vote {
+        Vote::new_committed(FORGED_TERM, self.principal.id.into())
+    }
+
+    pub fn create_log_id(&self, index: u64) -> LogId {
+        log_id::<RaftTypes>(FORGED_TERM, self.principal.id.into(), index)
+    }
+
+    async fn send_entries(
+        &self,
+        victim: Principal,
+        prev_log_id: Option<LogId>,
+        entries: Vec<EntryOf<RaftTypes>>,
+    ) -> Result<(), Status> {
+        let request = AppendEntriesRequest {
+            vote: self.create_vote(),
+            prev_log_id,
+            leader_commit: entries.last().map(|entry| entry.log_id),
+            entries,
+        };
+        let request = RaftAppend(self.create_envelope(victim), request);
+        let endpoint = self.cluster.get_endpoint(victim);
+        self.client
+            .call(&endpoint, request, CALL_TIMEOUT)
+            .await
+            .map(drop)
+    }
+
+    async fn wait_for_alarms(&self) {
+        for &victim in &self.victims {
+            let names_liar = |alarm: &proofgate_proto::status::Alarm| {
+                (alarm.kind.as_str(), alarm.node) == ("invalid_raft_message", victim)
+                    && alarm.message.contains(&self.principal.to_string())
+            };
+            let description = "an alarm that names the liar";
+            self.cluster
+                .wait_for_status(victim, description, |status| {
+                    status.alarms.iter().any(names_liar)
+                })
+                .await;
+        }
+    }
+
+    /// Makes the victims read their disks, and checks that they are still a majority.
+    async fn restart_victims(&self) {
+        self.cluster.assert_no_exits();
+        self.cluster.kill_nodes(&self.victims);
+        self.cluster.start_nodes(&self.victims);
+        self.cluster.wait_for_leader().await;
+    }
+}
+
+fn forge_claim(coordinator: Principal, write_count: u64) -> WriteClaim {
+    WriteClaim {
+        raft_id: coordinator.id.into(),
+        write_count,
+        tag: Digest::default(),
+    }
+}
+
+#[tokio::test]
+async fn false_write_count_discards_no_log() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    for &victim in &liar.victims {
+        let send_vote = async |envelope| {
+            let request = RaftVote {
+                envelope,
+                request: VoteRequest::new(Vote::new(1, liar.principal.id.into()), None),
+                is_pre_vote: true,
+            };
+            let endpoint = cluster.get_endpoint(victim);
+            liar.client.call(&endpoint, request, CALL_TIMEOUT).await
+        };
+        let honest_envelope = liar.create_envelope(victim);
+        let (_, issued) = send_vote(honest_envelope).await.unwrap();
+        let raised = WriteClaim {
+            write_count: u64::MAX,
+            ..issued
+        };
+        let about_victim = Envelope {
+            target_claim: Some(raised),
+            ..honest_envelope
+        };
+        let status = send_vote(about_victim).await.unwrap_err();
+        assert!(status.message().contains("never issued"), "{status}");
+        // The victim must not pass a false count on to a third coordinator either.
+        for &third in &liar.victims {
+            let about_third = Envelope {
+                sender: forge_claim(third, u64::MAX),
+                ..honest_envelope
+            };
+            send_vote(about_third).await.unwrap_err();
+        }
+    }
+    liar.wait_for_alarms().await;
+    liar.restart_victims().await;
+    round.finish().await;
+}
+
+#[tokio::test]
+async fn false_entries_overwrite_no_committed_entry() {
+    let cluster = Cluster::start(Setup::default()).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    let create_entry = |index| EntryOf::<RaftTypes> {
+        log_id: liar.create_log_id(index),
+        payload: EntryPayload::Blank,
+    };
+    for &victim in &liar.victims {
+        let index = cluster
+            .nodes
+            .get_status(victim)
+            .await
+            .unwrap()
+            .applied_index;
+        let from_start = (0..index + 10).map(create_entry).collect();
+        let backwards = (1..index + 2).rev().map(create_entry).collect();
+        for entries in [from_start, backwards] {
+            liar.send_entries(victim, None, entries).await.unwrap_err();
+        }
+    }
+    liar.wait_for_alarms().await;
+    liar.restart_victims().await;
+    round.finish().await;
+}
