@@ -1,20 +1,30 @@
 //! An operator: changes settings and membership, and reads the status.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use proofgate_core::{Digest, Role, state::Operation};
+use proofgate_core::{
+    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role, Signed,
+    state::{Operation, Order, Upgrade},
+};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
-    operator::{Administration, GetAdministration, GetStatus, LoadModel, Operate},
+    operator::{
+        Administration, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
+        OrderOutcome, SignCharter,
+    },
     status::ClusterStatus,
 };
 
-use crate::{Error, OperatorConfig, Session, failover::Schedule};
+use crate::{Error, OperatorConfig, Session, failover::Schedule, observation::Request};
 
 /// The time that [`Operator::get_status`] waits for a coordinator that is in contact with a majority.
 const READY_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A model is sent to a second coordinator only if the first is slower than this.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 2e6;
+const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
 
 /// An operator. Clones share their state.
 #[derive(Clone)]
@@ -36,17 +46,9 @@ impl Operator {
         &self.0
     }
 
-    /// Applies `operation` exactly once, however often it is retried.
+    /// Signs `operation` and applies it exactly once, however often it is retried.
     pub async fn operate(&self, operation: Operation) -> Result<(), Error> {
-        self.follow_committee().await?;
-        let request = Operate {
-            id: Digest(rand::random()),
-            operation,
-        };
-        self.0
-            .call_coordinators(request, Schedule::BULK, |_| Ok(()))
-            .await?
-            .map_err(Error::OperationRefused)
+        self.send_order(operation, Schedule::BULK, Operate).await
     }
 
     /// Sets the initial model and optimizer state. This is possible only before round 1.
@@ -55,24 +57,140 @@ impl Operator {
         model: &Model,
         optimizer_state: &OptimizerState,
     ) -> Result<(), Error> {
-        self.follow_committee().await?;
-        let request = LoadModel {
-            id: Digest(rand::random()),
+        let length = model.as_bytes().len() + optimizer_state.as_bytes().len();
+        let schedule = Schedule {
+            wait: Duration::from_secs_f64(length as f64 / MIN_LOAD_BYTES_PER_SECOND),
+            ..Schedule::BULK
+        };
+        let create_request = |order| LoadModel {
+            order,
             model: model.as_bytes().clone(),
             optimizer_state: optimizer_state.as_bytes().clone(),
         };
-        let transfer_time = Duration::from_secs_f64(
-            (request.model.len() + request.optimizer_state.len()) as f64
-                / MIN_LOAD_BYTES_PER_SECOND,
-        );
-        let schedule = Schedule {
-            wait: transfer_time,
-            ..Schedule::BULK
-        };
+        let operation = Operation::from_model(model, optimizer_state)?;
+        self.send_order(operation, schedule, create_request).await
+    }
+
+    /// Returns the head of the operators' chain; `None` if the cluster awaits [`Self::upgrade_cluster`].
+    pub async fn get_chain_head(&self) -> Result<Option<Digest>, Error> {
+        self.follow_committee().await?;
         self.0
-            .call_coordinators(request, schedule, |_| Ok(()))
+            .call_coordinators(GetChainHead, Schedule::IMMEDIATE, |_| Ok(()))
+            .await
+    }
+
+    /// Pins this operator's key, `participant_floor` and `nodes` in a cluster of version 1.
+    pub async fn upgrade_cluster(
+        &self,
+        participant_floor: u32,
+        nodes: Vec<(Principal, Registration)>,
+    ) -> Result<(), Error> {
+        if self.get_chain_head().await?.is_some() {
+            let cause = proofgate_core::state::OperationError::AlreadyUpgraded;
+            return Err(Error::OperationRefused(cause.to_string()));
+        }
+        let (administration, identity) = (self.get_administration().await?, self.0.get_identity());
+        let newest_round = self
+            .get_status()
             .await?
-            .map_err(Error::OperationRefused)
+            .rounds
+            .first()
+            .map(|round| round.round);
+        let charter = Charter {
+            cluster_id: self.0.get_committees().get_latest().cluster_id,
+            first_round: newest_round.unwrap_or(0) + 1,
+            participant_floor,
+            operators: vec![OperatorKey {
+                id: identity.get_principal().id,
+                key: identity.get_public_key(),
+            }],
+        };
+        let validated = charter.validate();
+        validated.map_err(|error| Error::OperationRefused(error.to_string()))?;
+        let charter = self.collect_endorsement(charter).await?;
+        let upgrade = Upgrade::new(
+            charter,
+            nodes,
+            &administration.roster,
+            administration.settings,
+        );
+        self.operate(Operation::Upgrade(Box::new(upgrade))).await
+    }
+
+    async fn collect_endorsement(&self, charter: Charter) -> Result<Endorsed<Charter>, Error> {
+        let (committees, mut endorsed) = (self.0.get_committees(), Endorsed::new(charter));
+        let committee = committees.get_latest();
+        while endorsed.verify(committee).is_err() {
+            let is_missing = |id: &CoordinatorId| !endorsed.signatures.contains_key(id);
+            let missing = || {
+                committee
+                    .members
+                    .iter()
+                    .filter(|member| is_missing(&member.id))
+            };
+            let check = |signed: &Signed<Charter>| {
+                let member = missing().find(|member| signed.signer == member.id.into());
+                let is_valid =
+                    member.is_some_and(|member| signed.verify(member.signing_key).is_ok());
+                (is_valid && signed.statement == endorsed.statement)
+                    .then_some(())
+                    .ok_or("it adds no signature to the charter".to_owned())
+            };
+            let schedule = Schedule {
+                first_coordinator: missing().next().map(|member| member.id),
+                ..Schedule::IMMEDIATE
+            };
+            let request = SignCharter(endorsed.statement.clone());
+            let signed = self.0.call_coordinators(request, schedule, check).await?;
+            (endorsed.signatures).insert(CoordinatorId(signed.signer.id), signed.signature);
+        }
+        Ok(endorsed)
+    }
+
+    /// Signs `operation` for the head of the chain, and again whenever another order comes first.
+    async fn send_order<R: Request<Response = OrderOutcome>>(
+        &self,
+        operation: Operation,
+        schedule: Schedule,
+        create_request: impl Fn(Arc<Signed<Order>>) -> R,
+    ) -> Result<(), Error> {
+        let (id, identity) = (Digest(rand::random()), self.0.get_identity());
+        let send = async {
+            loop {
+                let head = self.get_chain_head().await?;
+                if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
+                    return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
+                }
+                let order = Order {
+                    cluster_id: self.0.get_committees().get_latest().cluster_id,
+                    id,
+                    previous: head.unwrap_or_default(),
+                    unix_time_s: SystemTime::UNIX_EPOCH
+                        .elapsed()
+                        .unwrap_or_default()
+                        .as_secs(),
+                    operation: operation.clone(),
+                };
+                let order =
+                    Signed::sign(order, identity.get_principal(), identity.get_signing_key());
+                let request = create_request(Arc::new(order));
+                match self
+                    .0
+                    .call_coordinators(request, schedule, |_| Ok(()))
+                    .await?
+                {
+                    OrderOutcome::Applied => return Ok(()),
+                    OrderOutcome::Refused(cause) => return Err(Error::OperationRefused(cause)),
+                    OrderOutcome::Superseded => {
+                        self.0.record_cause("another order came first".into())
+                    }
+                }
+            }
+        };
+        let timeout = self.0.0.timeouts.request.saturating_add(schedule.wait);
+        self.0
+            .run_with_timeout("request", Some(timeout), send)
+            .await
     }
 
     /// Returns the view of a ready coordinator or, if none is ready, of any that answers.

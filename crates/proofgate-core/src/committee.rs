@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement};
+use crate::{
+    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, PublicKey, SignatureError, Statement,
+};
 
 /// The public description of one coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,15 @@ pub struct Consortium {
     pub format_version: u32,
     /// A random id that binds every proof and signature to this cluster.
     pub cluster_id: Digest,
+    /// Neither coordinators nor banks take part in a round whose `min_participants` is lower.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub participant_floor: Option<u32>,
+    /// The founding operators.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operators: Vec<OperatorKey>,
+    /// The floor and the operators of a cluster that was founded in version 1, and so without them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<Endorsed<Charter>>,
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
     /// Signed changes of the committee, oldest first. With them, a process finds the cluster when
@@ -41,7 +52,7 @@ pub struct Consortium {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConsortiumError {
     /// The format version is unknown.
-    #[error("format_version is {0}; this release reads version 1")]
+    #[error("format_version is {0}; this release reads versions 1 and 2")]
     UnsupportedVersion(u32),
     /// The number of coordinators is not supported.
     #[error("a committee has 3 to 7 coordinators; found {0}")]
@@ -52,19 +63,76 @@ pub enum ConsortiumError {
     /// A committee change is not signed by the committee before it.
     #[error("invalid committee_changes: {0}")]
     InvalidChange(SignatureError),
+    /// The floor is out of range.
+    #[error("participant_floor is {0}; expected 1 to {max}", max = crate::MAX_BANK_COUNT)]
+    InvalidFloor(u32),
+    /// There is no operator, or two share an id or a key.
+    #[error("expected one or more operators, each with its own id and key")]
+    InvalidOperators,
+    /// The keys of the file do not fit its format version.
+    #[error(
+        "version 2 has either participant_floor and operators, or upgrade; version 1 has none of them"
+    )]
+    InvalidCharter,
+    /// The upgrade is not signed by a committee.
+    #[error("invalid upgrade: {0}")]
+    InvalidUpgrade(SignatureError),
 }
 
 impl Consortium {
     /// The current value of `format_version`.
-    pub const FORMAT_VERSION: u32 = 1;
+    pub const FORMAT_VERSION: u32 = 2;
 
-    /// Checks the format version, the coordinators and the committee changes.
+    /// Describes a new cluster.
+    pub fn new(
+        cluster_id: Digest,
+        coordinators: Vec<Member>,
+        operators: Vec<OperatorKey>,
+        participant_floor: u32,
+    ) -> Self {
+        Self {
+            format_version: Self::FORMAT_VERSION,
+            cluster_id,
+            participant_floor: Some(participant_floor),
+            operators,
+            upgrade: None,
+            coordinators,
+            committee_changes: Vec::new(),
+        }
+    }
+
+    /// Checks the format version, the coordinators, the committee changes and the charter.
     pub fn validate(&self) -> Result<(), ConsortiumError> {
-        if self.format_version != Self::FORMAT_VERSION {
-            return Err(ConsortiumError::UnsupportedVersion(self.format_version));
+        let has_founding_keys = self.participant_floor.is_some() || !self.operators.is_empty();
+        match (self.format_version, has_founding_keys, &self.upgrade) {
+            (1, false, None) | (2, false, Some(_)) => {}
+            (2, true, None) if self.participant_floor.is_some() => {}
+            (1 | 2, ..) => return Err(ConsortiumError::InvalidCharter),
+            (version, ..) => return Err(ConsortiumError::UnsupportedVersion(version)),
         }
         self.to_committee().validate()?;
-        self.to_chain().map(drop)
+        let committees = self.to_chain()?;
+        if let Some(upgrade) = &self.upgrade {
+            let verified = committees.verify_charter(upgrade);
+            verified.map_err(ConsortiumError::InvalidUpgrade)?;
+        }
+        self.get_charter().iter().try_for_each(Charter::validate)
+    }
+
+    /// Returns the charter with which the cluster was founded; `None` if that was in version 1.
+    pub fn get_founding_charter(&self) -> Option<Charter> {
+        Some(Charter {
+            cluster_id: self.cluster_id,
+            first_round: 0,
+            participant_floor: self.participant_floor?,
+            operators: self.operators.clone(),
+        })
+    }
+
+    /// Returns the founding charter or that of the upgrade; `None` in a file of version 1.
+    pub fn get_charter(&self) -> Option<Charter> {
+        let upgrade = self.upgrade.as_ref();
+        (upgrade.map(|upgrade| upgrade.statement.clone())).or_else(|| self.get_founding_charter())
     }
 
     /// Returns the founding committee and its verified `committee_changes`.

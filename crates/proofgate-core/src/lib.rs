@@ -1,5 +1,6 @@
 //! Identifiers, signed messages and the round state machine. No I/O and no clock.
 
+mod charter;
 mod committee;
 pub mod decision;
 pub mod duration;
@@ -16,12 +17,13 @@ mod submission;
 pub mod v1;
 mod violation;
 
+pub use charter::{Charter, OperatorKey};
 pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
 pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role, SiteId};
 pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
 pub use refusal::{Outcome, Refusal, RefusalNotice};
 pub use registry::{NodeRegistry, Registration};
-pub use settings::RoundSettings;
+pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
     AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,

@@ -5,6 +5,11 @@ use std::time::Duration;
 use proofgate_model::TrainingSettings;
 use serde::{Deserialize, Serialize};
 
+/// The most banks that a setting can count.
+pub const MAX_BANK_COUNT: u32 = 1_000_000;
+/// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
+pub const MIN_VERDICT_SITES: usize = 2;
+
 /// Settings that apply from the next round on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -15,9 +20,10 @@ pub struct RoundSettings {
     /// The least time that remains before the deadline after a leader change or an overload.
     #[serde(with = "crate::duration")]
     pub recovery_window: Duration,
-    /// With fewer accepted updates, a round is aborted and nothing is unmasked.
-    pub min_participants: u32,
-    /// The number of distinct verifiers that must agree on a verdict.
+    /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
+    /// of the roster, and at least the consortium's floor.
+    pub min_participants: Option<u32>,
+    /// The number of sites that must agree on a verdict. A value of 1 counts as 2.
     pub verdict_quorum: u32,
     /// The number of ended rounds whose outcomes, models and audit data are kept.
     pub retained_rounds: u32,
@@ -32,7 +38,7 @@ impl Default for RoundSettings {
         Self {
             duration: Duration::from_secs(600),
             recovery_window: Duration::from_secs(2),
-            min_participants: 10,
+            min_participants: None,
             verdict_quorum: 2,
             retained_rounds: 12,
             retain_proofs: false,
@@ -42,6 +48,17 @@ impl Default for RoundSettings {
 }
 
 impl RoundSettings {
+    /// Returns the `min_participants` of a round with `bank_count` banks, which is at least `floor`.
+    pub fn resolve_min_participants(&self, bank_count: u32, floor: u32) -> u32 {
+        let half = bank_count.div_ceil(2);
+        self.min_participants.unwrap_or(half).max(floor)
+    }
+
+    /// Returns the number of sites that must agree on a verdict.
+    pub fn get_verdict_site_count(&self) -> usize {
+        MIN_VERDICT_SITES.max(self.verdict_quorum as usize)
+    }
+
     /// Checks the ranges of all settings but `training`, which depends on the model.
     pub fn validate(&self) -> Result<(), String> {
         const DURATIONS: std::ops::RangeInclusive<Duration> =
@@ -55,7 +72,11 @@ impl RoundSettings {
             }
         }
         for (name, value, range) in [
-            ("min_participants", self.min_participants, 1..=1_000_000),
+            (
+                "min_participants",
+                self.min_participants.unwrap_or(1),
+                1..=MAX_BANK_COUNT,
+            ),
             ("verdict_quorum", self.verdict_quorum, 1..=3),
             ("retained_rounds", self.retained_rounds, 1..=1_000),
         ] {

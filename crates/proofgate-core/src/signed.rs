@@ -75,7 +75,7 @@ fn verify_signature<T: Statement>(
 
 /// Memoizes [`verify_signature`]. A coordinator checks the same signature when it receives it, when
 /// it applies the command and when it signs the result, and pays only once.
-fn verify_signature_once<T: Statement>(
+pub(crate) fn verify_signature_once<T: Statement>(
     digest: Digest,
     key: PublicKey,
     signature: &Signature,

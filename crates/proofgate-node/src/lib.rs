@@ -4,6 +4,7 @@ mod batcher;
 mod blob_cache;
 mod config;
 mod coordinator;
+mod evidence;
 mod failpoint;
 mod files;
 mod ingest;

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::{Announcement, BlobRef, Committee, Endorsed, Principal, Role, state::Holder};
+use proofgate_core::{
+    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal, Role, state::Holder,
+};
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 use rand::seq::SliceRandom;
@@ -33,6 +35,8 @@ pub struct View {
     pub proof_rounds: Vec<u64>,
     /// The blobs that banks may read.
     pub public_blobs: Vec<BlobRef>,
+    /// The key and the site of every node.
+    pub registry: Arc<NodeRegistry>,
     /// The ingest roles.
     pub ingest: Vec<IngestView>,
     /// The dedicated verifiers, with the time since their last heartbeat.

@@ -4,34 +4,56 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    Digest, RoundSettings,
-    state::{Operation, OperationRecord, Roster},
+    Charter, Digest, NodeRegistry, RoundSettings, Signed,
+    state::{OperationRecord, Order, Roster},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_BLOB_BYTES, MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::ClusterStatus};
 
 define_rpcs! { "Operator":
-    Operate -> Result<(), String>, [Operator], 4 * MIB, SMALL_MESSAGE_BYTES;
-    LoadModel -> Result<(), String>, [Operator], MAX_BLOB_BYTES, SMALL_MESSAGE_BYTES;
+    GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
+    LoadModel -> OrderOutcome, [Operator], MAX_BLOB_BYTES, SMALL_MESSAGE_BYTES;
+    SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
+    ListOrders -> Vec<Arc<Signed<Order>>>, [Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
 }
 
-/// Logs and applies an action. The error says why it was refused.
+/// Asks for the head of the operators' chain; `None` if the cluster awaits its upgrade from version 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Operate {
-    /// A random id. A retry with the same id is applied once.
-    pub id: Digest,
-    /// The action. Use [`LoadModel`] in place of [`Operation::LoadModel`].
-    pub operation: Operation,
+pub struct GetChainHead;
+
+/// Logs and applies an order. A retry with the same id is applied once. An order that loads a model
+/// needs [`LoadModel`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operate(pub Arc<Signed<Order>>);
+
+/// What became of an order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderOutcome {
+    /// It took effect.
+    Applied,
+    /// It changed nothing, for this reason.
+    Refused(String),
+    /// Another order came first. It may be signed again for the new head.
+    Superseded,
 }
+
+/// Asks a coordinator of a cluster that awaits its upgrade to endorse a charter that lists the caller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignCharter(pub Charter);
+
+/// Asks for the operators' chain, oldest order first. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOrders;
 
 /// Stores the initial model on a majority of coordinators, then logs it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoadModel {
-    /// A random id. A retry with the same id is applied once.
-    pub id: Digest,
+    /// The order that names both blobs.
+    pub order: Arc<Signed<Order>>,
     /// The model in its canonical encoding.
     pub model: Bytes,
     /// The optimizer state in its canonical encoding.
@@ -53,6 +75,8 @@ pub struct Administration {
     pub settings: RoundSettings,
     /// The banks and the exclusions.
     pub roster: Arc<Roster>,
+    /// The key and the site of every node.
+    pub registry: Arc<NodeRegistry>,
     /// Every operator action, oldest first.
     pub operations: Vec<Arc<OperationRecord>>,
 }

@@ -1,21 +1,21 @@
-//! Gives a new cluster the banks, the settings and the model in its directory.
+//! Gives a new cluster the nodes, the banks, the settings and the model in its directory.
 
 use proofgate_client::Operator;
-use proofgate_core::state::Operation;
+use proofgate_core::{Role, state::Operation};
 use proofgate_model::OptimizerState;
 use proofgate_proto::read_toml;
 
-use crate::ClusterDirectory;
+use crate::{ClusterDirectory, LocalCluster};
 
 const ENROLLMENT_BATCH_LENGTH: usize = 5_000;
 
-/// Does nothing if the cluster has a model. The model comes last, so an interrupted call can be repeated.
+/// Only registers new nodes if the cluster has a model. The model comes last, so an interrupted call can be repeated.
 pub(crate) async fn bootstrap_cluster(
     operator: &Operator,
     directory: &ClusterDirectory,
 ) -> anyhow::Result<()> {
-    // The linearizable read makes the coordinator that answers it, and the status after it, current.
-    operator.get_administration().await?;
+    // Its linearizable read makes the coordinator that answers it, and the status after it, current.
+    register_nodes(operator, directory).await?;
     if operator.get_status().await?.model_hash.is_some() {
         return Ok(());
     }
@@ -30,4 +30,34 @@ pub(crate) async fn bootstrap_cluster(
     Ok(operator
         .load_model(&directory.load_model()?, &OptimizerState::default())
         .await?)
+}
+
+/// Pins the keys and the sites that the cluster lacks, which upgrades a cluster of version 1.
+async fn register_nodes(operator: &Operator, directory: &ClusterDirectory) -> anyhow::Result<()> {
+    let administration = operator.get_administration().await?;
+    let (registry, bank_count) = (administration.registry, administration.roster.banks.len());
+    let mut nodes = directory.list_registrations()?;
+    // Coordinators are registered as they join. Only the founders' sites are chosen here.
+    nodes.retain(
+        |(node, registration)| match (node.role, registry.get_site(*node)) {
+            (Role::Coordinator, site) => {
+                bank_count == 0 && site.is_some_and(|site| site != registration.site)
+            }
+            (_, site) => site.is_none(),
+        },
+    );
+    if operator.get_chain_head().await?.is_none() {
+        let floor = (administration.settings).resolve_min_participants(bank_count as u32, 1);
+        operator.upgrade_cluster(floor, nodes).await?;
+    } else if !nodes.is_empty() {
+        operator.operate(Operation::Register(nodes)).await?;
+    }
+    Ok(())
+}
+
+impl LocalCluster {
+    /// Registers the ingest nodes and the verifiers that were added since the start.
+    pub async fn register_nodes(&self) -> anyhow::Result<()> {
+        register_nodes(&self.open_operator()?, self.get_directory()).await
+    }
 }

@@ -1,47 +1,90 @@
 //! Assembles and updates `consortium.toml`, the public root of trust of a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use clap::Subcommand;
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
 use proofgate_client::Session;
-use proofgate_core::{Consortium, Digest};
+use proofgate_core::{Consortium, Digest, OperatorKey, Role, state::Operation};
 use proofgate_proto::{get_endpoint, load_consortium, read_toml};
+use proofgate_transport::pki::CERTIFICATE_FILE;
 
-use crate::{client_options::ClientOptions, files::write_file, output::print_line};
+use crate::{
+    client_options::ClientOptions,
+    files::write_file,
+    identity::{IdentityOption, read_subject},
+    output::print_line,
+};
 
 #[derive(Subcommand)]
 pub enum ConsortiumCommand {
     /// Print the consortium.toml of a new cluster, with a random cluster id
-    Create {
-        /// The outputs of `identity describe-coordinator` of 3 to 7 coordinators
-        #[arg(required = true)]
-        descriptions: Vec<PathBuf>,
-    },
-    /// Add the cluster's signed changes of coordinators to this machine's consortium.toml
+    Create(CreateOptions),
+    /// Add the cluster's signed changes of coordinators, and its upgrade from version 1, to this machine's consortium.toml
     Update(ClientOptions),
+}
+
+#[derive(Args)]
+pub struct CreateOptions {
+    /// The outputs of `identity describe-coordinator` of 3 to 7 coordinators
+    #[arg(required = true)]
+    descriptions: Vec<PathBuf>,
+    /// The certificate of an operator; repeatable [default: the one in the identity directory]
+    #[arg(long = "operator", value_name = "FILE")]
+    operators: Vec<PathBuf>,
+    #[command(flatten)]
+    floor: FloorOption,
+    #[command(flatten)]
+    identity: IdentityOption,
+}
+
+#[derive(Args)]
+pub struct FloorOption {
+    /// The lowest min_participants that any round may have. No operator can change it later
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    pub participant_floor: u32,
 }
 
 impl ConsortiumCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Create { descriptions } => create_consortium(&descriptions),
+            Self::Create(options) => options.create_consortium(),
             Self::Update(client) => update_consortium(&client).await,
         }
     }
 }
 
-fn create_consortium(descriptions: &[PathBuf]) -> anyhow::Result<()> {
-    let consortium = Consortium {
-        format_version: Consortium::FORMAT_VERSION,
-        cluster_id: Digest(rand::random()),
-        coordinators: descriptions
-            .iter()
-            .map(|path| read_toml(path))
-            .collect::<Result<_, _>>()?,
-        committee_changes: Vec::new(),
-    };
-    consortium.validate()?;
-    print_line(toml::to_string(&consortium)?.trim_end())
+impl CreateOptions {
+    fn create_consortium(mut self) -> anyhow::Result<()> {
+        let coordinators = self.descriptions.iter().map(|path| read_toml(path));
+        let coordinators = coordinators.collect::<Result<_, _>>()?;
+        if self.operators.is_empty() {
+            self.operators
+                .push(self.identity.identity_directory.join(CERTIFICATE_FILE));
+        }
+        let operators = self.operators.iter().map(|path| read_operator_key(path));
+        let operators = (operators.collect::<Result<_, _>>())
+            .context("--operator must name the certificate of an operator")?;
+        let floor = self.floor.participant_floor;
+        let consortium = Consortium::new(Digest(rand::random()), coordinators, operators, floor);
+        consortium.validate()?;
+        print_line(toml::to_string(&consortium)?.trim_end())
+    }
+}
+
+/// Returns the id and the key in the operator's certificate at `path`.
+pub fn read_operator_key(path: &Path) -> anyhow::Result<OperatorKey> {
+    let subject = read_subject(path)?;
+    ensure!(
+        subject.principal.role == Role::Operator,
+        "{}: expected the certificate of an operator, found {}",
+        path.display(),
+        subject.principal
+    );
+    Ok(OperatorKey {
+        id: subject.principal.id,
+        key: subject.public_key,
+    })
 }
 
 async fn update_consortium(client: &ClientOptions) -> anyhow::Result<()> {
@@ -53,6 +96,14 @@ async fn update_consortium(client: &ClientOptions) -> anyhow::Result<()> {
     session.get_round().await?;
     let committees = session.get_committees();
     consortium.committee_changes = committees.get_changes_after(0).to_vec();
+    if consortium.get_charter().is_none()
+        && let Some(first) = session.list_orders().await?.first()
+        && let Operation::Upgrade(upgrade) = &first.statement.operation
+    {
+        consortium.format_version = Consortium::FORMAT_VERSION;
+        consortium.upgrade = Some(upgrade.charter.clone());
+    }
+    consortium.validate()?;
     write_file(&config.consortium, toml::to_string(&consortium)?)?;
     print_line(format_args!(
         "updated {}; the coordinators are:",

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, CoordinatorId, Digest, Principal, PublicKey, Role, RoundSettings,
+    BankId, CoordinatorId, Digest, Principal, PublicKey, Registration, Role, RoundSettings, SiteId,
     state::{Operation, OperationRecord, Roster},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -18,6 +18,7 @@ use proofgate_proto::read_toml;
 
 use crate::{
     client_options::ClientOptions,
+    consortium::{FloorOption, read_operator_key},
     export::export_cluster,
     files::{expand_directories, read_bytes},
     identity::read_subject,
@@ -38,10 +39,24 @@ enum OperatorCommand {
     LoadModel(LoadModelOptions),
     #[command(flatten)]
     Action(Action),
+    /// Pin this operator's key, the nodes' sites and the floor, once, in a cluster that an earlier release founded
+    Upgrade {
+        #[command(flatten)]
+        floor: FloorOption,
+        /// The nodes of one site, as SITE=FILE with a certificate or a directory of .crt files; repeatable
+        #[arg(long = "site", value_name = "SITE=FILE", value_parser = parse_site_nodes)]
+        sites: Vec<(SiteId, PathBuf)>,
+    },
     /// Print the next round's settings, as a file for `configure`
     Settings,
     /// Print the enrolled banks, the revocations and the drained nodes
     Roster {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print the site and the key of every registered node
+    Registry {
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -85,6 +100,20 @@ enum Action {
         /// The banks' certificates, or directories of .crt files
         #[arg(required = true)]
         certificates: Vec<PathBuf>,
+    },
+    /// Pin the keys of nodes and assign them to a site. An ingest node or a verifier gets no work before that
+    Register {
+        /// The site of the organization that runs them: the id of its founding coordinator
+        #[arg(long)]
+        site: u32,
+        /// The nodes' certificates, or directories of .crt files
+        #[arg(required = true)]
+        certificates: Vec<PathBuf>,
+    },
+    /// Pin the key of a further operator
+    AddOperator {
+        /// The operator's certificate
+        certificate: PathBuf,
     },
     /// Replace a bank's key at once, and revoke the old key
     RotateKey {
@@ -150,6 +179,18 @@ impl OperatorOptions {
                     operation => print_line(format_args!("done: {operation}")),
                 }
             }
+            OperatorCommand::Upgrade { floor, sites } => {
+                let mut nodes = Vec::new();
+                for (site, path) in sites {
+                    nodes.extend(read_registrations(site, &[path])?);
+                }
+                operator
+                    .upgrade_cluster(floor.participant_floor, nodes)
+                    .await?;
+                print_line(
+                    "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
+                )
+            }
             OperatorCommand::Settings => print_line(
                 toml::to_string(&operator.get_administration().await?.settings)?.trim_end(),
             ),
@@ -160,6 +201,17 @@ impl OperatorOptions {
                 } else {
                     print_roster(&roster)
                 }
+            }
+            OperatorCommand::Registry { json } => {
+                let registry = operator.get_administration().await?.registry;
+                if json {
+                    return print_json(&registry);
+                }
+                registry
+                    .list_nodes()
+                    .try_for_each(|(node, Registration { key, site })| {
+                        print_line(format_args!("{node} at site {site} with key {key}"))
+                    })
             }
             OperatorCommand::Log { json } => {
                 let records = operator.get_administration().await?.operations;
@@ -214,6 +266,12 @@ impl Action {
                         .collect::<Result<_, _>>()?,
                 )
             }
+            Self::Register { site, certificates } => {
+                Operation::Register(read_registrations(SiteId(site), &certificates)?)
+            }
+            Self::AddOperator { certificate } => {
+                Operation::AddOperator(read_operator_key(&certificate)?)
+            }
             Self::RotateKey { certificate } => {
                 read_bank_key(&certificate).map(|(bank, key)| Operation::RotateKey(bank, key))?
             }
@@ -260,6 +318,24 @@ fn read_bank_key(certificate: &Path) -> anyhow::Result<(BankId, PublicKey)> {
         subject.principal
     );
     Ok((BankId(subject.principal.id), subject.public_key))
+}
+
+fn parse_site_nodes(text: &str) -> anyhow::Result<(SiteId, PathBuf)> {
+    let (site, path) = text.split_once('=').context("expected SITE=FILE")?;
+    Ok((SiteId(site.parse()?), path.into()))
+}
+
+fn read_registrations(
+    site: SiteId,
+    certificates: &[PathBuf],
+) -> anyhow::Result<Vec<(Principal, Registration)>> {
+    let read_registration = |path: PathBuf| {
+        let subject = read_subject(&path)?;
+        let key = subject.public_key;
+        Ok((subject.principal, Registration { key, site }))
+    };
+    let paths = expand_directories(certificates, "crt")?;
+    paths.into_iter().map(read_registration).collect()
 }
 
 fn print_roster(roster: &Roster) -> anyhow::Result<()> {

@@ -1,16 +1,19 @@
 //! Downloads the audit bundle of a round.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofgate_core::{Announcement, Header, Participants, RoundResult};
+use proofgate_core::{Announcement, Header, Participants, RoundResult, Signed, state::Order};
 use proofgate_proof::Parameters;
-use proofgate_proto::{bank::ReadProof, call_hedged};
+use proofgate_proto::{bank::ReadProof, call_hedged, operator::ListOrders};
 use proofgate_transport::{Code, Endpoint, Status};
 
 use super::{AuditBundle, PublishedData};
-use crate::{Error, Session, failover::compute_backoff};
+use crate::{
+    Error, Session,
+    failover::{Schedule, compute_backoff},
+};
 
 const CONCURRENT_PROOF_COUNT: usize = 4;
 const PROOF_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -63,6 +66,12 @@ impl Session {
             announcement,
             publication: data,
         })
+    }
+
+    /// Returns the operators' chain, oldest order first, without verifying it.
+    pub async fn list_orders(&self) -> Result<Vec<Arc<Signed<Order>>>, Error> {
+        self.call_coordinators(ListOrders, Schedule::BULK, |_| Ok(()))
+            .await
     }
 
     async fn fetch_proofs(

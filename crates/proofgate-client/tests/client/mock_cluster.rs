@@ -6,7 +6,10 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use proofgate_client::{Bank, ClientConfig, Timeouts};
 use proofgate_core::*;
-use proofgate_proto::{bank::*, operator::Operate};
+use proofgate_proto::{
+    bank::*,
+    operator::{GetChainHead, Operate, OrderOutcome},
+};
 use proofgate_transport::{BankLimits, ChunkReader, Identity, Peer, Router, Status, pki, serve};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
@@ -83,12 +86,16 @@ impl Cluster {
             signing_keys.insert(id, identity.get_signing_key().clone());
             listeners.push((listener, identity));
         }
-        let consortium = Consortium {
-            format_version: 1,
-            cluster_id: Digest(rand::random()),
-            coordinators: members[..3].to_vec(),
-            committee_changes: Vec::new(),
+        let operator = proofgate_core::OperatorKey {
+            id: 1,
+            key: proofgate_core::PublicKey([1; 32]),
         };
+        let consortium = Consortium::new(
+            Digest(rand::random()),
+            members[..3].to_vec(),
+            vec![operator],
+            1,
+        );
         std::fs::write(
             directory.path().join("consortium.toml"),
             toml::to_string(&consortium).unwrap(),
@@ -207,6 +214,9 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route(node, Node::await_certificate)
         .route(node, Node::read_blob)
         .route(node, Node::operate)
+        .route(node, |_: Arc<Node>, _, GetChainHead| async {
+            Ok(Some(Digest::default()))
+        })
         .route(
             node,
             |node: Arc<Node>, _, request: ListCertificates| async move {
@@ -389,14 +399,14 @@ impl Node {
     async fn operate(
         self: Arc<Self>,
         _: Peer,
-        request: Operate,
-    ) -> Result<Result<(), String>, Status> {
+        Operate(order): Operate,
+    ) -> Result<OrderOutcome, Status> {
         let fault = self.begin_call("Operate").await?;
-        self.service.lock().operation_ids.push(request.id);
-        match (fault, request.operation) {
+        self.service.lock().operation_ids.push(order.statement.id);
+        match (fault, &order.statement.operation) {
             (Fault::LosingResponses, _) => Err(Status::unavailable("the leader changed")),
-            (_, state::Operation::Pause) => Ok(Ok(())),
-            _ => Ok(Err("no model is loaded".into())),
+            (_, state::Operation::Pause) => Ok(OrderOutcome::Applied),
+            _ => Ok(OrderOutcome::Refused("no model is loaded".into())),
         }
     }
 }

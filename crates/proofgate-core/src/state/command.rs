@@ -6,27 +6,18 @@ use bytes::Bytes;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::Operation;
+use super::Order;
 use crate::{
-    BankSigned, BlobRef, Commitment, CoordinatorId, Digest, Header, ModelState, Principal,
-    PublicKey, Publication, Refusal, SubmissionId, decision::Decision,
+    BankSigned, BlobRef, Commitment, CoordinatorId, Header, ModelState, Principal, PublicKey,
+    Publication, Refusal, Signed, SubmissionId, decision::Decision,
 };
 
 /// One input of the state machine. A command may be lost, delayed or committed twice: one that no
-/// longer applies changes nothing. Coordinators check banks' signatures before they propose.
+/// longer applies changes nothing. Every replica checks the signatures that it carries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// An operator's action. A repeated `id` is ignored.
-    Operate {
-        /// A random id that the operator chose.
-        id: Digest,
-        /// Who did it.
-        operator: Principal,
-        /// When the coordinator received it, in seconds since 1970. It is recorded and decides nothing.
-        unix_time_s: u64,
-        /// What to do.
-        operation: Box<Operation>,
-    },
+    /// An operator's action.
+    Operate(Arc<Signed<Order>>),
     /// A subset's key for the next round. The first one wins.
     OfferSubsetKey(SubsetKey),
     /// A coordinator's signatures on statements that it has applied.

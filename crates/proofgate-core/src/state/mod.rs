@@ -5,8 +5,12 @@ mod admission;
 mod clock;
 mod command;
 mod endorsement;
+mod evidence;
 mod ledger;
 mod operation;
+mod operation_error;
+mod order;
+mod registration;
 mod roster;
 mod round;
 
@@ -22,14 +26,17 @@ pub use command::{
     UploadCondition,
 };
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
-pub use operation::{Operation, OperationRecord};
+pub use operation::Operation;
+pub use operation_error::OperationError;
+pub use order::{OperationRecord, OperatorChain, Order};
+pub use registration::Upgrade;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
-    Endorsed, Member, ModelState, RoundSettings, Statement,
+    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Endorsed,
+    Member, ModelState, NodeRegistry, RoundSettings, Statement, Violation,
 };
 
 /// What applying commands changed, for those who wait.
@@ -37,6 +44,8 @@ use crate::{
 pub struct Changes {
     /// The banks that have a new outcome, or whose body is needed again.
     pub banks: Vec<BankId>,
+    /// Why commands were skipped that no honest leader logs.
+    pub violations: Vec<Violation>,
 }
 
 /// The whole replicated state. Only [`ClusterState::apply`] and [`ClusterState::begin_term`] change it.
@@ -50,6 +59,10 @@ pub struct ClusterState {
     pub next_committee: Option<Endorsed<Committee>>,
     /// The banks and the exclusions.
     pub roster: Arc<Roster>,
+    /// The key and the site of every node.
+    pub registry: Arc<NodeRegistry>,
+    /// The operators' keys and their orders.
+    pub operator_chain: OperatorChain,
     /// The settings of the next round.
     pub settings: RoundSettings,
     /// The number of rounds that may still open; `None` is unlimited and 0 is paused.
@@ -76,6 +89,8 @@ impl ClusterState {
             next_members: None,
             next_committee: None,
             roster: Arc::default(),
+            registry: Arc::new(consortium.coordinators.iter().collect()),
+            operator_chain: OperatorChain::new(consortium.get_founding_charter()),
             settings: RoundSettings::default(),
             round_limit: Some(0),
             model: None,
@@ -89,25 +104,11 @@ impl ClusterState {
 
     /// Applies one committed command, and every transition that follows from it.
     pub fn apply(&mut self, command: Command, changes: &mut Changes) {
+        if let Err(violation) = self.check_command(&command) {
+            return changes.violations.push(violation);
+        }
         match command {
-            Command::Operate {
-                id,
-                operator,
-                unix_time_s,
-                operation,
-            } => {
-                if self.find_operation(id).is_none() {
-                    let description = operation.to_string();
-                    let error = self.operate(operator, *operation, changes).err();
-                    self.operations.push(Arc::new(OperationRecord {
-                        id,
-                        operator,
-                        unix_time_s,
-                        description,
-                        error,
-                    }));
-                }
-            }
+            Command::Operate(order) => self.apply_order(order, changes),
             Command::OfferSubsetKey(key) => {
                 let committee = self.committees.get_latest();
                 let is_current = key.committee_version == committee.version
@@ -181,15 +182,6 @@ impl ClusterState {
     pub fn get_certificate(&self, round: u64) -> Option<&Arc<Endorsed<Certificate>>> {
         self.certificates
             .get(usize::try_from(round.checked_sub(1)?).ok()?)
-    }
-
-    /// Returns the record of the operator action with `id`.
-    pub fn find_operation(&self, id: Digest) -> Option<&OperationRecord> {
-        self.operations
-            .iter()
-            .rev()
-            .find(|record| record.id == id)
-            .map(Arc::as_ref)
     }
 
     /// Lists the blobs that banks may read, newest first, with repetitions: the models and the
@@ -277,9 +269,11 @@ impl ClusterState {
         let Ok(plan) = self.settings.training.resolve(dimension as usize) else {
             return;
         };
+        let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);
+        let floor = self.get_participant_floor(number);
         let announcement = Announcement {
             cluster_id: committee.cluster_id,
-            round: self.get_next_round_number(),
+            round: number,
             previous_certificate: self
                 .certificates
                 .last()
@@ -288,8 +282,8 @@ impl ClusterState {
             base,
             plan,
             duration_ms: self.settings.duration.as_millis() as u64,
-            bank_count: self.roster.banks.len() as u32,
-            min_participants: self.settings.min_participants,
+            bank_count,
+            min_participants: self.settings.resolve_min_participants(bank_count, floor),
             subset_keys: self
                 .next_subset_keys
                 .values()

@@ -2,19 +2,22 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use ed25519_dalek::VerifyingKey;
+use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReport, Changes, ClusterState, Enrollment, Exclusions, Roster, RoundCommand};
+use super::{
+    BodyReport, Changes, ClusterState, Enrollment, Exclusions, OperationError, Roster,
+    RoundCommand, Upgrade, registration::check_new_key,
+};
 use crate::{
-    AbortReason, BankId, CoordinatorId, Digest, Member, ModelState, Principal, PublicKey, Refusal,
-    Role, RoundSettings, statements::derive_parameters,
+    AbortReason, BankId, BlobRef, CoordinatorId, Member, ModelState, OperatorKey, Principal,
+    PublicKey, Refusal, Registration, Role, RoundSettings, statements::derive_parameters,
 };
 
 const MAX_REASON_BYTES: usize = 1_000;
 
 /// An operator's action. It takes effect whole or not at all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     /// Sets the initial model, before round 1. Its blobs are durable on a majority.
     LoadModel {
@@ -56,6 +59,26 @@ pub enum Operation {
         /// The reason, which goes into the certificate.
         reason: String,
     },
+    /// Pins the keys and the sites of nodes. An ingest node or a verifier gets no work before that.
+    Register(Vec<(Principal, Registration)>),
+    /// Pins the key of a further operator.
+    AddOperator(OperatorKey),
+    /// Pins the operators' keys, the sites and the floor of a cluster that was founded in version 1.
+    Upgrade(Box<Upgrade>),
+}
+
+impl Operation {
+    /// Creates the operation that loads `model` and `optimizer_state`.
+    pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
+        optimizer_state.check_dimension(model.get_dimension())?;
+        Ok(Self::LoadModel {
+            state: ModelState {
+                model: BlobRef::compute(model.as_bytes()),
+                optimizer_state: BlobRef::compute(optimizer_state.as_bytes()),
+            },
+            dimension: model.get_dimension() as u64,
+        })
+    }
 }
 
 impl fmt::Display for Operation {
@@ -91,23 +114,26 @@ impl fmt::Display for Operation {
                 round_limit: Some(limit),
             } => write!(formatter, "resume for {limit} rounds"),
             Self::Abort { round, reason } => write!(formatter, "abort round {round}: {reason:?}"),
+            Self::Register(nodes) => write!(formatter, "register {}", describe_nodes(nodes)),
+            Self::AddOperator(operator) => write!(
+                formatter,
+                "add {} with key {}",
+                operator.get_principal(),
+                operator.key
+            ),
+            Self::Upgrade(upgrade) => write!(
+                formatter,
+                "upgrade with participant_floor {} and the nodes [{}]",
+                upgrade.charter.statement.participant_floor,
+                describe_nodes(&upgrade.nodes)
+            ),
         }
     }
 }
 
-/// One entry of the record of operator actions.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OperationRecord {
-    /// The id that the operator chose.
-    pub id: Digest,
-    /// Who did it.
-    pub operator: Principal,
-    /// When, in seconds since 1970, by the clock of the coordinator that received it.
-    pub unix_time_s: u64,
-    /// What was asked.
-    pub description: String,
-    /// Why it was refused, if it was.
-    pub error: Option<String>,
+fn describe_nodes(nodes: &[(Principal, Registration)]) -> String {
+    let describe = |(node, entry): &(_, Registration)| format!("{node} at site {}", entry.site);
+    itertools::join(nodes.iter().map(describe), ", ")
 }
 
 impl ClusterState {
@@ -116,49 +142,56 @@ impl ClusterState {
         operator: Principal,
         operation: Operation,
         changes: &mut Changes,
-    ) -> Result<(), String> {
+    ) -> Result<(), OperationError> {
         if self.roster.is_revoked(operator) {
-            return Err(format!("{operator} is revoked"));
+            return Err(OperationError::Revoked(operator));
         }
         match operation {
             Operation::LoadModel { .. } if self.get_next_round_number() > 1 => {
-                return Err("a model can be loaded only before round 1".into());
+                return Err(OperationError::ModelAfterFirstRound);
             }
             Operation::LoadModel { state, dimension } => {
                 self.check_feasible(&self.settings, Some(dimension), &self.roster)?;
                 self.model = Some((state, dimension));
             }
             Operation::Configure(settings) => {
+                let floor = self.get_participant_floor(u64::MAX);
+                if let Some(found) = settings.min_participants.filter(|&found| found < floor) {
+                    return Err(OperationError::BelowFloor { found, floor });
+                }
                 self.check_feasible(&settings, self.get_dimension(), &self.roster)?;
                 self.settings = settings;
             }
             Operation::Enroll(banks) => self.enroll(banks)?,
             Operation::RotateKey(bank, key) => self.rotate_key(bank, key)?,
             Operation::Revoke(principal) if principal == operator => {
-                return Err(format!("{operator} cannot revoke itself"));
+                return Err(OperationError::SelfRevocation(operator));
             }
             Operation::Revoke(principal) => self.revoke(principal, changes)?,
             Operation::Drain(node) | Operation::Undrain(node)
                 if matches!(node.role, Role::Bank | Role::Operator) =>
             {
-                return Err(format!("{node} is not a node"));
+                return Err(OperationError::NotANode(node));
             }
             Operation::Drain(node) => _ = self.get_exclusions_mut().drained_nodes.insert(node),
             Operation::Undrain(node) => _ = self.get_exclusions_mut().drained_nodes.remove(&node),
             Operation::ReplaceCoordinator { old, new } => self.replace_coordinator(old, new)?,
+            Operation::Register(nodes) => self.register_nodes(nodes)?,
+            Operation::AddOperator(operator) => self.check_new_operator(operator)?,
+            Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
-                return Err("no model is loaded".into());
+                return Err(OperationError::NoModel);
             }
             Operation::Resume { .. } if self.roster.banks.is_empty() => {
-                return Err("no bank is enrolled".into());
+                return Err(OperationError::NoBank);
             }
             Operation::Resume { round_limit } => self.round_limit = round_limit,
             Operation::Abort { reason, .. } if reason.len() > MAX_REASON_BYTES => {
-                return Err(format!(
-                    "the reason has {} bytes; the limit is {MAX_REASON_BYTES}",
-                    reason.len()
-                ));
+                return Err(OperationError::ReasonTooLong {
+                    length: reason.len(),
+                    limit: MAX_REASON_BYTES,
+                });
             }
             Operation::Abort {
                 round: number,
@@ -168,7 +201,7 @@ impl ClusterState {
                     .round
                     .as_mut()
                     .filter(|round| round.get_number() == number && round.certificate.is_none())
-                    .ok_or(format!("round {number} is not in progress"))?;
+                    .ok_or(OperationError::NotInProgress(number))?;
                 round.abort(AbortReason::Operator { operator, reason }, changes);
             }
         }
@@ -189,32 +222,28 @@ impl ClusterState {
         settings: &RoundSettings,
         dimension: Option<u64>,
         roster: &Roster,
-    ) -> Result<(), String> {
-        settings.validate()?;
-        let plan = settings
-            .training
-            .resolve(dimension.unwrap_or(1) as usize)
-            .map_err(|error| error.to_string())?;
+    ) -> Result<(), OperationError> {
+        settings
+            .validate()
+            .map_err(OperationError::InvalidSettings)?;
+        let plan = settings.training.resolve(dimension.unwrap_or(1) as usize)?;
         if dimension.is_some() {
             let subset_count = self.committees.get_latest().count_subsets();
-            derive_parameters(&plan, roster.banks.len().max(1) as u32, subset_count)
-                .map_err(|error| error.to_string())?;
+            derive_parameters(&plan, roster.banks.len().max(1) as u32, subset_count)?;
         }
         Ok(())
     }
 
-    fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), String> {
+    fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), OperationError> {
         let mut roster = Roster::clone(&self.roster);
         let mut used_keys = list_used_keys(&roster);
         for (bank, key) in banks {
             match roster.banks.get(&bank) {
                 Some(enrollment) if enrollment.key == key => continue,
                 Some(_) => {
-                    return Err(format!(
-                        "bank {bank} is enrolled with another key; rotate its key instead"
-                    ));
+                    return Err(OperationError::AlreadyEnrolled(bank));
                 }
-                None => check_new_key(bank, key, &mut used_keys)?,
+                None => check_new_key(bank.into(), key, &mut used_keys)?,
             }
             roster.banks.insert(
                 bank,
@@ -229,13 +258,13 @@ impl ClusterState {
         Ok(())
     }
 
-    fn rotate_key(&mut self, bank: BankId, key: PublicKey) -> Result<(), String> {
-        check_new_key(bank, key, &mut list_used_keys(&self.roster))?;
+    fn rotate_key(&mut self, bank: BankId, key: PublicKey) -> Result<(), OperationError> {
+        check_new_key(bank.into(), key, &mut list_used_keys(&self.roster))?;
         let roster = Arc::make_mut(&mut self.roster);
         let enrollment = roster
             .banks
             .get_mut(&bank)
-            .ok_or(format!("bank {bank} is not enrolled"))?;
+            .ok_or(OperationError::NotEnrolled(bank))?;
         roster
             .exclusions
             .revoked_keys
@@ -243,11 +272,13 @@ impl ClusterState {
         Ok(())
     }
 
-    fn revoke(&mut self, principal: Principal, changes: &mut Changes) -> Result<(), String> {
+    fn revoke(
+        &mut self,
+        principal: Principal,
+        changes: &mut Changes,
+    ) -> Result<(), OperationError> {
         if principal.role == Role::Coordinator && !self.has_majority_without(principal) {
-            return Err(format!(
-                "revoking {principal} would leave no majority of coordinators"
-            ));
+            return Err(OperationError::NoMajorityLeft(principal));
         }
         let roster = Arc::make_mut(&mut self.roster);
         if principal.role == Role::Bank {
@@ -255,7 +286,7 @@ impl ClusterState {
             let enrollment = roster
                 .banks
                 .remove(&bank)
-                .ok_or(format!("bank {bank} is not enrolled"))?;
+                .ok_or(OperationError::NotEnrolled(bank))?;
             roster.exclusions.revoked_keys.insert(enrollment.key);
             if let Some(round) = &mut self.round {
                 round
@@ -293,24 +324,26 @@ impl ClusterState {
         committees.all(|members| members.iter().filter(is_remaining).count() > members.len() / 2)
     }
 
-    fn replace_coordinator(&mut self, old: CoordinatorId, new: Member) -> Result<(), String> {
+    fn replace_coordinator(
+        &mut self,
+        old: CoordinatorId,
+        new: Member,
+    ) -> Result<(), OperationError> {
         if self.next_members.is_some() || self.next_committee.is_some() {
-            return Err("another coordinator is being replaced".into());
+            return Err(OperationError::CommitteeChanging);
         }
         let mut committee = self.committees.get_latest().clone();
         if committee.find_member(new.id).is_some() || self.roster.is_revoked(new.id.into()) {
-            return Err(format!(
-                "coordinator id {} was already used; choose a new one",
-                new.id
-            ));
+            return Err(OperationError::CoordinatorIdUsed(new.id));
         }
         let replaced = committee
             .members
             .iter_mut()
             .find(|member| member.id == old)
-            .ok_or(format!("coordinator {old} is not in the committee"))?;
-        *replaced = new;
-        committee.validate().map_err(|error| error.to_string())?;
+            .ok_or(OperationError::NotAMember(old))?;
+        *replaced = new.clone();
+        committee.validate()?;
+        self.register_member(&new, Some(old))?;
         self.next_members = Some(committee.members);
         Ok(())
     }
@@ -323,21 +356,4 @@ fn list_used_keys(roster: &Roster) -> BTreeSet<PublicKey> {
         .map(|enrollment| enrollment.key)
         .chain(roster.exclusions.revoked_keys.iter().copied())
         .collect()
-}
-
-fn check_new_key(
-    bank: BankId,
-    key: PublicKey,
-    used_keys: &mut BTreeSet<PublicKey>,
-) -> Result<(), String> {
-    if VerifyingKey::from_bytes(&key.0).map_or(true, |verifying_key| verifying_key.is_weak()) {
-        return Err(format!(
-            "key {key} of bank {bank} is not a valid Ed25519 key"
-        ));
-    }
-    if used_keys.insert(key) {
-        Ok(())
-    } else {
-        Err(format!("key {key} of bank {bank} is in use or revoked"))
-    }
 }

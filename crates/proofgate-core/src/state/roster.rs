@@ -48,6 +48,11 @@ impl Roster {
         self.exclusions.revoked_principals.contains(&principal)
     }
 
+    /// Lists the banks with their keys, in order.
+    pub fn list_keys(&self) -> impl Iterator<Item = (BankId, PublicKey)> {
+        self.banks.iter().map(|(&bank, entry)| (bank, entry.key))
+    }
+
     /// Returns the enrollment of `bank` if its key is `key`.
     pub fn find_bank(&self, bank: BankId, key: PublicKey) -> Option<&Enrollment> {
         self.banks

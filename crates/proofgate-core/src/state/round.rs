@@ -185,7 +185,7 @@ impl Round {
     pub(super) fn enforce_min_participants(&mut self, changes: &mut Changes) {
         let (accepted, required) = (
             self.ledger.get_accepted_count(),
-            self.settings.min_participants,
+            self.announcement.statement.min_participants,
         );
         if self.is_ready_to_seal() && accepted < required {
             self.abort(

@@ -37,7 +37,7 @@ fn create_revocation(coordinator: u32) -> Operation {
 #[test]
 fn rounds_need_a_model_and_a_bank() {
     let mut cluster = Cluster::create_empty();
-    let [_, load_model, enroll, resume] = list_setup_operations(create_settings(), 1);
+    let [_, _, load_model, enroll, resume] = list_setup_operations(create_settings(), 1);
     assert_refused(&mut cluster, resume.clone(), "no model");
     cluster.operate(load_model.clone()).unwrap();
     assert_refused(&mut cluster, resume.clone(), "no bank");
@@ -72,7 +72,7 @@ fn invalid_settings_are_refused() {
         ),
         (
             RoundSettings {
-                min_participants: 0,
+                min_participants: Some(0),
                 ..create_settings()
             },
             "min_participants",
@@ -128,7 +128,7 @@ fn settings_and_enrollments_apply_from_the_next_round() {
     let mut cluster = Cluster::start();
     cluster
         .operate(Operation::Configure(RoundSettings {
-            min_participants: 3,
+            min_participants: Some(3),
             ..create_settings()
         }))
         .unwrap();
@@ -259,13 +259,12 @@ fn revoked_node_is_no_holder_even_after_a_delayed_report() {
 fn revoked_operator_is_refused() {
     let mut cluster = Cluster::start();
     assert_refused(&mut cluster, Operation::Revoke(OPERATOR), "itself");
-    let operation = Box::new(Operation::Revoke(OPERATOR));
-    cluster.apply(Command::Operate {
-        id: Digest::default(),
-        operator: Principal::new(Role::Operator, 2),
-        unix_time_s: 0,
-        operation,
-    });
+    let second = create_operator_key(2);
+    cluster.operate(Operation::AddOperator(second)).unwrap();
+    let order = create_order(&cluster.state, usize::MAX, Operation::Revoke(OPERATOR));
+    cluster.apply(Command::Operate(
+        sign_as(second.get_principal(), order).into(),
+    ));
     assert_refused(&mut cluster, Operation::Pause, "is revoked");
 }
 

@@ -69,7 +69,7 @@ impl World {
 
     pub fn create_operation(&mut self, operation: Operation) -> Command {
         self.operation_count += 1;
-        create_operate_command(self.operation_count, operation)
+        create_operate_command(&self.head, self.operation_count, operation)
     }
 
     pub fn run_operator(&mut self) {
@@ -120,7 +120,7 @@ impl World {
             6 => Operation::Revoke(get_ingest(self.rng.random_range(0..2))),
             7 => Operation::Revoke(get_verifier(3)),
             _ => Operation::Configure(RoundSettings {
-                min_participants: self.rng.random_range(0..=6),
+                min_participants: Some(self.rng.random_range(0..=6)),
                 retained_rounds: self.rng.random_range(1..=3),
                 ..create_settings()
             }),

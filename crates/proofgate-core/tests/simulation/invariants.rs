@@ -131,7 +131,7 @@ impl World {
         }
         if after.masked_sum.is_some() {
             assert!(
-                after.ledger.get_accepted_count() >= after.settings.min_participants,
+                after.ledger.get_accepted_count() >= after.announcement.statement.min_participants,
                 "min_participants"
             );
         }
@@ -347,7 +347,7 @@ impl World {
             }
             RoundResult::Aborted(AbortReason::TooFewParticipants { .. }) => {
                 assert!(
-                    acceptances.len() < round.settings.min_participants as usize,
+                    acceptances.len() < round.announcement.statement.min_participants as usize,
                     "justified_abort"
                 );
                 "aborted with too few participants"
@@ -371,20 +371,15 @@ impl World {
                     .into_iter()
                     .for_each(|phase| self.count_event(format!("new term while {phase:?}")));
             }
-            Entry::Command(Command::Operate { id, .. })
-                if previous.find_operation(*id).is_some() =>
-            {
-                "operation repeated"
-            }
-            Entry::Command(Command::Operate { id, .. })
-                if self.head.find_operation(*id).unwrap().error.is_some() =>
-            {
-                "operation refused"
-            }
-            Entry::Command(Command::Operate { operation, .. })
-                if matches!(**operation, Operation::RotateKey(..)) =>
-            {
-                "key rotated"
+            Entry::Command(Command::Operate(order)) => {
+                let Order { id, operation, .. } = &order.statement;
+                match self.head.find_operation(*id) {
+                    None => "operation superseded",
+                    Some(_) if previous.find_operation(*id).is_some() => "operation repeated",
+                    Some(record) if record.error.is_some() => "operation refused",
+                    Some(_) if matches!(operation, Operation::RotateKey(..)) => "key rotated",
+                    Some(_) => return,
+                }
             }
             Entry::Command(Command::Round(number, command))
                 if round.is_some_and(|round| round.get_number() == *number) =>

@@ -41,7 +41,11 @@ impl Cluster {
     }
 
     pub fn operate(&mut self, operation: Operation) -> Result<(), String> {
-        self.apply(create_operate_command(self.log.len(), operation));
+        self.apply(create_operate_command(
+            &self.state,
+            self.log.len(),
+            operation,
+        ));
         self.state
             .operations
             .last()

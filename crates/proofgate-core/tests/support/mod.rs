@@ -50,19 +50,42 @@ pub fn create_member(id: u32) -> Member {
 }
 
 pub fn create_consortium(coordinator_count: u32) -> Consortium {
-    Consortium {
-        format_version: 1,
-        cluster_id: Digest([7; 32]),
-        coordinators: (1..=coordinator_count).map(create_member).collect(),
-        committee_changes: Vec::new(),
-    }
+    let coordinators = (1..=coordinator_count).map(create_member).collect();
+    let operators = vec![create_operator_key(OPERATOR.id)];
+    Consortium::new(Digest([7; 32]), coordinators, operators, 1)
+}
+
+pub fn create_operator_key(id: u32) -> OperatorKey {
+    let key = get_public_key(&derive_key(Principal::new(Role::Operator, id), 0));
+    OperatorKey { id, key }
+}
+
+pub fn sign_as<T: Statement>(signer: impl Into<Principal>, statement: T) -> Signed<T> {
+    let signer = signer.into();
+    Signed::sign(statement, signer, &derive_key(signer, 0))
+}
+
+pub fn create_registration(node: Principal, site: u32) -> (Principal, Registration) {
+    let (key, site) = (get_public_key(&derive_key(node, 0)), SiteId(site));
+    (node, Registration { key, site })
+}
+
+/// Registers ingest nodes and verifiers `0..8`, each at a site of its own.
+pub fn create_registrations() -> Operation {
+    let nodes = (0..8).flat_map(|id| [get_ingest(id), get_verifier(id)]);
+    Operation::Register(
+        nodes
+            .zip(100..)
+            .map(|(node, site)| create_registration(node, site))
+            .collect(),
+    )
 }
 
 pub fn create_settings() -> RoundSettings {
     RoundSettings {
         duration: Duration::from_secs(3),
         recovery_window: Duration::from_secs(1),
-        min_participants: 2,
+        min_participants: Some(2),
         retained_rounds: 2,
         training: TrainingSettings::from_integer_bounds(COORDINATE_BOUND, 20),
         ..RoundSettings::default()
@@ -88,8 +111,9 @@ pub fn create_enrollment(banks: impl IntoIterator<Item = u32>) -> Operation {
 }
 
 /// Lists the operations that start a cluster with banks `0..bank_count`.
-pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Operation; 4] {
+pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Operation; 5] {
     [
+        create_registrations(),
         Operation::Configure(settings),
         Operation::LoadModel {
             state: create_model_state(0, &0),
@@ -100,13 +124,22 @@ pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Opera
     ]
 }
 
-pub fn create_operate_command(sequence_number: usize, operation: Operation) -> Command {
-    Command::Operate {
+pub fn create_order(state: &ClusterState, sequence_number: usize, operation: Operation) -> Order {
+    Order {
+        cluster_id: state.committees.get_latest().cluster_id,
         id: compute_hash(&sequence_number),
-        operator: OPERATOR,
+        previous: state.operator_chain.get_head(),
         unix_time_s: 0,
-        operation: Box::new(operation),
+        operation,
     }
+}
+
+pub fn create_operate_command(
+    state: &ClusterState,
+    sequence_number: usize,
+    operation: Operation,
+) -> Command {
+    Command::Operate(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())
 }
 
 pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {

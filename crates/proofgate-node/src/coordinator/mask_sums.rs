@@ -159,7 +159,7 @@ impl Coordinator {
                     .filter_map(|attempt| ledger.get_commitment(attempt.id.bank).cloned())
                     .collect();
                 let is_sealed = round.masked_sum.is_some()
-                    && ledger.get_accepted_count() >= round.settings.min_participants;
+                    && ledger.get_accepted_count() >= round.announcement.statement.min_participants;
                 (is_sealed || !accepted.is_empty()).then_some((accepted, is_sealed, round.phase))
             };
             let (accepted, is_sealed, phase) = self.applied.wait_for_ledger(find_new).await;

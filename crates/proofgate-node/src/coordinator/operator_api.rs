@@ -1,23 +1,29 @@
 //! The operator's RPCs.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use proofgate_core::{
-    Digest, ModelState, Principal,
-    state::{Command, Operation},
+    Charter, Digest, Principal, Signed, Violation,
+    state::{Command, Operation, Order},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
-    operator::{Administration, GetAdministration, GetStatus, LoadModel, Operate},
+    operator::{
+        Administration, GetAdministration, GetChainHead, GetStatus, ListOrders, LoadModel, Operate,
+        OrderOutcome, SignCharter,
+    },
     status::ClusterStatus,
 };
 use proofgate_transport::{Peer, Router, Status};
 
 use super::Coordinator;
-use crate::node::{run_blocking, to_retry};
+use crate::node::run_blocking;
 
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
+        .route(coordinator, get_chain_head)
+        .route(coordinator, list_orders)
+        .route(coordinator, sign_charter)
         .route(coordinator, operate)
         .route(coordinator, load_model)
         .route(coordinator, get_administration)
@@ -32,51 +38,122 @@ async fn get_status(
     Ok(coordinator.get_status())
 }
 
-async fn operate(
+async fn get_chain_head(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    _: GetChainHead,
+) -> Result<Option<Digest>, Status> {
+    coordinator.replica.catch_up().await?;
+    let chain = &coordinator.applied.read().operator_chain;
+    Ok(chain.get_charter().map(|_| chain.get_head()))
+}
+
+async fn list_orders(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    _: ListOrders,
+) -> Result<Vec<Arc<Signed<Order>>>, Status> {
+    coordinator.replica.catch_up().await?;
+    Ok(coordinator
+        .applied
+        .read()
+        .operator_chain
+        .get_orders()
+        .to_vec())
+}
+
+/// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.
+async fn sign_charter(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    Operate { id, operation }: Operate,
-) -> Result<Result<(), String>, Status> {
+    SignCharter(charter): SignCharter,
+) -> Result<Signed<Charter>, Status> {
     coordinator.replica.catch_up().await?;
-    let is_new = coordinator.applied.read().find_operation(id).is_none();
-    if is_new && let Err(error) = coordinator.check_availability(&operation) {
-        return Ok(Err(error));
+    if coordinator
+        .applied
+        .read()
+        .operator_chain
+        .get_charter()
+        .is_some()
+    {
+        return Err(Status::failed_precondition("the cluster has a charter"));
     }
-    coordinator
-        .log_operation(id, peer.principal, operation)
-        .await
+    if charter.find_key(peer.principal) != Some(peer.public_key) {
+        let message = format!("the charter lacks the key of {}", peer.principal);
+        return Err(Status::invalid_argument(message));
+    }
+    Ok(coordinator.node.sign(charter))
+}
+
+async fn operate(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    Operate(order): Operate,
+) -> Result<OrderOutcome, Status> {
+    coordinator.replica.catch_up().await?;
+    let is_new = coordinator
+        .applied
+        .read()
+        .find_operation(order.statement.id)
+        .is_none();
+    if is_new && let Err(error) = coordinator.check_availability(&order.statement.operation) {
+        return Ok(OrderOutcome::Refused(error));
+    }
+    log_order(&coordinator, order).await
 }
 
 async fn load_model(
     coordinator: Arc<Coordinator>,
-    peer: Peer,
+    _: Peer,
     request: LoadModel,
-) -> Result<Result<(), String>, Status> {
+) -> Result<OrderOutcome, Status> {
     let (model, optimizer_state) = (request.model.clone(), request.optimizer_state.clone());
     let decode = move || {
-        let dimension = Model::decode(model)?.get_dimension();
-        OptimizerState::decode(optimizer_state)?
-            .check_dimension(dimension)
-            .map(|()| dimension as u64)
+        Operation::from_model(
+            &Model::decode(model)?,
+            &OptimizerState::decode(optimizer_state)?,
+        )
     };
-    let dimension = match run_blocking(decode).await {
-        Ok(dimension) => dimension,
-        Err(error) => return Ok(Err(error.to_string())),
-    };
-    let (model, optimizer_state) = tokio::try_join!(
+    match run_blocking(decode).await {
+        Ok(operation) if operation == request.order.statement.operation => {}
+        Ok(operation) => {
+            return Err(Status::invalid_argument(format!(
+                "expected an order to {operation}"
+            )));
+        }
+        Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
+    }
+    tokio::try_join!(
         coordinator.replicate_blob(request.model),
         coordinator.replicate_blob(request.optimizer_state)
     )?;
-    let operation = Operation::LoadModel {
-        state: ModelState {
-            model,
-            optimizer_state,
-        },
-        dimension,
+    coordinator.replica.catch_up().await?;
+    log_order(&coordinator, request.order).await
+}
+
+async fn log_order(
+    coordinator: &Coordinator,
+    order: Arc<Signed<Order>>,
+) -> Result<OrderOutcome, Status> {
+    let (id, operator) = (order.statement.id, order.signer);
+    let command = Command::Operate(order);
+    let checked = coordinator.applied.read().check_command(&command);
+    match checked {
+        Ok(()) => _ = coordinator.replica.propose([command]).await?,
+        Err(Violation::UnknownSigner(_)) => {
+            return Ok(OrderOutcome::Refused(format!(
+                "the key of {operator} is not pinned; an operator whose key is must run `proofgate operator add-operator`"
+            )));
+        }
+        Err(violation) => return Ok(OrderOutcome::Refused(violation.to_string())),
+    }
+    let state = coordinator.applied.read();
+    let Some(record) = state.find_operation(id) else {
+        return Ok(OrderOutcome::Superseded);
     };
-    coordinator
-        .log_operation(request.id, peer.principal, operation)
-        .await
+    let action: String = record.description.chars().take(200).collect();
+    tracing::info!(%operator, action, error = record.error, "operator action");
+    Ok((record.error.clone()).map_or(OrderOutcome::Applied, OrderOutcome::Refused))
 }
 
 async fn get_administration(
@@ -89,38 +166,12 @@ async fn get_administration(
     Ok(Administration {
         settings: state.settings.clone(),
         roster: state.roster.clone(),
+        registry: state.registry.clone(),
         operations: state.operations.clone(),
     })
 }
 
 impl Coordinator {
-    async fn log_operation(
-        &self,
-        id: Digest,
-        operator: Principal,
-        operation: Operation,
-    ) -> Result<Result<(), String>, Status> {
-        let unix_time_s = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_secs();
-        self.replica
-            .propose([Command::Operate {
-                id,
-                operator,
-                unix_time_s,
-                operation: Box::new(operation),
-            }])
-            .await?;
-        let state = self.applied.read();
-        let record = state
-            .find_operation(id)
-            .ok_or_else(|| to_retry("the action is not in the log"))?;
-        let action: String = record.description.chars().take(200).collect();
-        tracing::info!(%operator, action, error = record.error, "operator action");
-        Ok(record.error.clone().map_or(Ok(()), Err))
-    }
-
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
     fn check_availability(&self, operation: &Operation) -> Result<(), String> {
         let link_state = self.link.get_state();

@@ -1,10 +1,13 @@
 //! The applied state, and the ways to wait for it to change.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
-    BankId,
+    BankId, CoordinatorId, Principal,
     state::{Changes, ClusterState, Command, MAX_TICK_MS, Phase, Round, RoundCommand, Subject},
 };
 use proofgate_transport::Status;
@@ -12,6 +15,8 @@ use tokio::{
     sync::{Notify, futures::Notified, watch},
     time::{Instant, timeout},
 };
+
+use crate::monitor::Monitor;
 
 /// Thousands of banks wait at once, so an entry wakes only the shards of the banks that it concerns.
 const BANK_SHARD_COUNT: usize = 1 << 15;
@@ -33,6 +38,8 @@ pub(crate) struct AppliedState {
     bank_shards: Box<[Notify]>,
     /// When the round clock last started or changed.
     clock_changed_at: Mutex<Instant>,
+    /// Receives the alarms for invalid commands, once the replica has started.
+    pub(super) monitor: OnceLock<Arc<Monitor>>,
 }
 
 impl AppliedState {
@@ -44,6 +51,7 @@ impl AppliedState {
             structure: watch::Sender::new(()),
             bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
             clock_changed_at: Mutex::new(Instant::now()),
+            monitor: OnceLock::new(),
         }
     }
 
@@ -133,14 +141,27 @@ impl AppliedState {
         self.get_shard(bank).notify_waiters();
     }
 
-    /// Applies the entry at `index`, then wakes those who wait.
-    pub(super) fn apply_commands(&self, index: u64, commands: Vec<Command>) {
-        let is_routine = commands.iter().all(is_routine);
+    /// Applies the entry at `index`, which names `leader` as its author, then wakes those who wait.
+    pub(super) fn apply_commands(
+        &self,
+        index: u64,
+        leader: Option<CoordinatorId>,
+        commands: Vec<Command>,
+    ) {
+        let (is_routine, mut violation) = (commands.iter().all(is_routine), None);
         self.update(index, is_routine, |state, changes| {
             commands
                 .into_iter()
-                .for_each(|command| state.apply(command, changes))
+                .for_each(|command| state.apply(command, changes));
+            violation = changes.violations.pop();
         });
+        if let Some((violation, monitor)) = violation.zip(self.monitor.get()) {
+            let leader = leader.map_or("unknown".into(), |id| Principal::from(id).to_string());
+            monitor.report_violation(
+                format_args!("the leader of log entry {index} ({leader})"),
+                &violation,
+            );
+        }
     }
 
     /// Applies the entry at `index` through `change`, then wakes those who wait.
@@ -211,7 +232,7 @@ fn is_routine(command: &Command) -> bool {
         Command::Endorse { signatures, .. } => signatures
             .iter()
             .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
-        Command::Operate { .. } | Command::OfferSubsetKey(_) => false,
+        Command::Operate(_) | Command::OfferSubsetKey(_) => false,
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use anyhow::bail;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use proofgate_core::{CoordinatorId, state::Command};
+use proofgate_core::{CoordinatorId, Principal, state::Command};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Router, Status};
 use tokio::time::sleep;
@@ -47,6 +47,7 @@ impl Replica {
     pub async fn start(node: &Arc<Node>) -> anyhow::Result<Arc<Self>> {
         let (disk, claims) = open_checked_disk(node).await?;
         let applied = disk.state_machine.applied.clone();
+        _ = applied.monitor.set(node.monitor.clone());
         let is_founding_voter = disk.is_founding_voter();
         let network = Network {
             client: node.client.clone(),
@@ -110,9 +111,13 @@ impl Replica {
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         routes::add_routes(router, self)
-            .route(self, |replica: Arc<Self>, _, Propose(commands)| {
-                commit_as_leader(replica.raft.clone(), commands)
-            })
+            .route(
+                self,
+                |replica: Arc<Self>, peer, Propose(commands)| async move {
+                    replica.check_commands(peer.principal, &commands).await?;
+                    replica.commit_as_leader(commands).await
+                },
+            )
             .route(self, |replica: Arc<Self>, _, GetReadIndex| {
                 get_read_index(replica.raft.clone())
             })
@@ -121,6 +126,28 @@ impl Replica {
                     .admit_disk(CoordinatorId(peer.principal.id), join)
                     .await
             })
+    }
+
+    /// Checks the evidence of the `commands` that `sender` wants logged, and raises an alarm that
+    /// names it if that is invalid. Once logged, they would be blamed on this coordinator.
+    pub async fn check_commands(
+        &self,
+        sender: Principal,
+        commands: &[Command],
+    ) -> Result<(), Status> {
+        let check =
+            || (commands.iter()).try_for_each(|command| self.applied.read().check_command(command));
+        if check().is_ok() {
+            return Ok(());
+        }
+        // The sender may have applied a registration that this coordinator has not.
+        self.catch_up().await?;
+        check().map_err(|violation| {
+            if let Some(monitor) = self.applied.monitor.get() {
+                monitor.report_violation(sender, &violation);
+            }
+            Status::invalid_argument(violation.to_string())
+        })
     }
 
     /// Commits `commands` in one entry through the leader, and waits until they are applied here.

@@ -83,7 +83,10 @@ impl StateMachine {
     /// version 1. Anywhere else they would bypass the checks of evidence.
     fn apply_v1_commands(&mut self, commands: Vec<v1::Command>) {
         let is_initial = || *self.applied.read() == ClusterState::new(&self.consortium);
-        if self.v1_state.is_none() && self.consortium.format_version == 1 && is_initial() {
+        if self.v1_state.is_none()
+            && self.consortium.get_founding_charter().is_none()
+            && is_initial()
+        {
             self.v1_state = Some(v1::ClusterState::new(&self.consortium));
         }
         match &mut self.v1_state {
@@ -129,7 +132,10 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
             let index = entry.log_id.index;
             match (entry.payload, &mut self.v1_state) {
                 (EntryPayload::Normal(CommandBatch::Current(commands)), _) => {
-                    self.applied.apply_commands(index, commands)
+                    let membership = self.meta.last_membership.membership();
+                    let leader = membership.get_node(&entry.log_id.leader_id.node_id);
+                    self.applied
+                        .apply_commands(index, leader.map(|disk| disk.get_id()), commands)
                 }
                 (EntryPayload::Normal(CommandBatch::V1(commands)), _) => {
                     self.apply_v1_commands(commands);

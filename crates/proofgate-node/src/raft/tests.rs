@@ -29,12 +29,7 @@ struct TemporaryStores;
 impl StoreBuilder<RaftTypes, LogStore, StateMachine, TempDir> for TemporaryStores {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<RaftTypes>> {
         let directory = tempfile::tempdir().unwrap();
-        let consortium = Consortium {
-            format_version: 1,
-            cluster_id: Digest::default(),
-            coordinators: Vec::new(),
-            committee_changes: Vec::new(),
-        };
+        let consortium = Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1);
         LogStore::create(directory.path(), consortium.cluster_id, 1).unwrap();
         WriteCounter::create(directory.path(), 1).unwrap();
         let log = open_log(&directory);

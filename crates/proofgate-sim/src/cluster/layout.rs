@@ -10,12 +10,13 @@ use std::{
 use anyhow::{Context, ensure};
 use proofgate_client::ClientConfig;
 use proofgate_core::{
-    BankId, Consortium, CoordinatorId, Digest, Member, Principal, PublicKey, Role,
+    BankId, Consortium, CoordinatorId, Digest, Member, OperatorKey, Principal, PublicKey,
+    Registration, Role, SiteId,
 };
 use proofgate_model::Model;
 use proofgate_node::NodeConfig;
 use proofgate_transport::pki::{Authority, issue_identity};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{
     ports::PortReservation,
@@ -26,6 +27,28 @@ use crate::workload::Topology;
 const CONSORTIUM_FILE: &str = "consortium.toml";
 /// From the directory of a node or a bank.
 const RELATIVE_CONSORTIUM_PATH: &str = "../../consortium.toml";
+
+const SITES_FILE: &str = "sites.toml";
+/// Separates the sites of the roles when every node is its own site.
+const SITES_PER_ROLE: u32 = 1_000;
+
+/// The contents of `SITES_FILE`.
+#[derive(Default, Serialize, Deserialize)]
+struct SiteLayout {
+    sites: u32,
+}
+
+impl Topology {
+    /// Returns the site of `node`, whose id counts from 1.
+    pub fn get_site(&self, node: Principal) -> SiteId {
+        SiteId(match (self.sites, node.role) {
+            (0, Role::Ingest) => SITES_PER_ROLE + node.id,
+            (0, Role::Verifier) => 2 * SITES_PER_ROLE + node.id,
+            (0, _) => node.id,
+            (site_count, _) => (node.id - 1) % site_count + 1,
+        })
+    }
+}
 
 /// The directory of one node.
 #[derive(Clone, Debug)]
@@ -120,7 +143,7 @@ impl ClusterDirectory {
             }
         }
         let operator_path = directory.get_operator_config_path();
-        create_client(
+        let key = create_client(
             &authority,
             &operator_path,
             Principal::new(Role::Operator, 1),
@@ -131,12 +154,11 @@ impl ClusterDirectory {
         }
         write_toml(&directory.get_settings_path(), &specification.settings)?;
         fs::write(directory.get_model_path(), specification.model.as_bytes())?;
-        let consortium = Consortium {
-            format_version: Consortium::FORMAT_VERSION,
-            cluster_id: Digest(rand::random()),
-            coordinators: members,
-            committee_changes: Vec::new(),
-        };
+        let sites = specification.topology.sites;
+        write_toml(&directory.0.join(SITES_FILE), &SiteLayout { sites })?;
+        let floor = (specification.settings).resolve_min_participants(specification.bank_count, 1);
+        let operators = vec![OperatorKey { id: 1, key }];
+        let consortium = Consortium::new(Digest(rand::random()), members, operators, floor);
         consortium.validate()?;
         write_toml(&directory.get_consortium_path(), &consortium)?;
         for member in &consortium.coordinators {
@@ -286,23 +308,38 @@ impl ClusterDirectory {
             .collect())
     }
 
+    /// Lists the nodes that have a directory, with their keys and sites.
+    pub fn list_registrations(&self) -> anyhow::Result<Vec<(Principal, Registration)>> {
+        // A directory of version 1 has no such file.
+        let path = Some(self.0.join(SITES_FILE)).filter(|path| path.exists());
+        let layout: Option<SiteLayout> = path
+            .as_deref()
+            .map(proofgate_proto::read_toml)
+            .transpose()?;
+        let topology = Topology {
+            sites: layout.unwrap_or_default().sites,
+            ..Topology::default()
+        };
+        let read_registration = |directory: NodeDirectory| {
+            let key = read_key(&directory.get_identity_path())?;
+            let site = topology.get_site(directory.node);
+            Ok((directory.node, Registration { key, site }))
+        };
+        self.list_nodes()?
+            .into_iter()
+            .map(read_registration)
+            .collect()
+    }
+
     /// Lists the banks that have a directory, with their keys.
     pub fn list_banks(&self) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
-        let read_key = |id| {
-            let path = self
-                .get_bank_config_path(BankId(id))
-                .with_file_name("identity")
-                .join(proofgate_transport::pki::CERTIFICATE_FILE);
-            let pem = fs::read_to_string(&path)
-                .with_context(|| format!("cannot read {}", path.display()))?;
-            Ok((
-                BankId(id),
-                proofgate_transport::pki::inspect_certificate(&pem)?.public_key,
-            ))
+        let read_bank = |id| {
+            let path = self.get_bank_config_path(BankId(id));
+            Ok((BankId(id), read_key(&path.with_file_name("identity"))?))
         };
         self.parse_entries("banks")?
             .into_iter()
-            .map(read_key)
+            .map(read_bank)
             .collect()
     }
 
@@ -319,6 +356,13 @@ impl ClusterDirectory {
         values.sort();
         Ok(values)
     }
+}
+
+fn read_key(identity_directory: &Path) -> anyhow::Result<PublicKey> {
+    let path = identity_directory.join(proofgate_transport::pki::CERTIFICATE_FILE);
+    let pem =
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(proofgate_transport::pki::inspect_certificate(&pem)?.public_key)
 }
 
 fn create_client(

@@ -75,7 +75,7 @@ pub async fn run_demo(
     ))?;
     let settings = RoundSettings {
         duration: round_duration,
-        min_participants: (bank_count / 2).clamp(1, 10),
+        min_participants: Some((bank_count / 2).clamp(1, 10)),
         training: create_training_settings(),
         ..RoundSettings::default()
     };

@@ -57,6 +57,8 @@ pub struct Topology {
     pub threads_per_verifier: usize,
     /// With 0, each coordinator runs the ingest role.
     pub ingest_nodes: u32,
+    /// Each role's nodes are dealt to this many sites in turn. With 0, every node is its own site.
+    pub sites: u32,
 }
 
 impl Default for Topology {
@@ -66,6 +68,7 @@ impl Default for Topology {
             verifiers: 4,
             threads_per_verifier: 1,
             ingest_nodes: 0,
+            sites: 0,
         }
     }
 }
@@ -266,7 +269,7 @@ impl Workload {
     pub fn to_settings(&self) -> RoundSettings {
         RoundSettings {
             duration: Duration::from_secs_f64(self.round.duration_s),
-            min_participants: self.round.min_participants,
+            min_participants: Some(self.round.min_participants),
             training: TrainingSettings::from_integer_bounds(
                 self.round.coordinate_bound,
                 self.round.l2_bound,

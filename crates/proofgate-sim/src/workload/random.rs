@@ -51,6 +51,7 @@ impl Workload {
             coordinators: choose(generator, &[3, 4, 4, 5, 6, 7]),
             verifiers: choose(generator, &[0, 1, 2, 3, 4, 4]),
             threads_per_verifier: 1,
+            sites: 0,
             ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
         };
         let (dimension, coordinate_bound, l2_bound) = choose(

@@ -38,6 +38,10 @@ impl Topology {
             "coordinators is {}; expected 3 to 7",
             self.coordinators
         );
+        let copy_count = proofgate_core::Committee::compute_subset_size(self.coordinators as usize);
+        if self.sites > 0 {
+            check_range("sites", self.sites, copy_count as u32..=256)?;
+        }
         check_range("verifiers", self.verifiers, 0..=256)?;
         check_range("threads_per_verifier", self.threads_per_verifier, 1..=1_024)?;
         check_range("ingest_nodes", self.ingest_nodes, 0..=256)?;

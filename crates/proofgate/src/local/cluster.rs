@@ -71,7 +71,7 @@ impl ContentOptions {
                     (self.banks.unwrap_or(10), std::time::Duration::from_secs(30));
                 let settings = RoundSettings {
                     duration,
-                    min_participants: bank_count.clamp(1, 3),
+                    min_participants: Some(bank_count.clamp(1, 3)),
                     ..RoundSettings::default()
                 };
                 ClusterSpecification::new(Topology::default(), bank_count, 4_096, settings)?

@@ -222,7 +222,7 @@ async fn invalid_models_and_settings_are_refused() {
     cluster.run_operator("configure windows.toml");
     let expected = RoundSettings {
         duration: std::time::Duration::from_secs(420),
-        min_participants: 3,
+        min_participants: Some(3),
         ..create_settings()
     };
     assert_eq!(

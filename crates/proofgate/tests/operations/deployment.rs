@@ -193,6 +193,7 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         .with_variable("ROUND", 1);
     let mut settings = create_settings();
     settings.duration *= 2;
+    settings.min_participants = None;
     settings.training.optimizer = proofgate_model::OptimizerKind::FedAvgM;
     settings.training.momentum = Some(0.5);
     operator.write_file("settings.toml", toml::to_string(&settings).unwrap());

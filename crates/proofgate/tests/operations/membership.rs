@@ -225,6 +225,7 @@ async fn added_nodes_get_work_and_drained_nodes_get_none() {
         wait_until_ready(cluster.get_monitor_address(node)).await;
         added_nodes.push(node);
     }
+    cluster.register_nodes().await.unwrap();
     let drained_nodes = ["verifier-1", "ingest-1"].map(parse_principal);
     for node in drained_nodes {
         cluster.run_operator(&format!("drain {node}"));

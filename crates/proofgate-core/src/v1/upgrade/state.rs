@@ -14,15 +14,23 @@ impl Upgrade for ClusterState {
     type Current = state::ClusterState;
 
     fn upgrade(self) -> Self::Current {
+        let (committees, next_members) = (self.committees.upgrade(), self.next_members.upgrade());
+        let next_committee = self.next_committee.upgrade();
+        let successors = committees.changes.iter().chain(&next_committee);
+        let members = (committees.founding.members.iter())
+            .chain(successors.flat_map(|successor| &successor.statement.members))
+            .chain(next_members.iter().flatten());
         Self::Current {
+            registry: std::sync::Arc::new(members.collect()),
+            operator_chain: state::OperatorChain::new(None),
             model: self
                 .model
                 .map(|(model, dimension)| (model.upgrade(), dimension)),
             archive: Vec::from(self.archive).upgrade().into(),
             round_limit: self.round_limit,
-            committees: self.committees.upgrade(),
-            next_members: self.next_members.upgrade(),
-            next_committee: self.next_committee.upgrade(),
+            committees,
+            next_members,
+            next_committee,
             roster: self.roster.upgrade(),
             settings: self.settings.upgrade(),
             next_subset_keys: self.next_subset_keys.upgrade(),

@@ -127,6 +127,7 @@ impl Leader {
         let mut view = View {
             coordinators: committee.members.iter().map(get_endpoint).collect(),
             voters,
+            registry: state.registry.clone(),
             announcement: state.round.as_ref().map(|round| round.announcement.clone()),
             certified_count: state.certificates.len() as u64,
             proof_rounds: state
@@ -146,6 +147,7 @@ impl Leader {
         {
             let silent_ms = get_elapsed_ms(*heard_at);
             view.alarms.extend(heartbeat.alarms.iter().cloned());
+            let is_registered = state.registry.get_site(node).is_some();
             match (kind, &heartbeat.ingest) {
                 (Kind::Ingest, Some(load)) => {
                     let member = view
@@ -159,8 +161,9 @@ impl Leader {
                             address,
                         })
                     });
-                    let is_drained =
-                        exclusions.drained_nodes.contains(&node) || load.is_disk_failing;
+                    let is_drained = !is_registered
+                        || exclusions.drained_nodes.contains(&node)
+                        || load.is_disk_failing;
                     view.ingest.extend(endpoint.map(|endpoint| IngestView {
                         endpoint,
                         incarnation: heartbeat.incarnation,
@@ -174,22 +177,19 @@ impl Leader {
                 _ => {}
             }
         }
-        // One verifier beyond the quorum settles a disagreement. A new leader first gives all time to report.
-        let verifier_count = view
-            .verifiers
-            .iter()
-            .filter(|(node, silent_ms)| {
-                is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
-            })
-            .count();
+        // One site beyond the quorum settles a disagreement. A new leader first gives all time to report.
+        let verifiers = view.verifiers.iter().filter(|(node, silent_ms)| {
+            is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
+        });
+        let site_count = state.registry.count_sites(verifiers.map(|(node, _)| *node));
         let quorum = state
             .round
             .as_ref()
             .map_or(&state.settings, |round| &round.settings)
-            .verdict_quorum as usize;
+            .get_verdict_site_count();
         let needs_tie_breaker = self.verification.has_unsettled_dispute();
         view.needs_stand_ins =
-            (verifier_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
+            (site_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
         view
     }
 

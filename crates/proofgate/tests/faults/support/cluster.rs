@@ -51,7 +51,7 @@ impl Setup {
             settings: RoundSettings {
                 duration,
                 recovery_window,
-                min_participants: 2,
+                min_participants: Some(2),
                 training,
                 ..RoundSettings::default()
             },

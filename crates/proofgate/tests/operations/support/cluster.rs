@@ -21,7 +21,7 @@ pub const BANK_COUNT: u32 = 5;
 pub fn create_settings() -> RoundSettings {
     RoundSettings {
         duration: Duration::from_secs(5),
-        min_participants: 1,
+        min_participants: Some(1),
         training: TrainingSettings::from_integer_bounds(100, 1_000),
         ..RoundSettings::default()
     }

@@ -1,0 +1,29 @@
+//! Checks the signatures that a command carries. Raft orders commands, and vouches for none.
+
+use super::{ClusterState, Command};
+use crate::{BankId, BankSigned, Statement, Violation};
+
+impl ClusterState {
+    /// Checks the evidence of `command`. A command that passes in one state passes in every later
+    /// one, so a leader that checks before it logs is never blamed for a race.
+    pub fn check_command(&self, command: &Command) -> Result<(), Violation> {
+        match command {
+            Command::Operate(order) => self.operator_chain.verify_order(order, &self.committees),
+            Command::Commit(commitment) => verify_bank(commitment, commitment.statement.bank),
+            Command::Submit { header, commitment } => {
+                let bank = header.statement.bank;
+                verify_bank(header, bank)?;
+                (commitment.iter()).try_for_each(|commitment| verify_bank(commitment, bank))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Checks the signature alone. Admission then compares its key with the roster.
+fn verify_bank<T: Statement>(signed: &BankSigned<T>, bank: BankId) -> Result<(), Violation> {
+    signed.verify().map_err(|_| Violation::InvalidSignature {
+        signer: bank.into(),
+        domain: T::DOMAIN,
+    })
+}

@@ -1,0 +1,64 @@
+//! Why an operator's action was refused.
+
+use proofgate_model::SettingsError;
+use proofgate_proof::ParameterError;
+
+use crate::{BankId, ConsortiumError, CoordinatorId, Principal, PublicKey, SiteId};
+
+/// Why an operation changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum OperationError {
+    #[error("{0} is revoked")]
+    Revoked(Principal),
+    #[error("a model can be loaded only before round 1")]
+    ModelAfterFirstRound,
+    #[error("no model is loaded")]
+    NoModel,
+    #[error("no bank is enrolled")]
+    NoBank,
+    #[error("{0}")]
+    InvalidSettings(String),
+    #[error(transparent)]
+    InvalidTraining(#[from] SettingsError),
+    #[error(transparent)]
+    InvalidParameters(#[from] ParameterError),
+    #[error(
+        "min_participants is {found}; participant_floor in consortium.toml requires at least {floor}"
+    )]
+    BelowFloor { found: u32, floor: u32 },
+    #[error("bank {0} is not enrolled")]
+    NotEnrolled(BankId),
+    #[error("bank {0} is enrolled with another key; rotate its key instead")]
+    AlreadyEnrolled(BankId),
+    #[error("key {key} of {owner} is not a valid Ed25519 key")]
+    InvalidKey { owner: Principal, key: PublicKey },
+    #[error("key {key} of {owner} is in use or revoked")]
+    KeyInUse { owner: Principal, key: PublicKey },
+    #[error("{0} is registered with another key; a new key needs a new id")]
+    AlreadyRegistered(Principal),
+    #[error("{node} is at site {site}; its site can change only while no round is in progress")]
+    SiteInUse { node: Principal, site: SiteId },
+    #[error("{0} is not a node")]
+    NotANode(Principal),
+    #[error("{0} cannot revoke itself")]
+    SelfRevocation(Principal),
+    #[error("revoking {0} would leave no majority of coordinators")]
+    NoMajorityLeft(Principal),
+    #[error("another coordinator is being replaced")]
+    CommitteeChanging,
+    #[error("coordinator id {0} was already used; choose a new one")]
+    CoordinatorIdUsed(CoordinatorId),
+    #[error("coordinator {0} is not in the committee")]
+    NotAMember(CoordinatorId),
+    #[error(transparent)]
+    InvalidConsortium(#[from] ConsortiumError),
+    #[error("the reason has {length} bytes; the limit is {limit}")]
+    ReasonTooLong { length: usize, limit: usize },
+    #[error("round {0} is not in progress")]
+    NotInProgress(u64),
+    #[error("the operators' keys are pinned already; only a cluster of version 1 needs an upgrade")]
+    AlreadyUpgraded,
+    #[error("the roster or the settings differ from those that the upgrade names")]
+    StaleUpgrade,
+}

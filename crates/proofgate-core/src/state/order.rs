@@ -1,0 +1,160 @@
+//! The operators' hash chain. Each operation is an order that an operator has signed and that names
+//! the last one that took effect, so no node can forge, reorder or repeat one, or omit one and go on.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Changes, ClusterState, Operation};
+use crate::{Charter, Digest, Principal, PublicKey, Signed, Statement, Violation};
+
+/// What an operator signs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    /// The cluster.
+    pub cluster_id: Digest,
+    /// A random id. Of the orders with one id, only the first in the log counts.
+    pub id: Digest,
+    /// The head of the chain. An order that names another is ignored, and may be signed again.
+    pub previous: Digest,
+    /// The operator's clock, in seconds since 1970. It is recorded and decides nothing.
+    pub unix_time_s: u64,
+    /// What to do.
+    pub operation: Operation,
+}
+
+impl Statement for Order {
+    const DOMAIN: &'static str = "proofgate/order/v1";
+}
+
+/// One entry of the record of operator actions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationRecord {
+    /// The id that the operator chose.
+    pub id: Digest,
+    /// Who did it.
+    pub operator: Principal,
+    /// When, in seconds since 1970, by the operator's clock.
+    pub unix_time_s: u64,
+    /// What was asked.
+    pub description: String,
+    /// Why it was refused, if it was.
+    pub error: Option<String>,
+}
+
+/// The operators' keys, and the orders that took effect. A refused order is not part of the chain.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OperatorChain {
+    charter: Option<Charter>,
+    /// The operators that orders have added to those of the charter.
+    added_keys: BTreeMap<Principal, PublicKey>,
+    orders: Vec<Arc<Signed<Order>>>,
+    head: Digest,
+}
+
+impl OperatorChain {
+    /// Starts a chain. Without a `charter`, its first order must be [`Operation::Upgrade`].
+    pub fn new(charter: Option<Charter>) -> Self {
+        Self {
+            head: (charter.as_ref().map(Charter::compute_digest)).unwrap_or_default(),
+            charter,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the charter, unless the cluster is of version 1 and awaits its upgrade.
+    pub fn get_charter(&self) -> Option<&Charter> {
+        self.charter.as_ref()
+    }
+
+    /// Returns the digest that the next order must name.
+    pub fn get_head(&self) -> Digest {
+        self.head
+    }
+
+    /// Returns the orders that took effect, oldest first.
+    pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
+        &self.orders
+    }
+
+    /// Returns the pinned key of `operator`, who may since have been revoked.
+    pub fn get_key(&self, operator: Principal) -> Option<PublicKey> {
+        let added_key = || self.added_keys.get(&operator).copied();
+        self.charter.as_ref()?.find_key(operator).or_else(added_key)
+    }
+
+    /// Checks that an operator signed `signed`. The caller checks that it is not revoked.
+    pub fn verify<T: Statement>(&self, signed: &Signed<T>) -> Result<(), Violation> {
+        let key = self.get_key(signed.signer);
+        signed.verify(key.ok_or(Violation::UnknownSigner(signed.signer))?)
+    }
+
+    /// Checks the cluster and the signature of `order`. An upgrade brings the key that signs it.
+    pub fn verify_order(
+        &self,
+        order: &Signed<Order>,
+        committees: &crate::CommitteeChain,
+    ) -> Result<(), Violation> {
+        let (signer, domain) = (order.signer, Order::DOMAIN);
+        if order.statement.cluster_id != committees.get_latest().cluster_id {
+            return Err(Violation::WrongContext { signer, domain });
+        }
+        let Operation::Upgrade(upgrade) = &order.statement.operation else {
+            return self.verify(order);
+        };
+        let is_endorsed = committees.verify_charter(&upgrade.charter).is_ok();
+        let key = upgrade.charter.statement.find_key(signer);
+        let key = key.filter(|_| is_endorsed);
+        order.verify(key.ok_or(Violation::UnknownSigner(signer))?)
+    }
+
+    /// Appends `order`, which is verified, names the head and has taken effect.
+    pub(crate) fn push(&mut self, order: Arc<Signed<Order>>) {
+        match &order.statement.operation {
+            Operation::Upgrade(upgrade) if self.charter.is_none() => {
+                self.charter = Some(upgrade.charter.statement.clone())
+            }
+            Operation::AddOperator(operator) => {
+                let principal = operator.get_principal();
+                self.added_keys.entry(principal).or_insert(operator.key);
+            }
+            _ => {}
+        }
+        self.head = order.statement.compute_digest();
+        self.orders.push(order);
+    }
+}
+
+impl ClusterState {
+    /// Returns the record of the operator action with `id`.
+    pub fn find_operation(&self, id: Digest) -> Option<&OperationRecord> {
+        let mut records = self.operations.iter().map(Arc::as_ref);
+        records.rfind(|record| record.id == id)
+    }
+
+    /// Returns the least `min_participants` that `round` may have.
+    pub fn get_participant_floor(&self, round: u64) -> u32 {
+        let charter = self.operator_chain.get_charter();
+        charter.map_or(1, |charter| charter.get_floor(round))
+    }
+
+    pub(super) fn apply_order(&mut self, order: Arc<Signed<Order>>, changes: &mut Changes) {
+        let (operator, statement) = (order.signer, &order.statement);
+        if statement.previous != self.operator_chain.head
+            || self.find_operation(statement.id).is_some()
+        {
+            return;
+        }
+        let result = self.operate(operator, statement.operation.clone(), changes);
+        self.operations.push(Arc::new(OperationRecord {
+            id: statement.id,
+            operator,
+            unix_time_s: statement.unix_time_s,
+            description: statement.operation.to_string(),
+            error: result.as_ref().err().map(ToString::to_string),
+        }));
+        if result.is_ok() {
+            self.operator_chain.push(order);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The operations that pin keys: those of nodes, of further operators, and of an upgraded cluster.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, OperationError, Roster};
+use crate::{
+    BankId, Charter, CoordinatorId, Endorsed, Member, NodeRegistry, OperatorKey, Principal,
+    PublicKey, Registration, Role, RoundSettings,
+};
+
+/// The first order of a cluster that was founded in version 1. It restates what unsigned operations
+/// have set up, so that the operators' chain accounts for all of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The operators' keys and the floor, signed by a majority of coordinators.
+    pub charter: Endorsed<Charter>,
+    /// The nodes, with their keys and sites.
+    pub nodes: Vec<(Principal, Registration)>,
+    /// The enrolled banks, in order.
+    pub banks: Vec<(BankId, PublicKey)>,
+    /// The revoked nodes and operators.
+    pub revoked_principals: BTreeSet<Principal>,
+    /// The settings.
+    pub settings: RoundSettings,
+}
+
+impl Upgrade {
+    /// Creates the upgrade of a cluster that has `roster` and `settings`.
+    pub fn new(
+        charter: Endorsed<Charter>,
+        nodes: Vec<(Principal, Registration)>,
+        roster: &Roster,
+        settings: RoundSettings,
+    ) -> Self {
+        Self {
+            charter,
+            nodes,
+            banks: roster.list_keys().collect(),
+            revoked_principals: roster.exclusions.revoked_principals.clone(),
+            settings,
+        }
+    }
+}
+
+impl ClusterState {
+    pub(super) fn register_nodes(
+        &mut self,
+        nodes: Vec<(Principal, Registration)>,
+    ) -> Result<(), OperationError> {
+        let mut registry = NodeRegistry::clone(&self.registry);
+        let mut used_keys = registry.list_nodes().map(|(_, entry)| entry.key).collect();
+        for (node, registration) in nodes {
+            if matches!(node.role, Role::Bank | Role::Operator) {
+                return Err(OperationError::NotANode(node));
+            }
+            match registry.get_key(node).zip(registry.get_site(node)) {
+                None => check_new_key(node, registration.key, &mut used_keys)?,
+                Some((key, _)) if key != registration.key => {
+                    return Err(OperationError::AlreadyRegistered(node));
+                }
+                // Evidence that two sites gave must not become that of one before it is signed.
+                Some((_, site)) if site != registration.site && self.round.is_some() => {
+                    return Err(OperationError::SiteInUse { node, site });
+                }
+                Some(_) => {}
+            }
+            registry.extend([(node, registration)]);
+        }
+        self.registry = Arc::new(registry);
+        Ok(())
+    }
+
+    /// Registers a coordinator that is about to join. Unless the operator has assigned it a site, it
+    /// gets that of its `predecessor`, whose other nodes may be the same organization's.
+    pub(super) fn register_member(
+        &mut self,
+        member: &Member,
+        predecessor: Option<CoordinatorId>,
+    ) -> Result<(), OperationError> {
+        let mut registration = Registration::from(member);
+        let mut sources = [member.id].into_iter().chain(predecessor);
+        let site = sources.find_map(|id| self.registry.get_site(id.into()));
+        registration.site = site.unwrap_or(registration.site);
+        self.register_nodes(vec![(member.id.into(), registration)])
+    }
+
+    pub(super) fn check_new_operator(&self, operator: OperatorKey) -> Result<(), OperationError> {
+        let principal = operator.get_principal();
+        match self.operator_chain.get_key(principal) {
+            Some(key) if key != operator.key => Err(OperationError::AlreadyRegistered(principal)),
+            _ => check_new_key(principal, operator.key, &mut BTreeSet::new()),
+        }
+    }
+
+    pub(super) fn upgrade_cluster(&mut self, upgrade: Upgrade) -> Result<(), OperationError> {
+        if self.operator_chain.get_charter().is_some() {
+            return Err(OperationError::AlreadyUpgraded);
+        }
+        upgrade.charter.statement.validate()?;
+        let is_current = self.roster.list_keys().eq(upgrade.banks)
+            && self.roster.exclusions.revoked_principals == upgrade.revoked_principals
+            && self.settings == upgrade.settings;
+        if !is_current {
+            return Err(OperationError::StaleUpgrade);
+        }
+        self.register_nodes(upgrade.nodes)
+    }
+}
+
+/// Checks that `key` is a valid Ed25519 key that is not among `used_keys`, and adds it to them.
+pub(super) fn check_new_key(
+    owner: Principal,
+    key: PublicKey,
+    used_keys: &mut BTreeSet<PublicKey>,
+) -> Result<(), OperationError> {
+    if VerifyingKey::from_bytes(&key.0).map_or(true, |verifying_key| verifying_key.is_weak()) {
+        return Err(OperationError::InvalidKey { owner, key });
+    }
+    if !used_keys.insert(key) {
+        return Err(OperationError::KeyInUse { owner, key });
+    }
+    Ok(())
+}
