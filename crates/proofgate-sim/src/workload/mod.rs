@@ -83,15 +83,9 @@ impl Default for Topology {
 }
 
 impl Topology {
-    /// Returns the index of the site of `node`, from 0, unless each node is its own site.
-    pub fn get_site_index(&self, node: Principal) -> Option<u32> {
-        node.id.saturating_sub(1).checked_rem(self.sites)
-    }
-
     /// Returns whether both nodes belong to one site.
     pub fn is_same_site(&self, [first, second]: [Principal; 2]) -> bool {
-        first == second
-            || (self.sites > 0 && self.get_site_index(first) == self.get_site_index(second))
+        self.get_site(first) == self.get_site(second)
     }
 
     /// Returns the round-trip time between two nodes.
@@ -339,7 +333,7 @@ impl Workload {
     pub fn to_settings(&self) -> RoundSettings {
         RoundSettings {
             duration: Duration::from_secs_f64(self.round.duration_s),
-            min_participants: self.round.min_participants,
+            min_participants: Some(self.round.min_participants),
             training: TrainingSettings::from_integer_bounds(
                 self.round.coordinate_bound,
                 self.round.l2_bound,
