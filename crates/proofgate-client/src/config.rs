@@ -7,6 +7,7 @@ use std::{
 };
 
 use proofgate_proto::{FileError, read_toml};
+use proofgate_transport::Proxy;
 use serde::{Deserialize, Serialize};
 
 /// The contents of `bank.toml`.
@@ -25,8 +26,8 @@ pub struct ClientConfig {
     /// Submissions, receipts and verified committee changes. Each cluster and identity has its own
     /// subdirectory.
     pub state_directory: PathBuf,
-    /// The `host:port` of an HTTP CONNECT proxy.
-    pub proxy: Option<String>,
+    /// An HTTP CONNECT proxy. By default, `HTTPS_PROXY` and `NO_PROXY` apply.
+    pub proxy: Option<Proxy>,
     /// The local IP address of outgoing connections. By default the kernel selects it.
     pub source_address: Option<IpAddr>,
     /// How a bank obtains a model that is too large to come with its certificate.
@@ -123,18 +124,6 @@ impl ClientConfig {
                 ));
             }
         }
-        let has_port = |proxy: &&String| {
-            proxy
-                .rsplit_once(':')
-                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
-        };
-        match self
-            .proxy
-            .iter()
-            .find(|proxy| !has_port(proxy) || proxy.contains('/'))
-        {
-            Some(proxy) => Err(format!("proxy is {proxy:?}; expected host:port")),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }

@@ -88,7 +88,7 @@ impl Session {
         }
         let saved_position = get_position(&chain);
         Ok(Self(Arc::new(SessionState {
-            client: Client::new(&identity, config.proxy.as_deref())
+            client: Client::new(&identity, config.proxy.as_ref())
                 .with_source_address(config.source_address),
             identity,
             timeouts: config.timeouts,

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use proofgate_proto::{FileError, read_toml};
-use proofgate_transport::BankLimits;
+use proofgate_transport::{BankLimits, Proxy};
 use serde::{Deserialize, Serialize};
 
 /// The configuration of a coordinator, an ingest node or a verifier.
@@ -31,8 +31,8 @@ pub struct NodeConfig {
     pub advertised_address: Option<String>,
     /// The socket of the read-only page, the metrics and the health checks; none by default.
     pub monitor_address: Option<SocketAddr>,
-    /// The `host:port` of an HTTP CONNECT proxy for all outgoing connections.
-    pub proxy: Option<String>,
+    /// An HTTP CONNECT proxy for all outgoing connections.
+    pub proxy: Option<Proxy>,
     /// The number of proof batches that a verifier checks at once; the number of cores by default.
     pub verifier_threads: Option<NonZeroUsize>,
     /// The memory, in MiB, for bodies that an ingest role is receiving from banks.

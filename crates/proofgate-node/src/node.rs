@@ -41,7 +41,7 @@ impl Node {
             config.identity_directory.display(),
             role.as_str()
         );
-        let client = Client::new(&identity, config.proxy.as_deref());
+        let client = Client::new(&identity, config.proxy.as_ref());
         let monitor = Arc::new(Monitor::new(&identity));
         Ok(Arc::new(Self {
             config,

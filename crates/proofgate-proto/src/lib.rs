@@ -6,15 +6,14 @@
 pub mod bank;
 mod download;
 mod files;
-mod hedge;
 pub mod operator;
 pub mod status;
 
 pub use download::download_blob;
 pub use files::{FileError, load_consortium, read_toml};
-pub use hedge::call_hedged;
 use proofgate_core::Member;
 use proofgate_transport::Endpoint;
+pub use proofgate_transport::call_hedged;
 
 /// One mebibyte.
 pub const MIB: usize = 1 << 20;

@@ -15,9 +15,11 @@ use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
-    Endpoint, Identity, Rpc,
-    connector::{BoxError, Connection, DialOptions, find_root_cause, open_connection},
+    Endpoint, Identity, Proxy, Rpc,
+    connector::{Connection, open_connection},
+    dial::{BoxError, DialOptions, find_root_cause},
     profile::{Profile, get_profile},
+    proxy::ProxyRule,
     upload::send_chunks,
     wire::{self, Message, MessageLimit, MessageReader},
 };
@@ -38,14 +40,19 @@ pub struct Client {
 }
 
 impl Client {
-    /// Creates a client. `proxy` is the `host:port` of an HTTP CONNECT proxy.
-    pub fn new(identity: &Identity, proxy: Option<&str>) -> Self {
+    /// Creates a client. Without `proxy`, a bank or an operator follows `HTTPS_PROXY` and `NO_PROXY`.
+    /// A node does not, so that a machine-wide setting cannot redirect the traffic of the service.
+    pub fn new(identity: &Identity, proxy: Option<&Proxy>) -> Self {
         let is_node = !matches!(identity.get_principal().role, Role::Bank | Role::Operator);
+        let proxy_rule = match proxy {
+            None if !is_node => ProxyRule::read_environment(),
+            _ => ProxyRule::Configured(proxy.cloned()),
+        };
         Self {
             node_runtime: Handle::try_current().ok().filter(|_| is_node),
             identity: identity.clone(),
             dial_options: DialOptions {
-                proxy: proxy.map(Arc::from),
+                proxy_rule: Arc::new(proxy_rule),
                 source_address: None,
             },
             connections: Arc::default(),

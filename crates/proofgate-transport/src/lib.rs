@@ -6,11 +6,14 @@
 mod capacity;
 mod client;
 mod connector;
+mod dial;
+mod hedge;
 mod identity;
 mod keepalive;
 mod limits;
 pub mod pki;
 mod profile;
+mod proxy;
 mod router;
 mod runtimes;
 mod server;
@@ -22,9 +25,11 @@ use proofgate_core::{Principal, PublicKey, Role};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use client::Client;
+pub use hedge::{call_hedged, run_hedged};
 pub use identity::Identity;
 pub use limits::BankLimits;
 pub use pki::PkiError;
+pub use proxy::{Proxy, ProxyError};
 pub use router::Router;
 pub use server::{Authorizer, serve};
 pub use socket::{bind, raise_open_file_limit};

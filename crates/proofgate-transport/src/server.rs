@@ -21,7 +21,7 @@ use tonic::Status;
 use crate::{
     BankLimits, Identity, Peer, Router,
     capacity::ConnectionTable,
-    connector::BoxError,
+    dial::BoxError,
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
     pki::parse_certificate,

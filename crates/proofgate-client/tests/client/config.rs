@@ -31,7 +31,7 @@ fn an_invalid_key_is_named() {
     let path = directory.path().join("bank.toml");
     for (text, expected) in [
         ("state_dir = \"state\"", "unknown field `state_dir`"),
-        ("proxy = \"http://proxy:3128\"", "expected host:port"),
+        ("proxy = \"proxy\"", "(proxy): expected host:port"),
         ("timeouts.request = \"0s\"", "timeouts.request is 0"),
     ] {
         std::fs::write(&path, text).unwrap();

@@ -172,7 +172,7 @@ impl LocalCluster {
             return Ok(());
         };
         let address = network.start_proxy(node.node, node.load_config()?.listen_address)?;
-        node.update_config(|config| config.proxy = Some(address.to_string()))
+        node.update_config(|config| config.proxy = Some(address.into()))
     }
 
     /// Starts every node and waits for a leader. A new cluster is then given its banks, settings

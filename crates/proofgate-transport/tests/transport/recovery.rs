@@ -15,7 +15,10 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 
 async fn connect_through_proxy(principal: Principal) -> (Consortium, Server, Arc<Proxy>, Client) {
     let ((consortium, server), proxy) = (start_default_server(), Proxy::start().await);
-    let client = Client::new(&consortium.issue_identity(principal), Some(&proxy.address));
+    let client = Client::new(
+        &consortium.issue_identity(principal),
+        Some(&proxy.address.parse().unwrap()),
+    );
     try_join_all((0..20).map(|_| server.call(&client, GetPeer())))
         .await
         .unwrap();
@@ -108,12 +111,6 @@ async fn bank_recovers_from_a_partition_without_a_failed_call() {
 #[tokio::test]
 async fn invalid_addresses_are_named() {
     let (consortium, mut server) = start_default_server();
-    let client = Client::new(&consortium.issue_identity(BANK), Some("not an address"));
-    assert_status(
-        server.call(&client, GetPeer()).await,
-        Code::Unavailable,
-        &["\"not an address\""],
-    );
     server.endpoint.address = "127.0.0.1".to_owned();
     let result = server
         .call(&consortium.create_client(BANK), GetPeer())

@@ -1,0 +1,157 @@
+//! The opening of a TCP connection: name resolution, failover between addresses, and the proxy.
+
+use std::{
+    error::Error,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use http::{Uri, uri::Authority};
+use hyper_util::client::legacy::connect::{HttpConnector, proxy::Tunnel};
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::{sleep, timeout},
+};
+use tonic::Status;
+use tower::ServiceExt;
+
+use crate::{Proxy, call_hedged, proxy::ProxyRule, run_hedged};
+
+pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
+
+/// The kernel retransmits a SYN with exponential backoff. A new attempt at this interval finds a
+/// healed network sooner.
+const DIAL_INTERVAL: Duration = Duration::from_secs(1);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after which the next address of a host name is tried too, as in RFC 8305.
+const ADDRESS_DELAY: Duration = Duration::from_millis(250);
+
+/// How a client's TCP connections leave its machine.
+#[derive(Clone)]
+pub(crate) struct DialOptions {
+    pub proxy_rule: Arc<ProxyRule>,
+    pub source_address: Option<IpAddr>,
+}
+
+/// The way to one server.
+pub(crate) struct Route<'a> {
+    target: Uri,
+    proxy: Option<&'a Proxy>,
+    source_address: Option<IpAddr>,
+    /// The addresses of the proxy if there is one, or else of the target.
+    pub addresses: Vec<SocketAddr>,
+}
+
+impl DialOptions {
+    pub async fn resolve_route(&self, address: &str) -> Result<Route<'_>, BoxError> {
+        let target: Uri = match address.parse::<Authority>() {
+            Ok(authority) if authority.port().is_some() => format!("http://{authority}").parse()?,
+            _ => {
+                return Err(format!("the address {address:?} is not of the form host:port").into());
+            }
+        };
+        let proxy = (self.proxy_rule.select_proxy(&target))
+            .map_err(|error| format!("HTTPS_PROXY is invalid: {error}"))?;
+        let first_hop = proxy.map_or(address, |proxy| proxy.get_address().as_str());
+        let addresses = (lookup_host(first_hop).await)
+            .map_err(|error| format!("cannot resolve {first_hop}: {error}"))?;
+        Ok(Route {
+            target,
+            proxy,
+            source_address: self.source_address,
+            addresses: addresses.collect(),
+        })
+    }
+}
+
+impl Route<'_> {
+    /// Returns the first connection that completes `handshake`. An address counts as silent until
+    /// then, because the kernel of a hung server, or a load balancer, still accepts connections.
+    pub async fn connect<T, F: Future<Output = Result<T, BoxError>>>(
+        &self,
+        handshake: impl Fn(TcpStream) -> F,
+    ) -> Result<T, Status> {
+        let attempt = async |address| {
+            let result = handshake(self.dial_repeatedly(address).await?).await;
+            result.map_err(|error| Status::unavailable(find_root_cause(&*error).to_string()))
+        };
+        let attempts: Vec<_> = self.addresses.iter().copied().map(&attempt).collect();
+        Ok(call_hedged(attempts, 1, ADDRESS_DELAY).await?.remove(0))
+    }
+
+    /// Returns the result of the first attempt that completes, even if that is a failure.
+    async fn dial_repeatedly(&self, address: SocketAddr) -> Result<TcpStream, Status> {
+        let attempts = std::iter::repeat_with(|| async { Ok(self.dial_address(address).await) });
+        let triggers = stream::repeat(DIAL_INTERVAL).then(sleep);
+        let result = match timeout(DIAL_TIMEOUT, run_hedged(attempts, 1, triggers)).await {
+            Ok(results) => results?.remove(0),
+            Err(_) => Err(format!("no response within {DIAL_TIMEOUT:?}").into()),
+        };
+        result.map_err(|error| {
+            let cause = find_root_cause(&*error);
+            Status::unavailable(match self.proxy {
+                Some(proxy) => format!("proxy {proxy}: {cause}"),
+                None => cause.to_string(),
+            })
+        })
+    }
+
+    async fn dial_address(&self, address: SocketAddr) -> Result<TcpStream, BoxError> {
+        let first_hop: Uri = format!("http://{address}").parse()?;
+        let mut connector = HttpConnector::new();
+        connector.set_local_address(self.source_address);
+        let Some(proxy) = self.proxy else {
+            return Ok(connector.oneshot(first_hop).await?.into_inner());
+        };
+        let mut tunnel = Tunnel::new(first_hop, connector);
+        if let Some(authorization) = proxy.encode_authorization() {
+            tunnel = tunnel.with_auth(authorization);
+        }
+        Ok(tunnel.oneshot(self.target.clone()).await?.into_inner())
+    }
+}
+
+pub(crate) fn find_root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, find_root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpSocket},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_and_closed_addresses_fail_over_to_the_next() {
+        let bind_socket = || {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            (socket.local_addr().unwrap(), socket)
+        };
+        // With a full accept queue, the kernel drops every SYN.
+        let (dropping_address, socket) = bind_socket();
+        let _dropping_listener = socket.listen(0).unwrap();
+        let _queued = TcpStream::connect(dropping_address).await.unwrap();
+        let (hung_address, socket) = bind_socket();
+        let _hung_listener = socket.listen(8).unwrap();
+        let (closed_address, _socket) = bind_socket();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+        let options = DialOptions {
+            proxy_rule: Arc::new(ProxyRule::Configured(None)),
+            source_address: None,
+        };
+        let address = listener.local_addr().unwrap().to_string();
+        let mut route = options.resolve_route(&address).await.unwrap();
+        let faulty_addresses = [dropping_address, hung_address, closed_address];
+        route.addresses.splice(..0, faulty_addresses);
+        tokio::spawn(async move { listener.accept().await?.0.write_u8(7).await });
+        let connect = route.connect(async |mut stream| Ok(stream.read_u8().await?));
+        assert_eq!(timeout(DIAL_TIMEOUT, connect).await.unwrap().unwrap(), 7);
+    }
+}
