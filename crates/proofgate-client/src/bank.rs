@@ -7,16 +7,20 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{Announcement, BankId, Outcome, Refusal, Role, Submission, state::Phase};
-use proofgate_model::quantize;
+use proofgate_core::{
+    Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
+    Submission, state::Phase,
+};
+use proofgate_model::{ClipReport, Model, quantize};
 use proofgate_proof::{prepare_prover, prove};
-use proofgate_proto::bank::CurrentRound;
+use proofgate_proto::bank::{CurrentRound, RoundInfo};
 use zeroize::Zeroizing;
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
     Round, SendOptions, Session, Update,
     delivery::ModelHolder,
+    fingerprint::UpdateFingerprint,
     read_receipt, run_blocking, run_computation,
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
@@ -94,18 +98,83 @@ impl Bank {
     ///
     /// The submissions of earlier rounds are completed first, including those of a process that
     /// crashed: they are sent, uploaded again on request, and removed once their round has ended.
-    pub async fn await_round(&self, mut min_round: u64) -> Result<Round, Error> {
+    pub async fn await_round(&self, min_round: u64) -> Result<Round, Error> {
+        let (announcement, deadline, info) = self.find_round(min_round).await?;
+        let (base, models) = (announcement.statement.base, &self.0.models);
+        let certificate = (info.latest_certificate.as_ref()).map(|latest| &latest.statement);
+        let model = models
+            .obtain_model(base, certificate, None, &info.sources)
+            .await?;
+        models.begin_round(&announcement, &info.sources);
+        Ok(self.join_round(announcement, model, deadline))
+    }
+
+    /// Waits for the round in progress or the next one, for a caller that has trained `model`, and
+    /// downloads nothing. An update of another model would pass every proof and still damage the
+    /// model, so a round that trains another one is [`Error::StaleModel`].
+    pub async fn await_round_for_model(&self, model: Arc<Model>) -> Result<Round, Error> {
+        if let Err(error) = self.0.session.get_round().await {
+            return Err(self.explain_failure(error).await);
+        }
+        let min_round = self.0.session.get_ended_round() + 1;
+        let (announcement, deadline, _) = self.find_round(min_round).await?;
+        let Announcement { round, base, .. } = announcement.statement;
+        let (expected, actual) = (base.model.hash, Digest(model.get_hash()));
+        if expected != actual {
+            return Err(Error::StaleModel {
+                round,
+                expected,
+                actual,
+            });
+        }
+        Ok(self.join_round(announcement, model, deadline))
+    }
+
+    fn join_round(
+        &self,
+        announcement: Arc<Endorsed<Announcement>>,
+        model: Arc<Model>,
+        deadline: Instant,
+    ) -> Round {
+        // The prover's tables are built while the caller trains. Later calls find them cached.
+        if let Ok(context) = announcement.statement.to_context() {
+            tokio::spawn(run_computation(move || prepare_prover(&context.parameters)));
+        }
+        self.0.history.lock().joined = Some((announcement.statement.round, deadline));
+        Round {
+            announcement,
+            model,
+            deadline,
+        }
+    }
+
+    /// A denial is a refusal only if the bank has no submission that may be in a model.
+    async fn explain_failure(&self, error: Error) -> Error {
+        match self.access_store(Store::list_submissions).await {
+            Ok(rounds) if rounds.is_empty() => self.0.session.explain_denial(error).await,
+            _ => error,
+        }
+    }
+
+    /// Returns the announcement and the deadline of the round that [`Self::await_round`] selects.
+    async fn find_round(
+        &self,
+        mut min_round: u64,
+    ) -> Result<(Arc<Endorsed<Announcement>>, Instant, RoundInfo), Error> {
         let mut has_missed_roster = false;
         loop {
             self.complete_submissions(min_round).await?;
-            let info = self.0.session.await_round(min_round).await?;
+            let mut info = match self.0.session.await_round(min_round).await {
+                Ok(info) => info,
+                Err(error) => return Err(Box::pin(self.explain_failure(error)).await),
+            };
             let Some(CurrentRound {
                 announcement,
                 phase,
                 remaining_ms,
                 is_on_roster,
                 ..
-            }) = info.current
+            }) = info.current.take()
             else {
                 continue;
             };
@@ -116,31 +185,7 @@ impl Bank {
                 Instant::now() + Duration::from_millis(remaining_ms.min(max_remaining_ms));
             let has_submission = self.complete_submissions(round).await?.contains(&round);
             if has_submission || (phase == Phase::Open && is_on_roster) {
-                let certificate = info
-                    .latest_certificate
-                    .as_ref()
-                    .map(|certificate| &certificate.statement);
-                let model = self
-                    .0
-                    .models
-                    .obtain_model(
-                        announcement.statement.base,
-                        certificate,
-                        None,
-                        &info.sources,
-                    )
-                    .await?;
-                self.0.models.begin_round(&announcement, &info.sources);
-                // The prover's tables are built while the caller trains. Later calls find them cached.
-                if let Ok(context) = announcement.statement.to_context() {
-                    tokio::spawn(run_computation(move || prepare_prover(&context.parameters)));
-                }
-                self.0.history.lock().joined = Some((round, deadline));
-                return Ok(Round {
-                    announcement,
-                    model,
-                    deadline,
-                });
+                return Ok((announcement, deadline, info));
             }
             // A bank that was enrolled during a round is on the roster of the next.
             if !is_on_roster && std::mem::replace(&mut has_missed_roster, true) {
@@ -154,42 +199,93 @@ impl Bank {
         }
     }
 
-    /// Prepares and sends `update`. If the round already has a submission of this bank, `update` is
-    /// ignored and the result is the outcome of that one.
+    /// Prepares and sends `update`. A round has one submission per bank, so a repeated call returns
+    /// the first outcome. If that is a receipt for another update, it is [`Error::AlreadySubmitted`].
     pub async fn submit(
         &self,
         round: &Round,
         update: impl Into<Update>,
     ) -> Result<Accepted, Error> {
-        match self.find_receipt(round.get_number()).await {
-            Some(accepted) => Ok(accepted),
-            None => self.send(&self.prepare(round, update).await?).await,
+        let Some(accepted) = self.find_receipt(round.get_number()).await else {
+            return self.send(&self.prepare(round, update).await?).await;
+        };
+        let update = update.into();
+        let fingerprint = run_computation(move || UpdateFingerprint::compute(&update)).await;
+        let submission = accepted.receipt.acceptance.submission;
+        match self
+            .holds_update(submission, accepted.clipping, fingerprint)
+            .await?
+        {
+            true => Ok(accepted),
+            false => Err(Error::AlreadySubmitted(accepted.into())),
         }
     }
 
     /// Clips, quantizes and proves `update`, and saves the submission durably. Nothing is sent.
-    /// A round has one submission: if it exists, it is returned instead.
+    /// If the round has a submission, that is returned instead, and [`Self::send`] reports whether
+    /// it holds another update.
     pub async fn prepare(
         &self,
         round: &Round,
         update: impl Into<Update>,
     ) -> Result<PreparedSubmission, Error> {
         let (number, update) = (round.get_number(), update.into());
-        if let Some(prepared) = self.load_submission(number).await? {
-            return Ok(prepared);
+        let (fingerprint, update) =
+            run_computation(move || (UpdateFingerprint::compute(&update), update)).await;
+        let mut prepared = match self.load_submission(number).await? {
+            Some(prepared) => prepared,
+            None => self.create_submission(round, update, fingerprint).await?,
+        };
+        if prepared.is_resumed {
+            let submission = prepared.get_header().compute_digest();
+            prepared.holds_other_update = !self
+                .holds_update(submission, prepared.clipping, fingerprint)
+                .await?;
         }
-        if self.0.session.get_ended_round() >= number {
-            return Err(Refusal::Late { round: number }.into());
+        Ok(prepared)
+    }
+
+    async fn create_submission(
+        &self,
+        round: &Round,
+        update: Update,
+        fingerprint: UpdateFingerprint,
+    ) -> Result<PreparedSubmission, Error> {
+        let (number, session) = (round.get_number(), &self.0.session);
+        // The log forgets old rounds, and could then no longer tell that the bank is merely late.
+        let duration = Duration::from_millis(round.announcement.statement.duration_ms);
+        if round.deadline.elapsed() > duration && session.get_ended_round() < number {
+            Box::pin(session.get_round()).await?;
+        }
+        if session.get_ended_round() >= number {
+            return Err(match self.find_receipt(number).await {
+                Some(accepted) => Error::AlreadySubmitted(accepted.into()),
+                None => Refusal::Late { round: number }.into(),
+            });
         }
         let (bank, announcement) = (self.clone(), round.announcement.clone());
         let proven =
             run_computation(move || bank.prove_update(&announcement.statement, update)).await?;
         let header = proven.submission.header.clone();
-        let saved = self
-            .access_store(|store| store.save_submission(proven))
-            .await?;
+        let submission = header.statement.compute_digest();
+        let save = move |store: &Store| {
+            store.save_update_digest(submission, fingerprint.digest)?;
+            store.save_submission(proven)
+        };
+        let saved = self.access_store(save).await?;
         let is_resumed = saved.submission.header != header;
         Ok(self.to_prepared(saved, is_resumed))
+    }
+
+    /// Returns whether `submission` was made from the update with `fingerprint`.
+    async fn holds_update(
+        &self,
+        submission: Digest,
+        clipping: Option<ClipReport>,
+        fingerprint: UpdateFingerprint,
+    ) -> Result<bool, Error> {
+        let stored = self.access_store(move |store| store.read_update_digest(submission));
+        Ok(fingerprint.is_match(stored.await?, clipping))
     }
 
     /// Sends `prepared` until it has an outcome, and stores the verified receipt.
@@ -206,15 +302,25 @@ impl Bank {
         options: SendOptions,
     ) -> Result<Accepted, Error> {
         let session = &self.0.session;
-        let result = match session.send_outgoing(&prepared.outgoing, options).await? {
+        let outcome = match session.send_outgoing(&prepared.outgoing, options).await {
+            Ok(outcome) => outcome,
+            Err(error) => {
+                Box::pin(session.recover_outcome(&prepared.outgoing.header, error)).await?
+            }
+        };
+        let result = match outcome {
             Outcome::Accepted(receipt) => {
                 let accepted = Accepted {
                     receipt: *receipt,
                     clipping: prepared.clipping,
                 };
-                Ok(self
+                let accepted = self
                     .access_store(|store| store.save_receipt(&accepted).map(|()| accepted))
-                    .await?)
+                    .await?;
+                match prepared.holds_other_update {
+                    true => Err(Error::AlreadySubmitted(accepted.into())),
+                    false => Ok(accepted),
+                }
             }
             Outcome::Refused(refusal) => Err(refusal.into()),
         };
@@ -225,17 +331,11 @@ impl Bank {
     /// Waits until `round` is published or aborted, and obtains the model after it. Meanwhile it
     /// sends a submission that has no outcome yet, and uploads its body again on request.
     pub async fn await_round_end(&self, round: &Round) -> Result<EndedRound, Error> {
-        let prepared = self.ensure_outcome(round.get_number()).await?;
-        let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
         let CertifiedRound {
             certificate,
             model,
             sources,
-        } = self
-            .0
-            .session
-            .await_end(round.get_number(), Some(round.deadline), outgoing)
-            .await?;
+        } = self.await_certificate(round).await?;
         let statement = &certificate.statement;
         let model = self
             .0
@@ -243,6 +343,23 @@ impl Bank {
             .obtain_model(statement.state, Some(statement), model, &sources)
             .await?;
         Ok(EndedRound { certificate, model })
+    }
+
+    /// Does the same as [`Self::await_round_end`] without obtaining the model, so it also works for
+    /// a round that is older than `retained_rounds`.
+    pub async fn await_round_result(
+        &self,
+        round: &Round,
+    ) -> Result<Arc<Endorsed<Certificate>>, Error> {
+        Ok(self.await_certificate(round).await?.certificate)
+    }
+
+    async fn await_certificate(&self, round: &Round) -> Result<CertifiedRound, Error> {
+        let prepared = self.ensure_outcome(round.get_number()).await?;
+        let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
+        (self.0.session)
+            .await_end(round.get_number(), Some(round.deadline), outgoing)
+            .await
     }
 
     /// Returns the stored receipt of `round`, if there is a valid one.
@@ -320,6 +437,7 @@ impl Bank {
             outgoing,
             clipping: saved.clipping,
             is_resumed,
+            holds_other_update: false,
         }
     }
 

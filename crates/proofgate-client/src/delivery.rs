@@ -189,9 +189,17 @@ impl ModelHolder {
                 expected,
             )
         };
-        let (model, state) = run_computation(derive).await.map_err(|cause| {
-            Error::Inconsistent(format!("round {}: {cause}", certificate.round))
-        })?;
+        let (model, state) = match run_computation(derive).await {
+            Ok(derived) => derived,
+            Err(cause) => {
+                tracing::warn!(
+                    round = certificate.round,
+                    cause,
+                    "cannot derive the model; it is downloaded instead"
+                );
+                return Ok(None);
+            }
+        };
         *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(expected.optimizer_state, state);
         Ok(Some(model))
     }

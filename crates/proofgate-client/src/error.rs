@@ -2,17 +2,47 @@
 
 use std::time::Duration;
 
-use proofgate_core::{Principal, Refusal, Role};
+use proofgate_core::{Digest, Principal, Refusal, Role};
 use proofgate_model::ModelError;
 use proofgate_proto::FileError;
 use proofgate_transport::{Code, PkiError};
 
+use crate::Accepted;
+
 /// Why a call failed. A failure that a retry can cure is retried, and appears only as [`Self::Timeout`].
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The service's final answer to a submission, or to a revoked or unknown bank.
+    /// The log's final answer to a submission, or to a revoked or unknown bank that has none.
     #[error("refused: {0}")]
     Refused(#[from] Refusal),
+    /// The bank's submission of the round was accepted, with this receipt, but holds another update.
+    #[error(
+        "this bank has already submitted another update in round {}, which was accepted as submission {}; the given update was not used",
+        .0.receipt.get_round(),
+        .0.receipt.acceptance.submission
+    )]
+    AlreadySubmitted(Box<Accepted>),
+    /// The bank lost access while its submission was undecided. The update may be in the model.
+    #[error(
+        "the outcome of the submission in round {round} is unknown: it may still be accepted. After a key rotation, send it again with the new key and the same state_directory"
+    )]
+    OutcomeUnknown {
+        /// The round of the submission.
+        round: u64,
+        /// The denial.
+        #[source]
+        cause: Box<Error>,
+    },
+    /// The round trains another model than the one that the caller has trained. Nothing was sent.
+    #[error("round {round} trains model {expected}, but the given model is {actual}")]
+    StaleModel {
+        /// The open round.
+        round: u64,
+        /// The hash of its model.
+        expected: Digest,
+        /// The hash of the caller's model.
+        actual: Digest,
+    },
     /// The service refused an operator's action.
     #[error("the operation was refused: {0}")]
     OperationRefused(String),

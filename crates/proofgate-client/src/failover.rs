@@ -209,7 +209,7 @@ impl Session {
                             continue;
                         }
                         rejection_count += 1;
-                        if self.is_revocation(&status) || rejection_count > coordinators.len() / 2 {
+                        if rejection_count > coordinators.len() / 2 {
                             return Err(self.convert_rejection(&status));
                         }
                     }

@@ -24,9 +24,11 @@ mod config;
 mod delivery;
 mod error;
 mod failover;
+mod fingerprint;
 mod observation;
 mod operator;
 mod reads;
+mod revocation;
 mod round;
 mod session;
 mod storage;
@@ -54,14 +56,16 @@ async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
-/// Runs CPU-bound `work` off the async threads. One such job runs per core, which bounds the
+/// Runs CPU-bound `work` off the async threads, whatever their floating-point mode. One such job runs per core, which bounds the
 /// memory of a process with hundreds of banks.
 async fn run_computation<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     use std::{sync::LazyLock, thread::available_parallelism};
+
+    use proofgate_model::with_default_float_environment;
     use tokio::sync::Semaphore;
 
     static PERMITS: LazyLock<Semaphore> =
         LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from)));
     let permit = PERMITS.acquire().await;
-    run_blocking(move || (work(), permit).0).await
+    run_blocking(move || (with_default_float_environment(work), permit).0).await
 }

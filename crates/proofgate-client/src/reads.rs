@@ -360,7 +360,7 @@ impl Session {
                 Err(status) => status,
             };
             let last_cause = format!("cannot download blob {}: {}", blob.hash, status.message());
-            if self.is_revocation(&status) || status.code() == Code::InvalidArgument {
+            if status.code() == Code::InvalidArgument {
                 return Err(self.convert_rejection(&status));
             } else if status.code() == Code::NotFound && failure_count >= MAX_NOT_FOUND_COUNT {
                 return Err(Error::NotFound(format!(

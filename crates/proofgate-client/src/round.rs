@@ -59,8 +59,10 @@ pub struct PreparedSubmission {
     pub(crate) outgoing: Outgoing,
     /// How the update was clipped; `None` for [`Update::Quantized`].
     pub clipping: Option<ClipReport>,
-    /// Whether the round already had this submission, so that the given update was not used.
+    /// Whether the round already had this submission.
     pub is_resumed: bool,
+    /// Whether it holds another update than the given one, so that its acceptance is an error.
+    pub(crate) holds_other_update: bool,
 }
 
 impl PreparedSubmission {

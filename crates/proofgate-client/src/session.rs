@@ -11,11 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Endorsed, Refusal,
-    Role,
+    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Endorsed, Role,
 };
 use proofgate_proto::{FileError, get_endpoint, load_consortium};
-use proofgate_transport::{Client, Code, Endpoint, Identity, Status};
+use proofgate_transport::{Client, Endpoint, Identity, Status};
 
 use crate::{
     Answer, ClientConfig, Error, Observation, Observer, Timeouts, chain::Chain,
@@ -226,22 +225,8 @@ impl Session {
         *self.0.last_cause.lock() = cause;
     }
 
-    /// Returns whether `status` says that this client, and not a node, is revoked.
-    pub(crate) fn is_revocation(&self, status: &Status) -> bool {
-        let principal = self.0.identity.get_principal().to_string();
-        let has_word = |expected: &str| status.message().split(' ').any(|word| word == expected);
-        status.code() == Code::PermissionDenied && has_word(&principal) && has_word("revoked")
-    }
-
     /// Converts a status that no retry can cure.
     pub(crate) fn convert_rejection(&self, status: &Status) -> Error {
-        let principal = self.0.identity.get_principal();
-        if principal.role == Role::Bank && self.is_revocation(status) {
-            return Refusal::RevokedBank {
-                bank: BankId(principal.id),
-            }
-            .into();
-        }
         Error::Rejected {
             code: status.code(),
             message: status.message().to_owned(),

@@ -52,6 +52,25 @@ impl Store {
             .join(format!("round-{round}.json"))
     }
 
+    fn get_fingerprint_path(&self, submission: Digest) -> PathBuf {
+        self.directory
+            .join("updates")
+            .join(format!("{submission}.bin"))
+    }
+
+    /// Returns the digest of the update in `submission`. Release 0.1 stored none.
+    pub fn read_update_digest(&self, submission: Digest) -> Result<Option<Digest>, FileError> {
+        read_record(&self.get_fingerprint_path(submission))
+    }
+
+    /// Stores the digest of the update in `submission` durably. It would confirm a guess of the
+    /// update, so it is not part of the receipt, which banks hand to auditors.
+    pub fn save_update_digest(&self, submission: Digest, update: Digest) -> Result<(), FileError> {
+        let path = self.get_fingerprint_path(submission);
+        replace_record(&path, &update)?;
+        sync_parent(&path).map_err(|error| FileError::new(&path, error))
+    }
+
     /// Lists the rounds that have a saved submission, oldest first.
     pub fn list_submissions(&self) -> Result<Vec<u64>, FileError> {
         let entries = skip_missing(

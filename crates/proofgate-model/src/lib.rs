@@ -6,6 +6,7 @@
 
 mod annotations;
 mod error;
+mod float_environment;
 mod foreign_format;
 mod hashed_bytes;
 mod import;
@@ -21,6 +22,7 @@ mod settings;
 mod tensor;
 
 pub use error::{ModelError, SettingsError};
+pub use float_environment::with_default_float_environment;
 pub use import::ImportOptions;
 pub use model::{Model, TensorRole};
 pub use model_update::ModelUpdate;

@@ -5,8 +5,8 @@ use std::{convert::Infallible, fmt::Display, path::Path, sync::Arc};
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
-use proofgate_proto::load_consortium;
-use proofgate_transport::{Client, Code, Identity, Peer, Router, Status};
+use proofgate_proto::{bank::GetRevocation, load_consortium};
+use proofgate_transport::{Client, Code, Identity, Peer, Router, Rpc, Status};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -110,7 +110,10 @@ impl Tasks {
         router: Router,
         authorize: impl Fn(&Peer) -> Result<(), Status> + Send + Sync + 'static,
     ) {
-        let authorizer = Arc::new(move |peer: &Peer, _: &'static str| authorize(peer));
+        let authorizer = Arc::new(move |peer: &Peer, path: &'static str| match path {
+            GetRevocation::PATH => Ok(()),
+            _ => authorize(peer),
+        });
         let server = proofgate_transport::serve(
             listener,
             node.identity.clone(),

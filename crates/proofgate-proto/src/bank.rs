@@ -32,6 +32,7 @@ define_rpcs! { "Bank":
     Commit -> Result<(), Refusal>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Submit -> Progress, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, MIB;
     GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
+    GetRevocation -> Revocation, [Bank], SMALL_MESSAGE_BYTES, MIB;
     AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
@@ -116,6 +117,24 @@ pub enum Progress {
 pub struct GetOutcomes {
     /// The round.
     pub round: u64,
+}
+
+/// Asks whether the caller's key is revoked. This is a linearizable read, and the only call that a
+/// revoked key may make.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRevocation {
+    /// A header that the caller may have sent, signed with the caller's key.
+    pub header: Option<Arc<BankSigned<Header>>>,
+}
+
+/// The answer to [`GetRevocation`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Revocation {
+    /// The log has no revocation of the key.
+    NotRevoked,
+    /// The key is revoked. The outcome of the header is absent while it is undecided, and once its
+    /// round is no longer retained.
+    Revoked(Option<Outcome>),
 }
 
 /// Waits for the certificate of a round.

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use clap::Args;
-use proofgate_client::{Bank, Error, Round};
-use proofgate_core::Digest;
+use proofgate_client::{Bank, Error};
+use proofgate_core::RoundResult;
 use proofgate_model::{Model, read_safetensors};
 use serde_json::json;
 
@@ -38,13 +38,17 @@ pub struct SubmitOptions {
 impl SubmitOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let result = self.submit_update().await;
-        if self.json
-            && let Err(error) = &result
-            && let Some(Error::Refused(refusal)) = error.downcast_ref()
-        {
-            print_json(
-                &json!({"outcome": "refused", "reason": refusal.get_reason(), "message": refusal.to_string()}),
-            )?;
+        let report = match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(Error::Refused(refusal)) => {
+                json!({"outcome": "refused", "reason": refusal.get_reason(), "message": refusal.to_string()})
+            }
+            Some(error @ Error::OutcomeUnknown { round, .. }) => {
+                json!({"outcome": "unknown", "round": round, "message": error.to_string()})
+            }
+            _ => return result,
+        };
+        if self.json {
+            print_json(&report)?;
         }
         result
     }
@@ -62,18 +66,46 @@ impl SubmitOptions {
             .with_context(|| self.trained.display().to_string())?;
 
         let bank = Bank::open(&self.client.load_config()?)?;
-        let round = join_round(&bank, Digest(base.get_hash())).await?;
+        tracing::info!("waiting for an open round");
+        let round = match bank.await_round_for_model(base.into()).await {
+            Err(Error::StaleModel {
+                round,
+                expected,
+                actual,
+            }) => bail!(
+                "round {round} trains model {expected}, but --base is model {actual}; run `proofgate model get` and train again"
+            ),
+            round => round?,
+        };
         let prepared = bank.prepare(&round, update).await?;
-        let accepted = bank.send(&prepared).await?;
+        let (accepted, holds_other_update) = match bank.send(&prepared).await {
+            Err(Error::AlreadySubmitted(first)) => (*first, true),
+            accepted => (accepted?, false),
+        };
         let (number, stored_path) = (
             round.get_number(),
             bank.get_receipt_path(round.get_number()),
         );
+        let submission = accepted.receipt.acceptance.submission;
+        if holds_other_update {
+            let receipt_path = stored_path.display().to_string();
+            if self.json {
+                print_json(&json!({
+                    "outcome": "already_submitted",
+                    "round": number,
+                    "submission": submission,
+                    "receipt_path": receipt_path,
+                }))?;
+            }
+            bail!(
+                "{} was not used: this bank has already submitted other weights in round {number}, which were accepted as submission {submission}; the receipt is {receipt_path}",
+                self.trained.display()
+            );
+        }
         if let Some(path) = &self.receipt {
             write_file(path, read_bytes(&stored_path)?)?;
         }
         let receipt_path = self.receipt.as_ref().unwrap_or(&stored_path).display();
-        let submission = accepted.receipt.acceptance.submission;
         if self.json {
             print_json(&json!({
                 "outcome": "accepted",
@@ -97,33 +129,16 @@ impl SubmitOptions {
             }
             if prepared.is_resumed {
                 print_line(format_args!(
-                    "this bank had already submitted in round {number}; {} was not used",
-                    self.trained.display()
+                    "this bank had already submitted these weights in round {number}"
                 ))?;
             }
         }
         if self.wait
-            && let Some(reason) = bank.await_round_end(&round).await?.get_abort_reason()
+            && let RoundResult::Aborted(reason) =
+                &bank.await_round_result(&round).await?.statement.result
         {
             bail!("round {number} was aborted, which voids its receipts: {reason}");
         }
         Ok(())
     }
-}
-
-/// Waits for a round that is open to `bank`. An update of another model than `base_hash` would
-/// pass every proof and still damage the model, so it is refused here.
-async fn join_round(bank: &Bank, base_hash: Digest) -> anyhow::Result<Round> {
-    let session = bank.get_session();
-    if session.get_round().await?.current.is_none() {
-        tracing::info!("waiting for a round to open");
-    }
-    let round = bank.await_round(session.get_ended_round() + 1).await?;
-    let expected = round.announcement.statement.base.model.hash;
-    ensure!(
-        expected == base_hash,
-        "round {} trains model {expected}, but --base is model {base_hash}; run `proofgate model get` and train again",
-        round.get_number()
-    );
-    Ok(round)
 }

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
-use proofgate_client::{Bank, Error, read_receipt};
+use proofgate_client::{Accepted, Bank, Error, read_receipt};
 use proofgate_core::{AbortReason, BankId, Refusal, Statement};
 
 use crate::{
@@ -19,6 +19,28 @@ fn get_submission_path(bank: &Bank, round: u64) -> PathBuf {
         .nth(2)
         .unwrap()
         .join(format!("submission-{round}.bin"))
+}
+
+#[track_caller]
+fn get_first_receipt(result: Result<Accepted, Error>) -> Accepted {
+    match result {
+        Err(Error::AlreadySubmitted(first)) => *first,
+        result => panic!("expected AlreadySubmitted, received {result:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_submission_without_a_stored_digest_is_compared_by_its_norm() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let accepted = bank.submit(&round, vec![STEP]).await.unwrap();
+    std::fs::remove_dir_all(get_submission_path(&bank, 1).with_file_name("updates")).unwrap();
+    assert_eq!(bank.submit(&round, vec![STEP]).await.unwrap(), accepted);
+    assert_eq!(
+        get_first_receipt(bank.submit(&round, vec![2.0 * STEP]).await),
+        accepted
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,7 +81,14 @@ async fn a_round_takes_four_calls_and_yields_a_receipt_and_the_mean() {
     assert!(get_submission_path(&bank, 1).exists());
     assert_eq!(bank.await_next_round().await.unwrap().get_number(), 2);
     assert!(!get_submission_path(&bank, 1).exists());
-    assert_eq!(bank.submit(&round, vec![0_i16, 0]).await.unwrap(), accepted);
+    assert_eq!(
+        bank.submit(&round, vec![10_i16, -4]).await.unwrap(),
+        accepted
+    );
+    assert_eq!(
+        get_first_receipt(bank.submit(&round, vec![-4_i16, 10]).await),
+        accepted
+    );
 }
 
 #[tokio::test]
@@ -111,7 +140,7 @@ async fn a_restarted_bank_sends_its_first_submission() {
     let bank = cluster.open_bank(0);
     let round = bank.await_round(1).await.unwrap();
     assert!(bank.prepare(&round, vec![9_i16]).await.unwrap().is_resumed);
-    let accepted = bank.submit(&round, vec![9_i16]).await.unwrap();
+    let accepted = get_first_receipt(bank.submit(&round, vec![9_i16]).await);
     assert_eq!(
         accepted.receipt.acceptance.submission,
         prepared.get_header().compute_digest()
@@ -127,8 +156,15 @@ async fn concurrent_processes_of_one_bank_make_one_commitment() {
         .iter()
         .zip(0_i16..)
         .map(|(bank, value)| bank.submit(&round, vec![value; 1_000]));
-    let results = futures::future::try_join_all(submissions).await.unwrap();
-    assert!(results.iter().all(|accepted| *accepted == results[0]));
+    let mut results = futures::future::join_all(submissions).await;
+    let winner_index = results.iter().position(Result::is_ok).unwrap();
+    let accepted = results.remove(winner_index).unwrap();
+    assert!(
+        results
+            .into_iter()
+            .map(get_first_receipt)
+            .all(|first| first == accepted)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

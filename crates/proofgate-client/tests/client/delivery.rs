@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofgate_client::{Bank, ClientConfig, Error, ModelDelivery};
 use proofgate_core::{BankId, RoundResult};
-use proofgate_model::OptimizerKind;
+use proofgate_model::{Model, OptimizerKind};
 
 use crate::mock_cluster::{Cluster, Fault};
 
@@ -113,4 +113,37 @@ async fn corrupt_blobs_are_read_from_another_node() {
         session.get_model(Some(2)).await,
         Err(Error::NotFound(_))
     ));
+}
+
+#[tokio::test]
+async fn a_derived_model_that_does_not_match_is_downloaded() {
+    let cluster = Cluster::start(DIMENSION).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    // The service takes its step from other weights, as if its arithmetic differed.
+    cluster.lock_service().model = Model::from_flat(&[1.0; DIMENSION]).unwrap();
+    cluster.advance_round();
+    let ended = bank.await_round_end(&round).await.unwrap();
+    assert_eq!(*ended.model, cluster.lock_service().model);
+}
+
+#[tokio::test]
+async fn a_bank_that_holds_the_model_downloads_nothing() {
+    let cluster = Cluster::start(DIMENSION).await;
+    let (bank, model) = (cluster.open_bank(0), cluster.lock_service().model.clone());
+    let other_model = Model::from_flat(&[1.0; DIMENSION]).unwrap();
+    let error = bank
+        .await_round_for_model(other_model.into())
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(error, Error::StaleModel { round: 1, .. }),
+        "{error}"
+    );
+    let round = bank.await_round_for_model(model.into()).await.unwrap();
+    bank.submit(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    cluster.advance_round();
+    bank.await_round_result(&round).await.unwrap();
+    assert_eq!(cluster.take_blob_reads(), []);
 }

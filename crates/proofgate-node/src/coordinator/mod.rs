@@ -12,6 +12,7 @@ mod leader;
 mod mask_sums;
 mod operator_api;
 mod rejoin;
+mod revocation;
 mod scheduling_probe;
 mod stand_in;
 mod status;

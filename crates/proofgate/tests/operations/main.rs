@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod bad_input;
+mod bank_answers;
 mod deployment;
 mod formats;
 mod membership;

@@ -141,12 +141,20 @@ async fn submit_reports_clipping_repetition_and_an_abort() {
         first["clipping"]["original_l2_norm"],
         2_000.0 * f64::from(STEP)
     );
-    train_model(&shell.directory, 1.0);
+    train_model(&shell.directory, -125.0);
+    let script = format!("{SUBMIT} --json");
+    let conflict = shell.expect_exit(&script, 1, "trained.safetensors was not used");
+    let conflict: serde_json::Value = serde_json::from_str(&conflict).unwrap();
+    assert_eq!(conflict["outcome"], "already_submitted");
+    for key in ["submission", "receipt_path"] {
+        assert_eq!(conflict[key], first[key]);
+    }
+    train_model(&shell.directory, 125.0);
     let second = shell.run_script(SUBMIT);
     for expected in [
         first["submission"].as_str().unwrap(),
         "clipped: the L2 norm",
-        "trained.safetensors was not used",
+        "had already submitted these weights",
     ] {
         assert_contains(&second, expected);
     }

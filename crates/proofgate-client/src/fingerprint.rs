@@ -1,0 +1,47 @@
+//! Tells a repeated update from a different one, without keeping either.
+
+use proofgate_core::Digest;
+use proofgate_model::ClipReport;
+
+use crate::Update;
+
+/// Covers the rounding error of a sum of up to 2^26 squares in any order.
+const NORM_TOLERANCE: f64 = 1e-8;
+
+#[derive(Clone, Copy)]
+pub(crate) struct UpdateFingerprint {
+    pub digest: Digest,
+    /// `None` for an update that the caller has quantized.
+    l2_norm: Option<f64>,
+}
+
+impl UpdateFingerprint {
+    pub fn compute(update: &Update) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("proofgate/update-fingerprint/v1");
+        let l2_norm = match update {
+            Update::Floats(values) => {
+                hasher.update(b"f32").update(bytemuck::cast_slice(values));
+                let squares = values.iter().map(|&value| f64::from(value).powi(2));
+                Some(squares.sum::<f64>().sqrt())
+            }
+            Update::Quantized(values) => {
+                hasher.update(b"i16").update(bytemuck::cast_slice(values));
+                None
+            }
+        };
+        let digest = Digest(hasher.finalize().into());
+        Self { digest, l2_norm }
+    }
+
+    /// Compares this update with that of a saved submission. One that release 0.1 saved has no
+    /// `stored_digest`, and only the norm in its `clipping` can be compared.
+    pub fn is_match(&self, stored_digest: Option<Digest>, clipping: Option<ClipReport>) -> bool {
+        match (stored_digest, self.l2_norm.zip(clipping)) {
+            (Some(digest), _) => digest == self.digest,
+            (None, Some((l2_norm, clipping))) => {
+                (l2_norm - clipping.original_l2_norm).abs() <= NORM_TOLERANCE * l2_norm
+            }
+            (None, None) => false,
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The log's last answer to a bank whose key is revoked.
+
+use std::sync::Arc;
+
+use proofgate_core::{BankId, Outcome, Refusal, state::ClusterState};
+use proofgate_proto::bank::{GetRevocation, Revocation};
+use proofgate_transport::{Peer, Status};
+
+use super::Coordinator;
+
+pub(super) async fn get_revocation(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: GetRevocation,
+) -> Result<Revocation, Status> {
+    coordinator.replica.catch_up().await?;
+    Ok(find_revocation(
+        &coordinator.applied.read(),
+        &peer,
+        &request,
+    ))
+}
+
+fn find_revocation(state: &ClusterState, peer: &Peer, request: &GetRevocation) -> Revocation {
+    let bank = BankId(peer.principal.id);
+    if !state
+        .roster
+        .exclusions
+        .is_revoked(peer.principal, peer.public_key)
+    {
+        return Revocation::NotRevoked;
+    }
+    // A revoked key learns nothing about what its successor sends.
+    let own_header = request.header.as_ref().filter(|header| {
+        (header.statement.bank, header.key) == (bank, peer.public_key) && header.verify().is_ok()
+    });
+    let outcome = own_header.and_then(|header| {
+        let ledger = &state.get_round(header.statement.round).ok()?.ledger;
+        match ledger.find_attempt(header.statement.compute_id()) {
+            Some(attempt) => ledger.get_outcome(attempt),
+            // The log admits no header with a revoked key, so this one is absent for good.
+            None => Some(Outcome::Refused(Refusal::RevokedBank { bank })),
+        }
+    });
+    Revocation::Revoked(outcome)
+}

@@ -1,0 +1,208 @@
+//! What a bank is told when its key is revoked, when it falls behind, and behind a proxy.
+
+use std::sync::{Arc, Mutex};
+
+use proofgate_client::{Bank, BankConfig, Error, SendOptions};
+use proofgate_core::{BankId, Refusal, RoundSettings};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+};
+
+use crate::support::{
+    DIMENSION, STEP,
+    cluster::{TestCluster, create_long_settings, create_settings},
+    command::Shell,
+    parse_principal, train_model, wait_until,
+};
+
+const GET_MODEL: &str = "proofgate model get --output model.safetensors";
+const SUBMIT: &str = "proofgate submit trained.safetensors --base model.safetensors --json";
+
+/// Waits until a majority of coordinators denies `bank`.
+async fn wait_until_denied(bank: &Bank) {
+    let is_denied = async || bank.get_session().get_round().await.is_err();
+    wait_until("the bank is denied", is_denied).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_key_gets_the_outcome_in_the_log() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let (banks, shell) = (cluster.open_banks(), cluster.get_bank_shell(1));
+    shell.run_script(GET_MODEL);
+    train_model(&shell.directory, 1.0);
+    let mut prepared = Vec::new();
+    for bank in &banks[..3] {
+        let round = bank.await_next_round().await.unwrap();
+        prepared.push(bank.prepare(&round, vec![STEP; DIMENSION]).await.unwrap());
+    }
+    // Bank 1 is accepted, bank 2 has logged its header, and bank 3 has sent nothing.
+    let accepted = banks[0].send(&prepared[0]).await.unwrap();
+    let submission = prepared[1].load_submission().await.unwrap();
+    let session = banks[1].get_session();
+    session
+        .send_header(&submission, SendOptions::default())
+        .await
+        .unwrap();
+    for bank in &banks[..3] {
+        cluster.run_operator(&format!("revoke bank-{}", bank.get_id()));
+        wait_until_denied(bank).await;
+    }
+
+    assert_eq!(banks[0].send(&prepared[0]).await.unwrap(), accepted);
+    assert_eq!(shell.expect_exit(SUBMIT, 1, "is revoked"), "");
+    for (bank, prepared) in banks.iter().zip(&prepared).skip(1) {
+        let error = bank.send(prepared).await.unwrap_err();
+        assert!(
+            matches!(error, Error::Refused(Refusal::RevokedBank { .. })),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![STEP; DIMENSION]).await.unwrap();
+    let submission = prepared.load_submission().await.unwrap();
+    let session = bank.get_session();
+    session
+        .send_header(&submission, SendOptions::default())
+        .await
+        .unwrap();
+    let shell = Shell::new(cluster.get_directory().get_path().join("rotated"));
+    cluster.issue_certificate(&shell, parse_principal("bank-1"), "1d");
+    cluster.run_operator("rotate-key ../rotated/bank-1.crt");
+    wait_until_denied(&bank).await;
+
+    let error = bank.send(&prepared).await.unwrap_err();
+    assert!(
+        matches!(error, Error::OutcomeUnknown { round: 1, .. }),
+        "{error}"
+    );
+    let config = BankConfig {
+        identity_directory: shell.directory.join("identity"),
+        ..BankConfig::load(&cluster.get_directory().get_bank_config_path(BankId(1))).unwrap()
+    };
+    let rotated_bank = Bank::open(&config).unwrap();
+    let accepted = rotated_bank
+        .submit(&round, vec![STEP; DIMENSION])
+        .await
+        .unwrap();
+    assert_eq!(bank.send(&prepared).await.unwrap(), accepted);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_that_outlasts_retention_is_late_and_joins_the_open_round() {
+    let cluster = TestCluster::start_minimal(RoundSettings {
+        retained_rounds: 1,
+        ..create_settings()
+    })
+    .await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    cluster.open_round().await;
+    let round = bank.await_next_round().await.unwrap();
+    for number in 1..=3 {
+        let session = cluster.operator.get_session();
+        session.await_certificate(number, None, None).await.unwrap();
+        cluster.open_round().await;
+    }
+
+    let error = bank
+        .submit(&round, vec![STEP; DIMENSION])
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(error, Error::Refused(Refusal::Late { round: 1 })),
+        "{error}"
+    );
+    assert_eq!(
+        bank.await_round_result(&round)
+            .await
+            .unwrap()
+            .statement
+            .round,
+        1
+    );
+    cluster.run_operator("resume");
+    assert!(bank.await_next_round().await.unwrap().get_number() >= 4);
+}
+
+/// Starts a proxy that admits `user:p@ss/word`. Returns its address, and the requests that it has received.
+async fn start_proxy() -> (String, Arc<Mutex<Vec<String>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, requests) = (
+        listener.local_addr().unwrap(),
+        Arc::<Mutex<Vec<_>>>::default(),
+    );
+    let serve_tunnel = async |client, requests: Arc<Mutex<Vec<String>>>| {
+        let (mut client, mut request) = (BufReader::<TcpStream>::new(client), String::new());
+        while client.read_line(&mut request).await? > 2 {}
+        requests.lock().unwrap().push(request.clone());
+        if !request.contains("Proxy-Authorization: Basic dXNlcjpwQHNzL3dvcmQ=\r\n") {
+            return client.write_all(b"HTTP/1.1 407 Denied\r\n\r\n").await;
+        }
+        let mut server = TcpStream::connect(request.split(' ').nth(1).unwrap()).await?;
+        client.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        copy_bidirectional(&mut client, &mut server).await.map(drop)
+    };
+    let received = requests.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(serve_tunnel(client, received.clone()));
+        }
+    });
+    (address.to_string(), requests)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proxy_gets_the_password_and_no_message_shows_it() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let (address, requests) = start_proxy().await;
+    let take_request_count = || std::mem::take(&mut *requests.lock().unwrap()).len();
+    let shell = (cluster.get_bank_shell(1))
+        .with_variable("https_proxy", "")
+        .with_variable("no_proxy", "")
+        .with_variable("NO_PROXY", "")
+        .with_variable(
+            "HTTPS_PROXY",
+            format!("http://user:p%40ss%2Fword@{address}/"),
+        );
+    shell
+        .with_variable("NO_PROXY", "127.0.0.0/8")
+        .run_script(GET_MODEL);
+    assert_eq!(take_request_count(), 0);
+    shell.run_script(GET_MODEL);
+    assert_ne!(take_request_count(), 0);
+
+    let run_with_proxy = |proxy: String| {
+        let config = format!("consortium = '../../consortium.toml'\nproxy = '{proxy}'");
+        shell.write_file("proxy.toml", config);
+        let script = format!("{GET_MODEL} --config proxy.toml --timeout 10s 2>&1");
+        String::from_utf8(shell.build_command(&script).output().unwrap().stdout).unwrap()
+    };
+    for (proxy, expected) in [
+        (format!("user:p@ss/word@{address}"), "wrote model"),
+        (
+            format!("user:wrong-word@{address}"),
+            "proxy authorization required",
+        ),
+        (
+            format!("socks5://user:wrong-word@{address}"),
+            "expected an http:// proxy",
+        ),
+        ("user:wrong-word@proxy".to_owned(), "expected host:port"),
+    ] {
+        let output = run_with_proxy(proxy);
+        assert!(output.contains(expected), "{output}");
+        assert!(
+            !output.contains("-word") && !output.contains("/word"),
+            "{output}"
+        );
+    }
+}
