@@ -190,7 +190,7 @@ impl LocalCluster {
         }
         let address = network.start_proxy(node.node, advertised_address, listen_address)?;
         node.update_config(|config| {
-            config.proxy = Some(address.to_string());
+            config.proxy = Some(address.into());
             config.listen_address = listen_address;
         })
     }

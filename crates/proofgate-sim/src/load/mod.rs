@@ -75,9 +75,7 @@ impl ShardState {
         Ok(Bank::open(&ClientConfig {
             model_delivery: self.options.model_delivery,
             source_address: local_address.map(Into::into).or(config.source_address),
-            proxy: link
-                .map(|link| link.get_address().to_string())
-                .or(config.proxy),
+            proxy: link.map(|link| link.get_address().into()).or(config.proxy),
             ..config
         })?)
     }
