@@ -1,6 +1,7 @@
 //! Identifiers, signed messages and the round state machine. No I/O and no clock.
 
 mod charter;
+pub mod closing;
 mod committee;
 pub mod decision;
 pub mod duration;
@@ -14,6 +15,7 @@ mod signed;
 pub mod state;
 mod statements;
 mod submission;
+pub mod timeouts;
 pub mod v1;
 mod violation;
 

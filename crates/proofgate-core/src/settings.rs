@@ -20,6 +20,9 @@ pub struct RoundSettings {
     /// The least time that remains before the deadline after a leader change or an overload.
     #[serde(with = "crate::duration")]
     pub recovery_window: Duration,
+    /// The slowest upload, in bytes per second, for which the body window is long enough: after the
+    /// deadline, a body gets 4 s plus its length at this rate.
+    pub min_upload_rate: u32,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
     /// of the roster, and at least the consortium's floor.
     pub min_participants: Option<u32>,
@@ -38,6 +41,7 @@ impl Default for RoundSettings {
         Self {
             duration: Duration::from_secs(600),
             recovery_window: Duration::from_secs(2),
+            min_upload_rate: 500_000,
             min_participants: None,
             verdict_quorum: 2,
             retained_rounds: 12,
@@ -72,6 +76,11 @@ impl RoundSettings {
             }
         }
         for (name, value, range) in [
+            (
+                "min_upload_rate",
+                self.min_upload_rate,
+                10_000..=1_000_000_000,
+            ),
             (
                 "min_participants",
                 self.min_participants.unwrap_or(1),

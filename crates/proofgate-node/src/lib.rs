@@ -14,6 +14,7 @@ mod node;
 mod raft;
 mod recent_event;
 pub mod rpc;
+mod scheduling_probe;
 mod stage;
 mod verifier;
 mod view;

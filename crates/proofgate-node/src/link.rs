@@ -2,11 +2,17 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::RwLock;
-use proofgate_core::{CommitteeChain, state::Exclusions};
+use futures::{StreamExt, future::select_all, stream::FuturesUnordered};
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{
+    CommitteeChain,
+    state::Exclusions,
+    timeouts::{
+        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
+    },
+};
 use proofgate_proof::RoundContext;
-use proofgate_proto::{call_hedged, get_endpoint};
+use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
 use tokio::{
     sync::{Notify, watch},
@@ -15,18 +21,15 @@ use tokio::{
 
 use crate::{
     node::{Node, check_not_revoked},
-    rpc::{GetCommitteeChanges, Heartbeat, IngestLoad},
-    view::{ABANDONED_AFTER_MS, View},
+    rpc::{GetCommitteeChanges, Heartbeat, HeartbeatResponse, IngestLoad},
+    view::View,
 };
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between heartbeats, however often a fresh view is requested.
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The silence of the leader after which the other coordinators are asked too.
-const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(300);
-const LEADER_SEARCH_INTERVAL: Duration = Duration::from_millis(30);
-const LEADER_SEARCH_ATTEMPTS: usize = 40;
+/// The pause before a coordinator that does not lead is asked again.
+const LEADER_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The latest view, with what follows from it.
@@ -54,6 +57,7 @@ pub(crate) struct Link {
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
     refresh: Notify,
+    round_trip: Mutex<RoundTripFilter>,
 }
 
 impl Link {
@@ -83,6 +87,7 @@ impl Link {
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
             refresh: Notify::new(),
+            round_trip: Mutex::default(),
         })
     }
 
@@ -127,8 +132,7 @@ impl Link {
         let start = Instant::now();
         loop {
             let received_at = self.get_state().received_at;
-            sleep_until(received_at.unwrap_or(start) + Duration::from_millis(ABANDONED_AFTER_MS))
-                .await;
+            sleep_until(received_at.unwrap_or(start) + NODE_LOST_TIMEOUT).await;
             if self.get_state().received_at == received_at {
                 return;
             }
@@ -175,7 +179,7 @@ impl Link {
         }
     }
 
-    /// Sends heartbeats. `get_load` returns the load of the ingest role, and whether a coordinator is overloaded.
+    /// Sends heartbeats. `get_load` returns the load of the ingest role, and whether banks wait for this node.
     pub async fn send_heartbeats(
         self: Arc<Self>,
         get_load: impl Fn() -> (Option<IngestLoad>, bool),
@@ -186,6 +190,7 @@ impl Link {
                 incarnation: self.node.incarnation,
                 ingest,
                 is_overloaded,
+                round_trip_ms: self.round_trip.lock().get_minimum_ms(),
                 alarms: self.node.monitor.list_alarms(),
                 exclusions_version: self
                     .exclusions
@@ -196,6 +201,7 @@ impl Link {
             tokio::select! {
                 result = self.send_heartbeat(heartbeat) => if let Err(status) = result {
                     tracing::warn!(cause = status.message(), "no leader answered the heartbeat");
+                    self.detect_leader_outage();
                 },
                 () = self.wait_for_committee_change() => continue,
             }
@@ -227,7 +233,7 @@ impl Link {
 
     /// Returns once a known coordinator has shown a newer committee, which may hold the leader.
     async fn wait_for_committee_change(&self) {
-        sleep(LEADER_SEARCH_DELAY).await;
+        sleep(self.get_search_delay()).await;
         let get_version = || self.committees.read().get_latest().version;
         let (version, coordinators) = (get_version(), self.list_coordinators());
         let call = |endpoint| {
@@ -248,37 +254,79 @@ impl Link {
         }
     }
 
-    async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
-        let leader = self.leader.borrow().clone();
-        let coordinators = self.list_coordinators();
-        let candidates: Vec<_> = leader
-            .into_iter()
-            .chain(coordinators.into_iter().cycle())
-            .take(LEADER_SEARCH_ATTEMPTS)
-            .collect();
-        let mut attempts = Vec::new();
-        for (index, endpoint) in candidates.into_iter().enumerate() {
-            let heartbeat = &heartbeat;
-            attempts.push(async move {
-                if index > 0 {
-                    sleep(LEADER_SEARCH_INTERVAL).await;
-                }
-                let response = self
-                    .node
-                    .client
-                    .call(&endpoint, heartbeat.clone(), HEARTBEAT_TIMEOUT)
-                    .await?;
-                Ok((endpoint, response))
-            });
+    /// Sends `heartbeat` to the known leader and, once that has failed or is silent, to every coordinator.
+    async fn find_leader(
+        &self,
+        heartbeat: &Heartbeat,
+    ) -> Result<(Endpoint, HeartbeatResponse, Duration), Status> {
+        let last_error = Mutex::new(Status::unavailable("no coordinator answered"));
+        let call = async |endpoint: Endpoint| {
+            let (client, start) = (&self.node.client, Instant::now());
+            let result = client.call(&endpoint, heartbeat.clone(), HEARTBEAT_TIMEOUT);
+            let response = result.await.map_err(|status| *last_error.lock() = status)?;
+            Ok::<_, ()>((endpoint, response, start.elapsed()))
+        };
+        let has_leader_failed = Notify::new();
+        let call_known_leader = async {
+            let leader = self.leader.borrow().clone();
+            if let Some(leader) = leader
+                && let Ok(answer) = call(leader).await
+            {
+                return answer;
+            }
+            has_leader_failed.notify_one();
+            std::future::pending().await
+        };
+        let call_until_answered = async |endpoint: Endpoint| loop {
+            if let Ok(answer) = call(endpoint.clone()).await {
+                break answer;
+            }
+            sleep(LEADER_SEARCH_INTERVAL).await;
+        };
+        let search = async {
+            _ = timeout(self.get_search_delay(), has_leader_failed.notified()).await;
+            let calls = self.list_coordinators().into_iter();
+            select_all(calls.map(|endpoint| Box::pin(call_until_answered(endpoint))))
+                .await
+                .0
+        };
+        tokio::select! {
+            answer = call_known_leader => Ok(answer),
+            answer = search => Ok(answer),
+            () = sleep(HEARTBEAT_TIMEOUT) => Err(last_error.lock().clone()),
         }
-        let result = call_hedged(attempts, 1, LEADER_SEARCH_DELAY).await;
+    }
+
+    fn get_search_delay(&self) -> Duration {
+        Timeouts::from_round_trip_ms(self.round_trip.lock().get_minimum_ms()).leader_search
+    }
+
+    /// Raises an alarm if a round is in progress and no leader has answered for a while.
+    fn detect_leader_outage(&self) {
+        let state = self.get_state();
+        if let Some((context, received_at)) = state.context.as_ref().zip(state.received_at)
+            && received_at.elapsed() >= STALL_ALARM_TIMEOUT
+        {
+            let (round, silence_s) = (context.round, received_at.elapsed().as_secs());
+            let message = format!("round {round}: no leader has answered for {silence_s} s");
+            self.node.monitor.raise_alarm("no_leader", message);
+        }
+    }
+
+    async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
+        let result = self.find_leader(&heartbeat).await;
         self.node.monitor.set_connected(result.is_ok());
-        let (leader, response) = result?.remove(0);
+        let (leader, response, duration) = result?;
         if response.exclusions.is_some() {
             *self.exclusions.write() = response.exclusions;
         }
-        self.leader
-            .send_if_modified(|known| known.replace(leader.clone()) != Some(leader));
+        let replace_leader = |known: &mut Option<_>| known.replace(leader.clone()) != Some(leader);
+        if self.leader.send_if_modified(replace_leader) {
+            // This call may include a handshake, and earlier samples are of another path.
+            *self.round_trip.lock() = RoundTripFilter::default();
+        } else {
+            self.round_trip.lock().record_sample(duration);
+        }
         let view = response.view;
         let context = view
             .announcement

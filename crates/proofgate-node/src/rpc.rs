@@ -10,6 +10,7 @@ use openraft::raft::{
 };
 use proofgate_core::{
     BankSigned, BlobRef, Committee, Endorsed, Header, Principal, Refusal, SubmissionId,
+    closing::UploadProgress,
     decision::Verdict,
     state::{BodyReport, Command, Exclusions, Holder, Subject},
 };
@@ -53,14 +54,16 @@ define_rpcs! { "Node":
 }
 
 /// Tells the leader that a node is up. Any other coordinator answers `Unavailable`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The sender's incarnation.
     pub incarnation: u64,
     /// The sender's load, or `None` from a verifier.
     pub ingest: Option<IngestLoad>,
-    /// Whether the sender is a coordinator that is slow to log headers.
+    /// Whether banks' connections or headers wait for the sender.
     pub is_overloaded: bool,
+    /// The sender's minimum recent round trip to the leader.
+    pub round_trip_ms: u32,
     /// The sender's alarms.
     pub alarms: Vec<Alarm>,
     /// The version of the exclusions that the sender holds.
@@ -72,7 +75,7 @@ pub struct Heartbeat {
 pub struct GetCommitteeChanges(pub u32);
 
 /// The load of an ingest role.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IngestLoad {
     /// The address at which others reach it. A coordinator's is in the committee.
     pub address: Option<String>,
@@ -80,6 +83,8 @@ pub struct IngestLoad {
     pub upload_count: u32,
     /// Whether uploads are waiting for the service.
     pub is_backlogged: bool,
+    /// The open uploads from banks.
+    pub uploads: Vec<UploadProgress>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
     /// The recent time to receive a copy from another node, if any has arrived.

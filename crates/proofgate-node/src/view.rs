@@ -3,19 +3,16 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{
-    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal, Role, state::Holder,
+    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal, Role,
+    closing::RoundWait,
+    state::Holder,
+    timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-/// A node that has been silent for this long gets no new work.
-const DOWN_AFTER_MS: u64 = 1_500;
-/// The bodies of a node that has been silent for this long are copied or uploaded again.
-pub(crate) const ABANDONED_AFTER_MS: u64 = 3_000;
-/// A node that has been silent for this long may have left uploads unanswered.
-const SUSPECT_AFTER_MS: u64 = 500;
 /// A node is slow if a copy takes this many times the median to reach it, and at least the minimum.
 const SLOW_FACTOR: u32 = 4;
 const MIN_SLOW_MS: u32 = 200;
@@ -45,6 +42,10 @@ pub struct View {
     pub needs_stand_ins: bool,
     /// The time since this leader took over.
     pub leader_uptime_ms: u64,
+    /// The longest round trip between the leader and a coordinator that is up.
+    pub round_trip_ms: u32,
+    /// What the round waits for, once it is closed.
+    pub waits: Vec<RoundWait>,
     /// The alarms of all nodes.
     pub alarms: Vec<Alarm>,
 }
@@ -68,7 +69,7 @@ pub struct IngestView {
 
 /// Returns whether a node that has been silent for `silent_ms` counts as up.
 pub(crate) fn is_up(silent_ms: u64) -> bool {
-    silent_ms < DOWN_AFTER_MS
+    silent_ms < NODE_DOWN_TIMEOUT.as_millis() as u64
 }
 
 impl View {
@@ -108,14 +109,12 @@ impl View {
     pub(crate) fn is_abandoned(&self, node: Principal) -> bool {
         self.find_ingest(node)
             .map_or(self.leader_uptime_ms, |ingest| ingest.silent_ms)
-            >= ABANDONED_AFTER_MS
+            >= NODE_LOST_TIMEOUT.as_millis() as u64
     }
 
-    /// Returns whether an ingest role went silent so recently that banks may still be waiting for it.
-    pub(crate) fn has_newly_silent_ingest(&self) -> bool {
-        self.ingest
-            .iter()
-            .any(|ingest| (SUSPECT_AFTER_MS..ABANDONED_AFTER_MS).contains(&ingest.silent_ms))
+    /// Returns the timeouts at the measured round trip.
+    pub(crate) fn get_timeouts(&self) -> Timeouts {
+        Timeouts::from_round_trip_ms(self.round_trip_ms)
     }
 
     /// Lists the ingest roles that take new bodies, in random order. Coordinators are among them

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use proofgate_core::{AbortReason, CoordinatorId, Digest, Principal, state::Phase};
+use proofgate_core::{
+    AbortReason, CoordinatorId, Digest, Principal, closing::RoundWait, state::Phase,
+};
 use serde::{Deserialize, Serialize};
 
 /// One coordinator's view of the cluster.
@@ -30,6 +32,8 @@ pub struct ClusterStatus {
     pub model_hash: Option<Digest>,
     /// The current round and the retained ones, newest first.
     pub rounds: Vec<RoundStatus>,
+    /// What the current round waits for once it is closed; 16 entries at most.
+    pub waits: Vec<RoundWait>,
     /// The coordinators, and the other nodes that the leader has heard from.
     pub nodes: Vec<NodeStatus>,
     /// The conditions that need an operator's attention.

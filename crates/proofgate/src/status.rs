@@ -140,6 +140,9 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     for round in status.rounds.iter().take(MAX_PRINTED_ROUND_COUNT) {
         writeln!(text, "  {:>5}  {}", round.round, format_round(round))?;
     }
+    for wait in &status.waits {
+        writeln!(text, "waits   for {wait}")?;
+    }
     writeln!(text, "nodes")?;
     for node in &status.nodes {
         let is_node = |&id| Principal::from(id) == node.node;

@@ -1,17 +1,42 @@
 //! Round time: the sum of committed ticks, and the extensions that keep honest banks on time.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Disturbance, Tick, UploadCondition};
-use crate::RoundSettings;
+use crate::{
+    RoundSettings,
+    timeouts::{Timeouts, compute_body_window},
+};
 
-/// The most that one tick advances round time. A longer tick is a [`Disturbance::TickGap`].
-pub const MAX_TICK_MS: u64 = 600;
-/// The slowest upload, in bytes per second, for which the body window is long enough.
-pub const MIN_UPLOAD_RATE: u64 = 500_000;
-const BASE_BODY_WINDOW_MS: u64 = 4_000;
-/// The most round time for which a backlog of uploads or slow ticks may delay the body window.
-const MAX_BACKLOG_MS: u64 = 600_000;
+/// The previous round's overrun shortens a round by this fraction of its duration at most.
+const MAX_SHORTENING_DIVISOR: u64 = 10;
+
+/// A measurement of the leader's monotonic clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tick {
+    /// The time since the previous tick.
+    pub elapsed_ms: u64,
+    /// The measured round trip between coordinators, from which the cap on `elapsed_ms` follows.
+    pub round_trip_ms: u32,
+    /// What may have kept banks' headers out of the log since the previous tick.
+    pub extension_cause: Option<ExtensionCause>,
+}
+
+/// A condition of the service that may keep an on-time header out of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ExtensionCause {
+    /// A leader was elected.
+    NewTerm,
+    /// The leader did not tick for longer than the cap on one tick.
+    TickGap,
+    /// A majority of the coordinators is slow to log headers, or down.
+    Overload,
+    /// A minority is slow to log headers at the deadline.
+    SlowCoordinator,
+    /// A minority that is not known to be down did not answer at the deadline.
+    UnreachableCoordinator,
+}
 
 /// The time of one round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +46,8 @@ pub struct RoundClock {
     pub(crate) elapsed_ms: u64,
     pub(crate) extension_ms: u64,
     pub(crate) body_window_ms: u64,
-    pub(crate) body_elapsed_ms: u64,
-    pub(crate) backlog_ms: u64,
+    /// The time by which the round is behind its schedule: extensions, outages and closing.
+    pub(crate) overrun_ms: u64,
 }
 
 impl RoundClock {
@@ -32,9 +57,8 @@ impl RoundClock {
             recovery_window_ms: settings.recovery_window.as_millis() as u64,
             elapsed_ms: 0,
             extension_ms: 0,
-            body_window_ms: BASE_BODY_WINDOW_MS + body_length as u64 * 1_000 / MIN_UPLOAD_RATE,
-            body_elapsed_ms: 0,
-            backlog_ms: 0,
+            body_window_ms: compute_body_window(settings, body_length).as_millis() as u64,
+            overrun_ms: 0,
         }
     }
 
@@ -48,62 +72,66 @@ impl RoundClock {
         self.extension_ms
     }
 
-    /// Returns the time that bodies get after the deadline.
+    /// Returns the most time that bodies get after the deadline.
     pub fn get_body_window_ms(&self) -> u64 {
         self.body_window_ms
     }
 
+    /// Returns the time that must remain before the deadline after `cause`.
+    pub(crate) fn compute_window_ms(&self, cause: ExtensionCause) -> u64 {
+        use ExtensionCause::*;
+        let (window_ms, half_ms) = (self.recovery_window_ms, self.recovery_window_ms / 2);
+        match cause {
+            NewTerm | TickGap | Overload => window_ms,
+            // A bank that sent before the scheduled deadline needs only the time to try another
+            // coordinator, and earlier extensions count toward that time.
+            SlowCoordinator => window_ms.saturating_sub(self.extension_ms).min(half_ms),
+            UnreachableCoordinator => half_ms.saturating_sub(self.extension_ms),
+        }
+    }
+
+    /// Counts the overrun of the `previous` round as elapsed, so that deadlines keep their cadence.
+    pub(super) fn keep_cadence(&mut self, previous: &Self) {
+        self.elapsed_ms = previous
+            .overrun_ms
+            .min(self.duration_ms / MAX_SHORTENING_DIVISOR);
+    }
+
+    /// Makes the next round last its whole duration, since a pause ends the cadence.
+    pub(super) fn clear_overrun(&mut self) {
+        self.overrun_ms = 0;
+    }
+
     /// Advances the time of an open round.
     pub(super) fn tick_before_deadline(&mut self, tick: Tick) {
-        self.elapsed_ms += tick
+        let max_tick = Timeouts::from_round_trip_ms(tick.round_trip_ms).max_tick;
+        let counted_ms = tick
             .elapsed_ms
-            .min(MAX_TICK_MS)
+            .min(max_tick.as_millis() as u64)
             .min(self.get_remaining_ms());
-        if tick.elapsed_ms > MAX_TICK_MS {
-            self.recover(Disturbance::TickGap);
+        self.elapsed_ms += counted_ms;
+        self.add_overrun(tick.elapsed_ms - counted_ms);
+        if Duration::from_millis(tick.elapsed_ms) > max_tick {
+            self.extend_deadline(ExtensionCause::TickGap);
         }
-        if let Some(disturbance) = tick.disturbance {
-            self.recover(disturbance);
+        if let Some(cause) = tick.extension_cause {
+            self.extend_deadline(cause);
         }
     }
 
-    /// Extends the deadline so that banks have time to retry after `disturbance`.
-    pub(super) fn recover(&mut self, disturbance: Disturbance) {
-        let window_ms = match disturbance {
-            // A coordinator may stay down for long. A bank that sent before the scheduled deadline needs
-            // only the time to try another one, and earlier extensions count toward that time.
-            Disturbance::UnreachableCoordinator => {
-                (self.recovery_window_ms / 2).saturating_sub(self.extension_ms)
-            }
-            Disturbance::NewTerm | Disturbance::TickGap | Disturbance::Overload => {
-                self.recovery_window_ms
-            }
-        };
-        let shortfall_ms = window_ms.saturating_sub(self.get_remaining_ms());
-        self.extension_ms =
-            (self.extension_ms + shortfall_ms).min(self.duration_ms.max(self.recovery_window_ms));
+    /// Extends the deadline so that banks have time to retry after `cause`.
+    pub(super) fn extend_deadline(&mut self, cause: ExtensionCause) {
+        let shortfall_ms = self
+            .compute_window_ms(cause)
+            .saturating_sub(self.get_remaining_ms());
+        let limit_ms = self.duration_ms.max(self.recovery_window_ms);
+        let added_ms = shortfall_ms.min(limit_ms - self.extension_ms);
+        self.extension_ms += added_ms;
+        self.add_overrun(added_ms);
     }
 
-    /// Advances the body window of a closed round, and returns whether it has run out.
-    pub(super) fn tick_after_deadline(&mut self, tick: Tick) -> bool {
-        let elapsed_ms = tick.elapsed_ms.min(MAX_TICK_MS);
-        let is_gap = tick.elapsed_ms > MAX_TICK_MS;
-        let is_backlog = tick.uploads == UploadCondition::Backlog || tick.disturbance.is_some();
-        if tick.uploads == UploadCondition::Unavailable {
-            self.restart_body_window();
-        } else if (is_gap || is_backlog) && self.backlog_ms < MAX_BACKLOG_MS {
-            self.backlog_ms += elapsed_ms;
-            if is_gap {
-                self.restart_body_window();
-            }
-        } else {
-            self.body_elapsed_ms += elapsed_ms;
-        }
-        self.body_elapsed_ms >= self.body_window_ms
-    }
-
-    /// Gives banks a whole body window again, after the service has failed them.
-    pub(super) fn restart_body_window(&mut self) {
-        self.body_elapsed_ms = 0;
+    /// Records time that the schedule does not provide for.
+    pub(super) fn add_overrun(&mut self, overrun_ms: u64) {
+        self.overrun_ms = self.overrun_ms.saturating_add(overrun_ms);
     }
 }

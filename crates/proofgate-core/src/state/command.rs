@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::Order;
+use super::{Fold, Order, Tick};
 use crate::{
     BankSigned, BlobRef, Commitment, CoordinatorId, Header, ModelState, Principal, PublicKey,
     Publication, Refusal, Signed, SubmissionId, decision::Decision,
@@ -47,6 +47,8 @@ pub enum RoundCommand {
     Tick(Tick),
     /// Closes the round if its time has run out. Headers after this entry are late.
     Deadline,
+    /// Ends the wait for these bodies of a closed round, each with the holders that the leader saw.
+    ExpireBodies(Vec<(SubmissionId, Vec<Holder>)>),
     /// An ingest node's report on a body.
     Body {
         /// The reporting node.
@@ -58,6 +60,8 @@ pub enum RoundCommand {
     },
     /// Decisions on pending submissions. The acceptances among them form one signed batch.
     Decide(Vec<Decision>),
+    /// Records a durable sum of the first acceptances, unless a later one is recorded.
+    Fold(Fold),
     /// Fixes the accepted set, and names the sum of its masked updates, which is durable on a
     /// majority. In a sealed round it replaces a sum that failed the audit; the set never changes.
     Seal {
@@ -73,42 +77,6 @@ pub enum RoundCommand {
         /// What it computed.
         attestation: Box<Attestation>,
     },
-}
-
-/// A measurement of the leader's monotonic clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Tick {
-    /// The time since the leader's previous tick.
-    pub elapsed_ms: u64,
-    /// What may have kept banks' headers out of the log since then.
-    pub disturbance: Option<Disturbance>,
-    /// Whether uploads can proceed.
-    pub uploads: UploadCondition,
-}
-
-/// A condition of the service that may keep an on-time header out of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Disturbance {
-    /// A leader was elected.
-    NewTerm,
-    /// The leader did not tick for longer than the cap on one tick.
-    TickGap,
-    /// A coordinator is slow to log headers.
-    Overload,
-    /// A coordinator did not confirm, at the deadline, that its headers are in the log.
-    UnreachableCoordinator,
-}
-
-/// The condition of the ingest nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum UploadCondition {
-    /// Uploads proceed at the banks' speed.
-    Normal,
-    /// Uploads wait for the service.
-    Backlog,
-    /// Too few ingest nodes are up to store a body.
-    Unavailable,
 }
 
 /// An ingest node that stores a body.

@@ -2,6 +2,7 @@
 //! give the same state on every coordinator.
 
 mod admission;
+mod bodies;
 mod clock;
 mod command;
 mod endorsement;
@@ -20,11 +21,9 @@ use std::{
 };
 
 pub use admission::MAX_ATTEMPTS;
-pub use clock::{MAX_TICK_MS, MIN_UPLOAD_RATE, RoundClock};
-pub use command::{
-    Attestation, BodyReport, Command, Disturbance, Holder, RoundCommand, Subject, SubsetKey, Tick,
-    UploadCondition,
-};
+pub use bodies::Fold;
+pub use clock::{ExtensionCause, RoundClock, Tick};
+pub use command::{Attestation, BodyReport, Command, Holder, RoundCommand, Subject, SubsetKey};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use operation::Operation;
 pub use operation_error::OperationError;
@@ -218,6 +217,9 @@ impl ClusterState {
         self.certificates.push(Arc::new(certificate));
         round.subset_keys = Vec::new();
         round.ledger.compact();
+        if self.round_limit == Some(0) {
+            round.clock.clear_overrun();
+        }
         self.archive.push_back(Arc::new(round));
         while self.archive.len() > self.settings.retained_rounds as usize {
             self.archive.pop_front();
@@ -296,13 +298,17 @@ impl ClusterState {
         let subset_keys = std::mem::take(&mut self.next_subset_keys)
             .into_values()
             .collect();
-        self.round = Some(Round::open(
+        let mut round = Round::open(
             announcement,
             &context.parameters,
             committee.clone(),
             self.settings.clone(),
             subset_keys,
-        ));
+        );
+        if let Some(previous) = self.archive.back() {
+            round.clock.keep_cadence(&previous.clock);
+        }
+        self.round = Some(round);
         self.round_limit = self.round_limit.map(|limit| limit - 1);
     }
 }

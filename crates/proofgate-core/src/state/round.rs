@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, Changes, Disturbance, Ledger, RoundClock, RoundCommand, SubsetKey};
+use super::{
+    Attestation, Changes, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, SubsetKey,
+};
 use crate::{
     AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
     ModelState, Refusal, RoundResult, RoundSettings, Statement,
@@ -47,6 +49,8 @@ pub struct Round {
     pub clock: RoundClock,
     /// The banks' submissions.
     pub ledger: Ledger,
+    /// The latest durable sum of the first acceptances, before the seal.
+    pub fold: Option<Fold>,
     /// The sum of the accepted masked updates. It is set by the seal, and only a sealed set may be unmasked.
     pub masked_sum: Option<BlobRef>,
     /// What each coordinator computed from the seal.
@@ -71,6 +75,7 @@ impl Round {
             subset_keys,
             phase: Phase::Open,
             ledger: Ledger::default(),
+            fold: None,
             masked_sum: None,
             attestations: BTreeMap::new(),
             certificate: None,
@@ -119,11 +124,11 @@ impl Round {
             (RoundCommand::Tick(tick), Phase::Open) if self.is_endorsed(&self.announcement) => {
                 self.clock.tick_before_deadline(tick)
             }
-            (RoundCommand::Tick(tick), Phase::Closed) => {
-                let has_window_ended = self.clock.tick_after_deadline(tick);
-                if has_window_ended {
-                    self.end_body_window(changes);
-                }
+            (RoundCommand::Tick(tick), _) if self.clock.get_remaining_ms() == 0 => {
+                self.clock.add_overrun(tick.elapsed_ms)
+            }
+            (RoundCommand::ExpireBodies(bodies), Phase::Closed) => {
+                self.expire_bodies(bodies, changes)
             }
             (RoundCommand::Deadline, Phase::Open) if self.clock.get_remaining_ms() == 0 => {
                 self.phase = Phase::Closed
@@ -136,10 +141,7 @@ impl Round {
                 },
                 Phase::Open | Phase::Closed | Phase::Sealed,
             ) => {
-                let is_last_copy_lost = self.ledger.record_body(node, submission, report, changes);
-                if is_last_copy_lost {
-                    self.clock.restart_body_window();
-                }
+                self.ledger.record_body(node, submission, report, changes);
             }
             (RoundCommand::Decide(decisions), Phase::Open | Phase::Closed) => {
                 self.ledger.decide(
@@ -149,6 +151,7 @@ impl Round {
                     changes,
                 );
             }
+            (RoundCommand::Fold(fold), Phase::Open | Phase::Closed) => self.record_fold(fold),
             // The accepted set only grows, so an equal count means an equal set.
             (
                 RoundCommand::Seal {
@@ -174,9 +177,8 @@ impl Round {
     }
 
     pub(super) fn begin_term(&mut self) {
-        match self.phase {
-            Phase::Open => self.clock.recover(Disturbance::NewTerm),
-            _ => self.clock.restart_body_window(),
+        if self.phase == Phase::Open {
+            self.clock.extend_deadline(ExtensionCause::NewTerm);
         }
     }
 
@@ -204,22 +206,6 @@ impl Round {
             self.announcement.statement.base,
             RoundResult::Aborted(reason),
         );
-    }
-
-    fn end_body_window(&mut self, changes: &mut Changes) {
-        let refusal = Refusal::BodyMissing {
-            window_ms: self.clock.get_body_window_ms(),
-        };
-        self.ledger
-            .refuse_pending(|attempt| attempt.holders.is_empty(), &refusal, changes);
-        let lost_count = self
-            .ledger
-            .list_accepted(0)
-            .filter(|attempt| attempt.holders.is_empty())
-            .count() as u32;
-        if lost_count > 0 {
-            self.abort(AbortReason::DataLost { lost_count }, changes);
-        }
     }
 
     fn attest(&mut self, coordinator: CoordinatorId, attestation: Attestation) {

@@ -1,32 +1,19 @@
-//! Round time, extensions and the body window. The duration is 3 s and the recovery window 1 s.
+//! Round time, extensions and cadence. The duration is 3 s and the recovery window 1 s.
 
-use proofgate_core::{state::*, *};
+use proofgate_core::state::*;
 
-use crate::{
-    assert_matches,
-    support::{cluster::*, *},
-};
+use crate::support::{cluster::*, *};
 
 fn apply_tick(cluster: &mut Cluster, tick: Tick) -> u64 {
     cluster.apply_to_round(RoundCommand::Tick(tick));
     cluster.get_round().clock.get_remaining_ms()
 }
 
-fn create_disturbed_tick(disturbance: Disturbance) -> Tick {
+fn create_extending_tick(cause: ExtensionCause) -> Tick {
     Tick {
-        disturbance: Some(disturbance),
+        extension_cause: Some(cause),
         ..create_tick(0)
     }
-}
-
-/// Returns a closed round with two acceptances, and a submission without a body.
-fn close_with_missing_body() -> (Cluster, Submission) {
-    let mut cluster = Cluster::start();
-    cluster.accept_banks(0..2);
-    let submission = cluster.prepare_valid(2);
-    cluster.submit(&submission);
-    cluster.close();
-    (cluster, submission)
 }
 
 #[test]
@@ -63,7 +50,7 @@ fn deadline_is_ignored_while_time_remains() {
 fn tick_is_capped_and_a_gap_leaves_a_recovery_window() {
     let mut cluster = Cluster::start();
     let remaining_ms = [(); 5].map(|()| apply_tick(&mut cluster, create_tick(u64::MAX)));
-    assert_eq!(remaining_ms, [2_400, 1_800, 1_200, 1_000, 1_000]);
+    assert_eq!(remaining_ms, [2_000, 1_000, 1_000, 1_000, 1_000]);
 }
 
 #[test]
@@ -72,7 +59,10 @@ fn extensions_add_up_to_one_duration() {
     cluster.tick(3_000);
     for expected_ms in [1_000, 1_000, 1_000, 0] {
         assert_eq!(
-            apply_tick(&mut cluster, create_disturbed_tick(Disturbance::Overload)),
+            apply_tick(
+                &mut cluster,
+                create_extending_tick(ExtensionCause::Overload)
+            ),
             expected_ms
         );
         cluster.tick(1_000);
@@ -88,7 +78,7 @@ fn unreachable_coordinator_extends_a_round_once() {
         assert_eq!(
             apply_tick(
                 &mut cluster,
-                create_disturbed_tick(Disturbance::UnreachableCoordinator)
+                create_extending_tick(ExtensionCause::UnreachableCoordinator)
             ),
             expected_ms
         );
@@ -99,69 +89,56 @@ fn unreachable_coordinator_extends_a_round_once() {
 fn earlier_extension_counts_toward_the_wait_for_an_unreachable_coordinator() {
     let mut cluster = Cluster::start();
     cluster.tick(2_200);
-    apply_tick(&mut cluster, create_disturbed_tick(Disturbance::Overload));
+    apply_tick(
+        &mut cluster,
+        create_extending_tick(ExtensionCause::Overload),
+    );
     cluster.tick(1_000);
-    let tick = create_disturbed_tick(Disturbance::UnreachableCoordinator);
+    let tick = create_extending_tick(ExtensionCause::UnreachableCoordinator);
     assert_eq!(apply_tick(&mut cluster, tick), 300);
 }
 
 #[test]
-fn ticks_alone_end_the_wait_for_a_silent_bank() {
-    let (mut cluster, submission) = close_with_missing_body();
-    let window_ms = cluster.get_round().clock.get_body_window_ms();
-    cluster.tick(4_000);
-    assert_eq!(cluster.get_outcome(&submission), None);
-    cluster.tick(100);
-    cluster.store(&submission);
-    assert_eq!(
-        cluster.get_refusal(&submission),
-        Some(Refusal::BodyMissing { window_ms })
-    );
-    assert!(cluster.get_round().is_ready_to_seal());
-}
-
-#[test]
-fn failure_of_the_service_restarts_the_body_window() {
-    let failures: [fn(&mut Cluster); 3] = [
-        |cluster| cluster.state.begin_term(),
-        |cluster| _ = apply_tick(cluster, create_tick(MAX_TICK_MS + 1)),
-        |cluster| {
-            _ = apply_tick(
-                cluster,
-                Tick {
-                    uploads: UploadCondition::Unavailable,
-                    ..create_tick(1)
-                },
-            )
-        },
-    ];
-    let (mut cluster, submission) = close_with_missing_body();
-    cluster.tick(4_000);
-    for inject_failure in failures {
-        inject_failure(&mut cluster);
-        cluster.tick(4_000);
-        assert_eq!(cluster.get_outcome(&submission), None);
+fn slow_coordinator_costs_one_recovery_window_at_most() {
+    let mut cluster = Cluster::start();
+    for expected_ms in [500, 500, 0] {
+        cluster.tick(3_000);
+        let tick = create_extending_tick(ExtensionCause::SlowCoordinator);
+        assert_eq!(apply_tick(&mut cluster, tick), expected_ms);
     }
 }
 
 #[test]
-fn backlog_and_slow_ticks_delay_the_body_window_by_ten_minutes_at_most() {
-    for tick in [
-        Tick {
-            uploads: UploadCondition::Backlog,
-            ..create_tick(MAX_TICK_MS)
-        },
-        create_tick(MAX_TICK_MS + 1),
-    ] {
-        let (mut cluster, submission) = close_with_missing_body();
-        for _ in 0..1_006 {
-            apply_tick(&mut cluster, tick);
+fn cap_on_a_tick_follows_the_round_trip_up_to_a_limit() {
+    for (round_trip_ms, expected_ms) in [(0, 1_000), (100, 1_600), (u32::MAX, 4_000)] {
+        let mut cluster = crate::closing::start_cluster(10_000);
+        let tick = Tick {
+            round_trip_ms,
+            ..create_tick(u64::MAX)
+        };
+        assert_eq!(10_000 - apply_tick(&mut cluster, tick), expected_ms);
+    }
+}
+
+#[test]
+fn overrun_shortens_the_next_round_by_a_tenth_at_most_unless_rounds_were_paused() {
+    for (overrun_ms, is_paused, expected_ms) in
+        [(200, false, 2_800), (900, false, 2_700), (200, true, 3_000)]
+    {
+        let mut cluster = Cluster::start();
+        cluster.accept_banks(0..2);
+        cluster.close();
+        cluster.tick(overrun_ms);
+        if is_paused {
+            cluster.operate(Operation::Pause).unwrap();
         }
-        assert_eq!(cluster.get_outcome(&submission), None);
-        apply_tick(&mut cluster, tick);
-        assert_matches!(
-            cluster.get_refusal(&submission),
-            Some(Refusal::BodyMissing { .. })
+        cluster.publish();
+        let resume = Operation::Resume { round_limit: None };
+        cluster.operate(resume).unwrap();
+        let round = cluster.get_round();
+        assert_eq!(
+            (round.get_number(), round.clock.get_remaining_ms()),
+            (2, expected_ms)
         );
     }
 }

@@ -1,7 +1,9 @@
 //! Scenarios of the state machine, the signed formats and the lease queue.
 
 mod admission;
+mod body_wait;
 mod clock;
+mod closing;
 mod formats;
 mod lease_queue;
 mod operations;

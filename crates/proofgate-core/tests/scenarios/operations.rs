@@ -248,7 +248,7 @@ fn revoked_node_is_no_holder_even_after_a_delayed_report() {
     }
     cluster.store(&submission);
     cluster.close();
-    cluster.tick(4_100);
+    driver::TestLeader::new(&cluster).run_for(&mut cluster, 4_100);
     assert_matches!(
         cluster.get_refusal(&submission),
         Some(Refusal::BodyMissing { .. })

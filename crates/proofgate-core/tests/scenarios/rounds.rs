@@ -190,17 +190,18 @@ fn lost_body_aborts_the_round_unless_it_is_uploaded_again() {
         let mut cluster = Cluster::start();
         let submission = cluster.accept_banks(0..2).remove(0);
         cluster.close();
-        cluster.tick(3_900);
+        let mut leader = driver::TestLeader::new(&cluster);
+        leader.run_for(&mut cluster, 3_800);
         cluster.report_body(1, &submission, BodyReport::Lost);
         assert_eq!(
             cluster.report_body(2, &submission, BodyReport::Lost).banks,
             [BankId(0)]
         );
-        cluster.tick(3_900);
+        leader.run_for(&mut cluster, 3_800);
         if is_uploaded {
             cluster.store(&submission);
         }
-        cluster.tick(1_000);
+        leader.run_for(&mut cluster, 1_000);
         let result = cluster
             .get_round()
             .certificate

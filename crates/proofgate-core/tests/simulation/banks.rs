@@ -188,6 +188,11 @@ impl World {
             let other = get_proof(context, bank, ProofKind::Valid(1));
             submissions.push((other, other.sign(&key)));
         }
+        // A bank plans by the deadline, which the previous round's overrun may have moved forward.
+        let elapsed_ms = self.head.round.as_ref().map_or(0, |round| {
+            let duration_ms = round.announcement.statement.duration_ms;
+            duration_ms.saturating_sub(round.clock.get_remaining_ms())
+        });
         for (proof, submission) in submissions {
             let delay_ms = self.rng.random_range(if behavior == Behavior::Late {
                 2_700..4_000
@@ -199,7 +204,7 @@ impl World {
                 behavior,
                 proof,
                 submission,
-                send_at_ms: self.now_ms + delay_ms,
+                send_at_ms: (self.now_ms + delay_ms).saturating_sub(elapsed_ms),
                 answer: None,
             });
         }

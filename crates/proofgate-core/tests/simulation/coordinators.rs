@@ -1,15 +1,16 @@
 //! Replicas that lag, crash and restore snapshots, and the tasks of followers and of the leader.
 
-use proofgate_core::{decision::*, state::*, *};
+use std::time::Duration;
+
+use proofgate_core::{closing::*, decision::*, state::*, *};
 use proofgate_proof::{MaskSum, MaskedSum, unmask};
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
-    support::{proofs::*, *},
+    support::{driver::create_health, proofs::*, *},
     world::*,
 };
 
-const TICK_INTERVAL_MS: u64 = 200;
 /// The probability per step that a task proposes what its replica still lacks.
 const RETRY_PROBABILITY: f64 = 0.6;
 
@@ -50,7 +51,7 @@ pub struct Leader {
     stored_cursor: usize,
     /// Proposed until their submissions are no longer pending.
     decisions: Vec<Decision>,
-    last_tick_ms: u64,
+    driver: RoundDriver,
     paused_until_ms: u64,
 }
 
@@ -193,7 +194,7 @@ impl World {
                     queue: LeaseQueue::new(1),
                     stored_cursor: 0,
                     decisions: Vec::new(),
-                    last_tick_ms: self.now_ms,
+                    driver: RoundDriver::new(Duration::ZERO),
                     paused_until_ms: 0,
                 });
             }
@@ -215,12 +216,12 @@ impl World {
             .clone()
             .filter(|round| round.is_deciding() && round.is_endorsed(&round.announcement))
         else {
-            leader.last_tick_ms = self.now_ms;
             return;
         };
         let number = round.get_number();
         if leader.round != number {
-            (leader.round, leader.stored_cursor, leader.last_tick_ms) = (number, 0, self.now_ms);
+            (leader.round, leader.stored_cursor) = (number, 0);
+            leader.driver = RoundDriver::new(Duration::from_millis(self.now_ms));
             leader.queue = LeaseQueue::new(round.settings.verdict_quorum);
         }
         let is_pending = |id| {
@@ -251,28 +252,51 @@ impl World {
         if round.is_ready_to_seal() || self.rng.random_bool(self.rates.disturbance) {
             self.propose_seal(&round);
         }
-        let elapsed_ms = self.now_ms - leader.last_tick_ms;
-        if elapsed_ms >= TICK_INTERVAL_MS {
-            leader.last_tick_ms = self.now_ms;
-            let mut tick = create_tick(elapsed_ms);
-            if self.rng.random_bool(self.rates.disturbance) {
-                tick.disturbance = [Disturbance::Overload, Disturbance::UnreachableCoordinator]
-                    .into_iter()
-                    .choose(&mut self.rng);
-                tick.uploads = [UploadCondition::Backlog, UploadCondition::Unavailable]
-                    .into_iter()
-                    .choose(&mut self.rng)
-                    .unwrap();
+        self.drive_round(leader);
+    }
+
+    /// Steps the leader's driver until it sleeps. The nodes report overloads and backlogs at random.
+    fn drive_round(&mut self, leader: &mut Leader) {
+        let voters = self
+            .replicas
+            .iter()
+            .filter(|replica| self.is_voting(replica));
+        let nodes = voters.map(|replica| replica.id.into());
+        let mut health = create_health(nodes.chain(self.disks.keys().copied()));
+        if self.rng.random_bool(self.rates.disturbance) {
+            health.can_store_bodies = self.rng.random();
+            for node in &mut health.nodes {
+                (node.is_overloaded, node.is_backlogged) = self.rng.random();
             }
-            self.commit(Entry::Command(Command::Round(
-                number,
-                RoundCommand::Tick(tick),
-            )));
-            if round.phase == Phase::Open && elapsed_ms >= round.clock.get_remaining_ms() {
-                self.commit(Entry::Command(Command::Round(
-                    number,
-                    RoundCommand::Deadline,
-                )));
+        }
+        let (now, mut event) = (Duration::from_millis(self.now_ms), DriverEvent::Resumed);
+        while let Some(round) = &self.head.round
+            && round.get_number() == leader.round
+        {
+            let completed = std::mem::replace(&mut event, DriverEvent::Resumed);
+            match leader.driver.step(round, &health, completed, now) {
+                DriverAction::SleepUntil(_) => return,
+                DriverAction::FlushHeaders(targets) => {
+                    let replies = targets.into_iter().map(|node| {
+                        let failures = [FlushReply::Overloaded, FlushReply::Unreachable];
+                        let failure = failures.into_iter().choose(&mut self.rng).unwrap();
+                        let has_failed = self.rng.random_bool(self.rates.disturbance);
+                        (
+                            node,
+                            if has_failed {
+                                failure
+                            } else {
+                                FlushReply::Flushed
+                            },
+                        )
+                    });
+                    event = DriverEvent::Flushed(replies.collect());
+                }
+                DriverAction::Commit(commands) => {
+                    for command in commands {
+                        self.commit(Entry::Command(Command::Round(leader.round, command)));
+                    }
+                }
             }
         }
     }

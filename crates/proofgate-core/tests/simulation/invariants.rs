@@ -1,6 +1,6 @@
 //! The invariants of each log entry. Each failure message starts with the invariant's name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofgate_core::{state::*, *};
 
@@ -9,6 +9,9 @@ use crate::{
     support::{cluster::find_answer, *},
     world::*,
 };
+
+const MAX_TICK_MS: u64 = 1_000;
+const BANK_SILENCE_MS: u64 = 3_000;
 
 /// What the checks remember, apart from the state under test.
 pub struct Oracle {
@@ -19,7 +22,8 @@ pub struct Oracle {
     /// The simulated time before which the current round must not close.
     scheduled_deadline_ms: u64,
     recovery_end_ms: u64,
-    body_window_start_ms: u64,
+    /// For each header, the later of its entry and the latest election.
+    silence_start_ms: BTreeMap<SubmissionId, u64>,
 }
 
 impl Oracle {
@@ -30,7 +34,7 @@ impl Oracle {
             model: create_model_state(0, &0),
             scheduled_deadline_ms: 0,
             recovery_end_ms: 0,
-            body_window_start_ms: 0,
+            silence_start_ms: BTreeMap::new(),
         }
     }
 }
@@ -150,12 +154,18 @@ impl World {
         let (now_ms, oracle) = (self.now_ms, &mut self.oracle);
         let duration_ms = after.settings.duration.as_millis() as u64;
         if !before.is_endorsed(&before.announcement) {
-            oracle.scheduled_deadline_ms = now_ms + duration_ms;
+            let shortened_ms = before.clock.get_remaining_ms() - before.clock.get_extension_ms();
+            assert!(
+                shortened_ms * 10 >= duration_ms * 9,
+                "cadence: {shortened_ms} ms"
+            );
+            oracle.scheduled_deadline_ms = now_ms + shortened_ms;
         }
         let needs_recovery = match entry {
             Entry::NewTerm => true,
             Entry::Command(Command::Round(_, RoundCommand::Tick(tick))) => {
-                tick.elapsed_ms > MAX_TICK_MS || tick.disturbance == Some(Disturbance::Overload)
+                tick.elapsed_ms > MAX_TICK_MS
+                    || tick.extension_cause == Some(ExtensionCause::Overload)
             }
             Entry::Command(_) => false,
         };
@@ -180,20 +190,16 @@ impl World {
                 "recovery_window: closed at {now_ms} ms"
             );
         }
-        if before.phase == Phase::Open || matches!(entry, Entry::NewTerm) {
-            oracle.body_window_start_ms = now_ms;
-        }
-        let count_missing = |round: &Round| {
-            round
-                .ledger
-                .get_refusal_counts()
-                .get("body_missing")
-                .copied()
-        };
-        if count_missing(after) > count_missing(before) {
+        for attempt in list_attempts(after) {
+            let start_ms = oracle.silence_start_ms.entry(attempt.id).or_insert(now_ms);
+            if matches!(entry, Entry::NewTerm) {
+                *start_ms = now_ms;
+            }
+            let is_missing = matches!(&attempt.status, AttemptStatus::Refused(refusal) if refusal.get_reason() == "body_missing");
+            let has_changed = before.ledger.find_attempt(attempt.id) != Some(attempt);
             assert!(
-                now_ms >= oracle.body_window_start_ms + after.clock.get_body_window_ms(),
-                "full_body_window: ended at {now_ms} ms"
+                !(is_missing && has_changed) || now_ms >= *start_ms + BANK_SILENCE_MS,
+                "full_silence: ended at {now_ms} ms"
             );
         }
         if extension_ms > before.clock.get_extension_ms() {

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub mod cluster;
+pub mod driver;
 pub mod proofs;
 
 use std::time::Duration;
@@ -186,8 +187,8 @@ pub fn create_attestation(round: &Round, aggregate: &[i32]) -> Attestation {
 pub fn create_tick(elapsed_ms: u64) -> Tick {
     Tick {
         elapsed_ms,
-        disturbance: None,
-        uploads: UploadCondition::Normal,
+        round_trip_ms: 0,
+        extension_cause: None,
     }
 }
 

@@ -10,51 +10,12 @@ use proofgate_proto::bank::{Commit, MAX_WAIT_MS, Progress, Submit};
 use proofgate_transport::{ChunkReader, Endpoint, Peer, Status};
 use tokio::time::{Instant, timeout_at};
 
-use super::{
-    Coordinator,
-    attachment::Attachment,
-    scheduling_probe::{OVERLOAD_WINDOW, SchedulingProbe},
-};
-use crate::{
-    failpoint, node::to_retry, recent_event::RecentEvent, rpc::FlushHeaders, stage::trace_stage,
-};
+use super::{Coordinator, attachment::Attachment};
+use crate::{failpoint, node::to_retry, stage::trace_stage};
 
-/// A coordinator that takes this long to log a header is overloaded.
-const SLOW_HEADER: Duration = Duration::from_millis(750);
 const MAX_UPLOAD_TARGETS: usize = 4;
 /// A body up to this size goes to the coordinator that the bank is connected to, if that takes bodies.
 const SMALL_BODY_BYTES: usize = 256 * 1_024;
-
-#[derive(Default)]
-pub(super) struct Intake {
-    /// Held shared while a header is on its way to the log, so that taking it exclusively flushes them all.
-    headers_in_flight: tokio::sync::RwLock<()>,
-    last_slow_header: RecentEvent,
-    pub bank_probe: Arc<SchedulingProbe>,
-    pub handshake_probe: Arc<SchedulingProbe>,
-}
-
-impl Intake {
-    pub fn is_overloaded(&self) -> bool {
-        self.last_slow_header.is_within(OVERLOAD_WINDOW)
-            || self.bank_probe.is_overloaded()
-            || self.handshake_probe.is_overloaded()
-    }
-
-    /// Waits until the headers received so far are in the log, and returns whether this coordinator is overloaded.
-    pub async fn flush_headers(&self) -> bool {
-        drop(self.headers_in_flight.write().await);
-        self.is_overloaded()
-    }
-}
-
-pub(super) async fn handle_flush(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    _: FlushHeaders,
-) -> Result<bool, Status> {
-    Ok(coordinator.intake.flush_headers().await)
-}
 
 pub(super) async fn handle_commit(
     coordinator: Arc<Coordinator>,
@@ -160,7 +121,7 @@ impl Coordinator {
         id: SubmissionId,
         chunks: ChunkReader,
     ) -> Result<Result<Option<Attachment>, Refusal>, Status> {
-        let (_in_flight, start) = (self.intake.headers_in_flight.read().await, Instant::now());
+        let queued = self.headers.enqueue_header().await;
         let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
         trace_stage("received", round, [id.bank]);
@@ -194,9 +155,7 @@ impl Coordinator {
         }
         let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
-        if start.elapsed() > SLOW_HEADER {
-            self.intake.last_slow_header.record_occurrence();
-        }
+        queued.record_logged(self.link.get_state().view.get_timeouts().slow_header);
         Ok(logged.map(|()| attachment))
     }
 
@@ -271,6 +230,7 @@ impl Coordinator {
         let link_state = self.link.get_state();
         let view = &link_state.view;
         if !round.is_deciding()
+            || round.is_folded(attempt)
             || attempt
                 .holders
                 .iter()

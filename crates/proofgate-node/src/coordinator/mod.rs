@@ -6,6 +6,7 @@ mod bank_api;
 mod blobs;
 mod endorser;
 mod finalizer;
+mod header_queue;
 mod intake;
 mod keys;
 mod leader;
@@ -13,7 +14,6 @@ mod mask_sums;
 mod operator_api;
 mod rejoin;
 mod revocation;
-mod scheduling_probe;
 mod stand_in;
 mod status;
 mod upload_grants;
@@ -29,8 +29,8 @@ use proofgate_transport::{Endpoint, Router};
 use tokio::sync::watch;
 
 use self::{
-    attachment::AttachedBodies, blobs::BlobStore, intake::Intake, keys::KeyRing, leader::Leader,
-    mask_sums::MaskSums, upload_grants::UploadGrants,
+    attachment::AttachedBodies, blobs::BlobStore, header_queue::HeaderQueue, keys::KeyRing,
+    leader::Leader, mask_sums::MaskSums, upload_grants::UploadGrants,
 };
 use crate::{
     NodeConfig,
@@ -81,7 +81,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         ingest: ingest.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         keys,
-        intake: Intake::default(),
+        headers: HeaderQueue::default(),
         attached_bodies: AttachedBodies::default(),
         upload_grants: UploadGrants::default(),
         mask_sums: MaskSums::default(),
@@ -106,9 +106,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
-    let router = Router::new()
-        .add_bank_task(coordinator.intake.bank_probe.clone().watch_delay())
-        .add_handshake_task(coordinator.intake.handshake_probe.clone().watch_delay());
+    let router = coordinator.headers.probes.add_tasks(Router::new());
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {
@@ -117,7 +115,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(link.send_heartbeats(move || {
         let mut load = ingest.get_load();
         load.is_backlogged |= coordinator.upload_grants.is_backlogged();
-        (Some(load), coordinator.intake.is_overloaded())
+        (Some(load), coordinator.headers.is_overloaded())
     }));
 
     node.run_until_signal(&mut tasks).await?;
@@ -150,7 +148,7 @@ struct Coordinator {
     ingest: Arc<Ingest>,
     blobs: Arc<BlobStore>,
     keys: KeyRing,
-    intake: Intake,
+    headers: HeaderQueue,
     attached_bodies: AttachedBodies,
     upload_grants: UploadGrants,
     mask_sums: MaskSums,
@@ -167,7 +165,7 @@ impl Coordinator {
             .route(self, rejoin::handle_committee_changes)
             .route(self, intake::handle_commit)
             .route_upload(self, intake::handle_submit)
-            .route(self, intake::handle_flush)
+            .route(self, header_queue::handle_flush)
             .route(self, keys::handle_claims)
             .route(self, |coordinator: Arc<Self>, _, request| async move {
                 coordinator.sign_receipts(request).await

@@ -64,6 +64,7 @@ impl Coordinator {
                 .list_rounds()
                 .map(|round| self.describe_round(round))
                 .collect(),
+            waits: view.waits.clone(),
             nodes,
             alarms: self
                 .node

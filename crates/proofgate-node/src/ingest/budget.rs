@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU32, Ordering},
     },
     time::Duration,
@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::state::MIN_UPLOAD_RATE;
+use proofgate_core::{SubmissionId, closing::UploadProgress};
 use proofgate_transport::{ChunkReader, Status};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -19,6 +19,7 @@ use tokio::{
 
 use crate::recent_event::RecentEvent;
 
+const MIN_UPLOAD_RATE: u64 = 500_000;
 /// After this long in the queue, the sender is told to try another node.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a stream gets before its rate counts.
@@ -38,6 +39,7 @@ pub(super) struct Budget {
     waiting_count: Arc<AtomicU32>,
     last_delay: RecentEvent,
     receive_time: Mutex<Option<(Instant, Duration)>>,
+    progress: Mutex<Vec<Weak<Mutex<UploadProgress>>>>,
 }
 
 /// The memory of one body. It is returned on drop.
@@ -57,7 +59,26 @@ impl Budget {
             waiting_count: Arc::default(),
             last_delay: RecentEvent::default(),
             receive_time: Mutex::default(),
+            progress: Mutex::default(),
         }
+    }
+
+    /// Lists an upload of `submission` in heartbeats for as long as the result lives.
+    pub fn track_upload(&self, submission: SubmissionId) -> Arc<Mutex<UploadProgress>> {
+        let progress = Arc::new(Mutex::new(UploadProgress {
+            submission,
+            received_bytes: 0,
+            is_blocked: true,
+        }));
+        self.progress.lock().push(Arc::downgrade(&progress));
+        progress
+    }
+
+    pub fn list_progress(&self) -> Vec<UploadProgress> {
+        let mut uploads = self.progress.lock();
+        uploads.retain(|upload| upload.strong_count() > 0);
+        let open = uploads.iter().filter_map(Weak::upgrade);
+        open.map(|upload| *upload.lock()).collect()
     }
 
     pub fn count_streams(&self) -> u32 {
@@ -93,11 +114,13 @@ impl Budget {
         &self,
         mut chunks: ChunkReader,
         length: usize,
+        report_progress: impl Fn(usize),
     ) -> Result<(Bytes, Reservation), Status> {
         let reservation = self.reserve(length).await?;
         let mut body = Vec::with_capacity(length);
         let (start, mut last_chunk) = (Instant::now(), Instant::now());
         loop {
+            report_progress(body.len());
             let read = timeout(RATE_CHECK_INTERVAL, chunks.read_chunk()).await;
             match read.ok().transpose()? {
                 Some(Some(chunk)) if body.len() + chunk.len() <= length => {

@@ -35,6 +35,7 @@ use crate::{
     link::Link,
     node::{Node, Tasks},
     rpc::{IngestLoad, ReportBodies},
+    scheduling_probe::BankRuntimeProbes,
 };
 
 const MAX_REPORT_BATCH: usize = 256;
@@ -53,12 +54,13 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let mut tasks = Tasks::default();
     let address = node.config.get_advertised_address()?;
     let ingest = Ingest::start(&node, &link, Some(address), &mut tasks)?;
+    let probes = BankRuntimeProbes::default();
     let router = ingest
-        .add_routes(Router::new())
+        .add_routes(probes.add_tasks(Router::new()))
         .route(&ingest, reads::handle_read_blob);
     tasks.spawn(
         link.clone()
-            .send_heartbeats(move || (Some(ingest.get_load()), false)),
+            .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
     );
     tasks.serve(&node, listener, router, move |peer| link.authorize(peer));
     node.run_until_signal(&mut tasks).await
@@ -129,6 +131,7 @@ impl Ingest {
             upload_count: self.upload_budget.count_streams() + self.replica_budget.count_streams(),
             is_backlogged: self.upload_budget.is_backlogged(),
             receive_ms: self.replica_budget.get_receive_ms(),
+            uploads: self.upload_budget.list_progress(),
             is_disk_failing: self.store.is_disk_failing(),
         }
     }

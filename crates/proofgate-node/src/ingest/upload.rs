@@ -70,10 +70,19 @@ async fn receive_upload(
         upload.latest = Some(sender);
         upload.slot.clone()
     };
+    let progress = ingest.upload_budget.track_upload(header.compute_id());
+    let report_progress = |received_bytes: usize| {
+        let mut progress = progress.lock();
+        progress.received_bytes = received_bytes as u64;
+        progress.is_blocked = false;
+    };
     let receive = async {
         (
             slot.lock_owned().await,
-            ingest.upload_budget.receive(chunks, length).await,
+            ingest
+                .upload_budget
+                .receive(chunks, length, report_progress)
+                .await,
         )
     };
     let (slot, (body, reservation)) = tokio::select! {
@@ -83,6 +92,7 @@ async fn receive_upload(
     // A received body is stored even if the bank disconnects.
     let monitored = ingest.clone();
     let store = async move {
+        progress.lock().is_blocked = true;
         let holders = match ingest.store_body(&bodies, &header, body).await? {
             Ok(holders) => holders,
             Err(refusal) => return Err(ingest.report_mismatch(&header, refusal).await),
@@ -119,7 +129,7 @@ pub(super) async fn handle_replica(
     let bodies = ingest.open_round_for(&header).await?;
     let (body, _reservation) = ingest
         .replica_budget
-        .receive(chunks, Body::get_length(&bodies.context.parameters))
+        .receive(chunks, Body::get_length(&bodies.context.parameters), drop)
         .await?;
     check_body(&bodies, &header, &body)
         .await

@@ -8,7 +8,8 @@ use std::{
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
     BankId, CoordinatorId, Principal,
-    state::{Changes, ClusterState, Command, MAX_TICK_MS, Phase, Round, RoundCommand, Subject},
+    state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
+    timeouts::Timeouts,
 };
 use proofgate_transport::Status;
 use tokio::{
@@ -76,10 +77,11 @@ impl AppliedState {
     /// Returns the time until the deadline of the current `round`, which runs on between ticks.
     pub fn get_remaining_ms(&self, round: &Round) -> u64 {
         let since_tick_ms = self.clock_changed_at.lock().elapsed().as_millis() as u64;
+        let max_tick_ms = Timeouts::from_round_trip_ms(0).max_tick.as_millis() as u64;
         round
             .clock
             .get_remaining_ms()
-            .saturating_sub(since_tick_ms.min(MAX_TICK_MS))
+            .saturating_sub(since_tick_ms.min(max_tick_ms))
     }
 
     /// Waits until `find` returns a value. While a round is open, `find` must not depend on its
@@ -227,7 +229,10 @@ fn is_routine(command: &Command) -> bool {
         Command::Commit(_) | Command::Submit { .. } => true,
         Command::Round(_, command) => matches!(
             command,
-            RoundCommand::Tick(_) | RoundCommand::Body { .. } | RoundCommand::Decide(_)
+            RoundCommand::Tick(_)
+                | RoundCommand::Body { .. }
+                | RoundCommand::Decide(_)
+                | RoundCommand::Fold(_)
         ),
         Command::Endorse { signatures, .. } => signatures
             .iter()

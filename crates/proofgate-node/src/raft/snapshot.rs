@@ -21,6 +21,7 @@ use crate::files::write_durably;
 const FORMAT_VERSION: u8 = 2;
 
 /// The state of a snapshot. It keeps version 1 until a command of this release has been applied.
+#[allow(clippy::large_enum_variant, reason = "one value exists at a time")]
 pub(super) enum StoredState {
     Current(ClusterState),
     V1(v1::ClusterState),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use proofgate_client::SendOptions;
-use proofgate_core::state::{MAX_TICK_MS, Phase};
+use proofgate_core::{state::Phase, timeouts::Timeouts};
 use proofgate_proof::ProvenUpdate;
 use proofgate_proto::bank::{GetRound, Submit};
 
@@ -96,7 +96,8 @@ async fn paused_leader_cannot_close_the_extended_round() {
     .await;
     cluster.hold_clock();
     // A new leader may tick until the clock is held, and once more. `remaining_ms` runs on for another tick.
-    let max_consumed_ms = last_unpaused_time.elapsed().as_millis() as u64 + 2 * MAX_TICK_MS;
+    let max_consumed_ms = last_unpaused_time.elapsed().as_millis() as u64
+        + 2 * Timeouts::from_round_trip_ms(0).max_tick.as_millis() as u64;
     let pid = cluster.wait_for_failpoint(ANY_NODE, "deadline").await;
     let old_leader = cluster
         .list_coordinators()

@@ -232,6 +232,7 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
         incarnation: 0,
         ingest: None,
         is_overloaded: false,
+        round_trip_ms: 0,
         alarms: vec![alarm],
         exclusions_version: 0,
     };

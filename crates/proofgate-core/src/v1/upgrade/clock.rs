@@ -13,8 +13,7 @@ impl Upgrade for RoundClock {
             elapsed_ms: self.elapsed_ms,
             extension_ms: self.extension_ms,
             body_window_ms: self.body_window_ms,
-            body_elapsed_ms: self.body_elapsed_ms,
-            backlog_ms: self.backlog_ms,
+            overrun_ms: 0,
         }
     }
 }

@@ -14,6 +14,7 @@ impl Upgrade for Round {
 
     fn upgrade(self) -> Self::Current {
         Self::Current {
+            fold: None,
             masked_sum: self.masked_sum,
             announcement: self.announcement.upgrade(),
             committee: self.committee.upgrade(),

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofgate_core::{
     Member, SubmissionId,
+    closing::RoundWait,
     state::{BodyReport, Command, Round, RoundCommand},
 };
 use proofgate_transport::{Endpoint, Peer, Router, Status};
@@ -29,6 +30,8 @@ use crate::{
 pub(super) struct Leader {
     coordinator: Arc<Coordinator>,
     pool: Mutex<Pool>,
+    /// What the closed round waits for.
+    waits: Mutex<Vec<RoundWait>>,
     verification: Verification,
 }
 
@@ -70,10 +73,11 @@ impl Coordinator {
         let leader = Arc::new(Leader {
             coordinator: self.clone(),
             pool,
+            waits: Mutex::default(),
             verification,
         });
         let mut tasks = Tasks::default();
-        tasks.spawn(leader.clone().keep_time());
+        tasks.spawn(leader.clone().drive_rounds());
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
         tasks.spawn(leader.clone().endorse_receipts());

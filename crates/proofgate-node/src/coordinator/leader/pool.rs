@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use proofgate_core::{Principal, Role, state::UploadCondition};
+use proofgate_core::{
+    Principal, Role,
+    closing::{ClusterHealth, NodeHealth},
+    timeouts::Timeouts,
+};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
@@ -33,46 +37,40 @@ enum Kind {
 }
 
 impl Pool {
-    /// Starts from the previous leader's view, so that nodes count as up while they find this leader.
+    /// Starts from the previous leader's view. The nodes that were up count as suspect, but as up,
+    /// while they find this leader; those that were down stay down.
     pub fn from_view(link_state: &LinkState) -> Self {
-        let mut pool = Self {
-            started_at: Instant::now(),
-            nodes: BTreeMap::new(),
-        };
-        let create_heartbeat = |incarnation, ingest| Heartbeat {
-            incarnation,
-            ingest,
-            is_overloaded: false,
-            alarms: Vec::new(),
-            exclusions_version: 0,
-        };
-        for ingest in link_state
-            .view
-            .ingest
-            .iter()
-            .filter(|ingest| is_up(ingest.silent_ms))
-        {
+        let (view, started_at) = (&link_state.view, Instant::now());
+        let ingest = view.ingest.iter().map(|ingest| {
             let load = IngestLoad {
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
-                is_backlogged: false,
-                is_disk_failing: false,
                 receive_ms: ingest.receive_ms,
+                ..IngestLoad::default()
             };
-            pool.record_heartbeat(
-                ingest.endpoint.principal,
-                create_heartbeat(ingest.incarnation, Some(load)),
-            );
+            let heartbeat = Heartbeat {
+                incarnation: ingest.incarnation,
+                ingest: Some(load),
+                round_trip_ms: view.round_trip_ms,
+                ..Heartbeat::default()
+            };
+            let key = (ingest.endpoint.principal, Kind::Ingest);
+            (key, ingest.silent_ms, heartbeat)
+        });
+        let verifiers = (view.verifiers.iter())
+            .map(|&(node, silent_ms)| ((node, Kind::Verifier), silent_ms, Heartbeat::default()));
+        let nodes = ingest.chain(verifiers).map(|(key, silent_ms, heartbeat)| {
+            let silence = if is_up(silent_ms) {
+                Timeouts::from_round_trip_ms(0).node_suspect
+            } else {
+                Duration::from_millis(silent_ms)
+            };
+            (key, (started_at - silence, heartbeat))
+        });
+        Self {
+            started_at,
+            nodes: nodes.collect(),
         }
-        for &(node, _) in link_state
-            .view
-            .verifiers
-            .iter()
-            .filter(|(_, silent_ms)| is_up(*silent_ms))
-        {
-            pool.record_heartbeat(node, create_heartbeat(0, None));
-        }
-        pool
     }
 
     pub fn record_heartbeat(&mut self, node: Principal, mut heartbeat: Heartbeat) {
@@ -95,22 +93,19 @@ impl Pool {
             .retain(|_, (heard_at, _)| heard_at.elapsed() < FORGET_AFTER);
     }
 
-    fn list_recent(&self) -> impl Iterator<Item = (Principal, &Heartbeat)> {
-        self.nodes
-            .iter()
-            .filter(|(_, (heard_at, _))| is_up(get_elapsed_ms(*heard_at)))
-            .map(|((node, _), (_, heartbeat))| (*node, heartbeat))
-    }
-
-    fn is_any_backlogged(&self) -> bool {
-        self.list_recent()
-            .filter_map(|(_, heartbeat)| heartbeat.ingest.as_ref())
-            .any(|load| load.is_backlogged)
-    }
-
-    pub fn is_any_overloaded(&self) -> bool {
-        self.list_recent()
-            .any(|(node, heartbeat)| node.role == Role::Coordinator && heartbeat.is_overloaded)
+    fn list_ingest_roles(&self) -> impl Iterator<Item = NodeHealth> {
+        let nodes = self.nodes.iter();
+        nodes.filter_map(|(&(node, _), (heard_at, heartbeat))| {
+            let load = heartbeat.ingest.as_ref()?;
+            Some(NodeHealth {
+                node,
+                incarnation: heartbeat.incarnation,
+                silence: heard_at.elapsed(),
+                is_overloaded: heartbeat.is_overloaded,
+                is_backlogged: load.is_backlogged,
+                uploads: load.uploads.clone(),
+            })
+        })
     }
 }
 
@@ -121,6 +116,7 @@ fn get_elapsed_ms(instant: Instant) -> u64 {
 impl Leader {
     pub(super) fn build_view(&self) -> View {
         let voters = self.coordinator.replica.list_voters().into_keys().collect();
+        let waits = self.waits.lock().clone();
         let pool = self.pool.lock();
         let state = self.coordinator.applied.read();
         let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
@@ -138,6 +134,7 @@ impl Leader {
                 .collect(),
             public_blobs: state.list_public_blobs().collect(),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
+            waits,
             ..View::default()
         };
         for (&(node, kind), (heard_at, heartbeat)) in pool
@@ -147,6 +144,9 @@ impl Leader {
         {
             let silent_ms = get_elapsed_ms(*heard_at);
             view.alarms.extend(heartbeat.alarms.iter().cloned());
+            if node.role == Role::Coordinator && is_up(silent_ms) {
+                view.round_trip_ms = view.round_trip_ms.max(heartbeat.round_trip_ms);
+            }
             let is_registered = state.registry.get_site(node).is_some();
             match (kind, &heartbeat.ingest) {
                 (Kind::Ingest, Some(load)) => {
@@ -193,14 +193,18 @@ impl Leader {
         view
     }
 
-    pub(super) fn get_upload_condition(&self) -> UploadCondition {
+    /// Describes the ingest roles that the view lists.
+    pub(super) fn build_health(&self) -> ClusterHealth {
         let view = self.build_view();
-        if view.list_upload_targets().len() < view.get_copy_count() {
-            UploadCondition::Unavailable
-        } else if view.has_newly_silent_ingest() || self.pool.lock().is_any_backlogged() {
-            UploadCondition::Backlog
-        } else {
-            UploadCondition::Normal
+        let pool = self.pool.lock();
+        let listed = pool
+            .list_ingest_roles()
+            .filter(|health| view.find_ingest(health.node).is_some());
+        ClusterHealth {
+            timeouts: view.get_timeouts(),
+            nodes: listed.collect(),
+            unlisted_silence: pool.started_at.elapsed(),
+            can_store_bodies: view.list_upload_targets().len() >= view.get_copy_count(),
         }
     }
 }
@@ -221,21 +225,16 @@ mod tests {
                 nodes: BTreeMap::new(),
             };
             let load = IngestLoad {
-                address: None,
-                upload_count: 0,
                 is_backlogged: true,
-                is_disk_failing: false,
-                receive_ms: None,
+                ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {
-                incarnation: 0,
                 ingest: Some(load),
-                is_overloaded: false,
-                alarms: Vec::new(),
-                exclusions_version: 0,
+                ..Heartbeat::default()
             };
             pool.record_heartbeat(Principal { role, id: 1 }, heartbeat);
-            assert_eq!(pool.is_any_backlogged(), expected, "{role:?}");
+            let is_backlogged = pool.list_ingest_roles().any(|node| node.is_backlogged);
+            assert_eq!(is_backlogged, expected, "{role:?}");
         }
     }
 }

@@ -1,118 +1,130 @@
-//! Turns the leader's monotonic clock into ticks, and closes the round.
+//! Drives the [`RoundDriver`] of each round: it sleeps, flushes headers and commits as the driver says.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use proofgate_core::state::{ClusterState, Command, Disturbance, Phase, RoundCommand, Tick};
+use proofgate_core::{
+    Principal,
+    closing::{DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, find_opening_stall},
+    state::{ClusterState, Command, Round, RoundCommand},
+    timeouts::STALL_ALARM_TIMEOUT,
+};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Leader, RETRY_DELAY};
 use crate::{failpoint, rpc::FlushHeaders};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(200);
-const FLUSH_TIMEOUT: Duration = Duration::from_millis(350);
+/// Returns the round whose time is running.
+fn find_running_round(state: &ClusterState) -> Option<&Round> {
+    let round = state.round.as_ref();
+    round.filter(|round| round.is_endorsed(&round.announcement))
+}
 
 impl Leader {
-    pub(super) async fn keep_time(self: Arc<Self>) -> Infallible {
+    pub(super) async fn drive_rounds(self: Arc<Self>) -> Infallible {
         let applied = &self.coordinator.applied;
-        let find_running = |state: &ClusterState| {
-            state
-                .round
-                .as_ref()
-                .filter(|round| round.is_deciding() && round.is_endorsed(&round.announcement))
-                .map(|round| round.get_number())
-        };
-        loop {
-            let number = applied.wait_for(find_running).await;
-            tokio::select! {
-                never = self.tick_round(number) => match never {},
-                () = applied.wait_for(|state| (find_running(state) != Some(number)).then_some(())) => {}
-            }
-        }
-    }
-
-    async fn tick_round(&self, number: u64) -> Infallible {
-        let coordinator = &self.coordinator;
-        let mut last_tick = Instant::now();
-        loop {
-            failpoint::wait_while_armed("tick").await;
-            let remaining_ms = coordinator
-                .applied
-                .inspect_round(number, |round| {
-                    (round.phase == Phase::Open).then(|| round.clock.get_remaining_ms())
-                })
-                .flatten();
-            let remaining = remaining_ms.map_or(TICK_INTERVAL, Duration::from_millis);
-            sleep_until(last_tick + remaining.min(TICK_INTERVAL)).await;
-            let elapsed_ms = last_tick.elapsed().as_millis() as u64;
-            last_tick += Duration::from_millis(elapsed_ms);
-            let is_deadline = remaining_ms.is_some_and(|remaining_ms| elapsed_ms >= remaining_ms);
-            let overload = self
-                .pool
-                .lock()
-                .is_any_overloaded()
-                .then_some(Disturbance::Overload);
-            let disturbance = if is_deadline && overload.is_none() {
-                self.flush_headers().await
-            } else {
-                overload
-            };
-            if let Some((disturbance, remaining_ms)) = disturbance.zip(remaining_ms) {
-                tracing::debug!(
-                    round = number,
-                    remaining_ms,
-                    ?disturbance,
-                    "the tick may extend the round"
-                );
-            }
-            let tick = RoundCommand::Tick(Tick {
-                elapsed_ms,
-                disturbance,
-                uploads: self.get_upload_condition(),
-            });
-            if is_deadline {
-                failpoint::trigger("deadline");
-            }
-            // If the tick extends the round, the deadline that follows it is ignored.
-            let commands = [tick]
-                .into_iter()
-                .chain(is_deadline.then_some(RoundCommand::Deadline))
-                .map(|command| Command::Round(number, command))
-                .collect();
-            if coordinator
-                .replica
-                .commit_as_leader(commands)
-                .await
-                .is_err()
-            {
-                sleep(RETRY_DELAY).await;
-            }
-        }
-    }
-
-    /// Has every coordinator log the headers that it holds, and returns what may have kept others out.
-    async fn flush_headers(&self) -> Option<Disturbance> {
-        let coordinator = &self.coordinator;
-        let (peers, view) = (coordinator.list_peers(), self.build_view());
-        let remote = peers.iter().map(async |peer| {
-            view.find_live_ingest(peer.principal)?;
-            coordinator
-                .node
-                .client
-                .call(peer, FlushHeaders, FLUSH_TIMEOUT)
-                .await
-                .ok()
+        let find_number = |state: &ClusterState| find_running_round(state).map(Round::get_number);
+        // The round that was running at the election, and the time of its latest tick.
+        let mut inherited = find_running_round(&applied.read()).map(|round| {
+            let since_tick_ms = round.clock.get_remaining_ms() - applied.get_remaining_ms(round);
+            let last_tick_at = Instant::now() - Duration::from_millis(since_tick_ms);
+            (round.get_number(), last_tick_at)
         });
-        let (local, remote) = tokio::join!(
-            timeout(FLUSH_TIMEOUT, coordinator.intake.flush_headers()),
-            join_all(remote)
-        );
-        if local != Ok(false) || remote.contains(&Some(true)) {
-            Some(Disturbance::Overload)
-        } else {
-            remote
-                .contains(&None)
-                .then_some(Disturbance::UnreachableCoordinator)
+        loop {
+            let Ok(number) = timeout(STALL_ALARM_TIMEOUT, applied.wait_for(find_number)).await
+            else {
+                let stall = find_opening_stall(&applied.read());
+                let number = applied.read().certificates.len() as u64 + 1;
+                self.raise_round_alarms(number, stall);
+                continue;
+            };
+            let (driver, origin) = match inherited.take() {
+                Some((round, last_tick_at)) if round == number => {
+                    (RoundDriver::take_over(Duration::ZERO), last_tick_at)
+                }
+                _ => (RoundDriver::new(Duration::ZERO), Instant::now()),
+            };
+            tokio::select! {
+                () = self.drive_round(number, driver, origin) => {}
+                () = applied.wait_for(|state| (find_number(state) != Some(number)).then_some(())) => {}
+            }
+            self.waits.lock().clear();
+        }
+    }
+
+    /// Steps `driver`, whose times count from `origin`, until round `number` has ended.
+    async fn drive_round(&self, number: u64, mut driver: RoundDriver, origin: Instant) {
+        let mut event = DriverEvent::Resumed;
+        loop {
+            if matches!(event, DriverEvent::Resumed) {
+                failpoint::wait_while_armed("tick").await;
+            }
+            let health = self.build_health();
+            let step = |round: &Round| driver.step(round, &health, event, origin.elapsed());
+            let Some(action) = self.coordinator.applied.inspect_round(number, step) else {
+                return;
+            };
+            *self.waits.lock() = driver.get_waits().to_vec();
+            self.raise_round_alarms(number, driver.take_alarms());
+            event = DriverEvent::Resumed;
+            match action {
+                DriverAction::SleepUntil(time) => sleep_until(origin + time).await,
+                DriverAction::FlushHeaders(targets) => {
+                    let flush = |node| self.flush_headers(node, health.timeouts.header_flush);
+                    let replies = join_all(targets.into_iter().map(flush)).await;
+                    tracing::debug!(round = number, ?replies, "flushed the headers");
+                    event = DriverEvent::Flushed(replies);
+                }
+                DriverAction::Commit(commands) => self.commit_once(number, commands).await,
+            }
+        }
+    }
+
+    async fn commit_once(&self, number: u64, commands: Vec<RoundCommand>) {
+        match commands.last() {
+            Some(RoundCommand::Deadline) => _ = failpoint::trigger("deadline"),
+            Some(RoundCommand::ExpireBodies(bodies)) => tracing::info!(
+                round = number,
+                body_count = bodies.len(),
+                waits = ?self.waits.lock(),
+                "the missing bodies are no longer awaited"
+            ),
+            _ => {}
+        }
+        let commands = commands.into_iter();
+        let commands = commands.map(|command| Command::Round(number, command));
+        let replica = &self.coordinator.replica;
+        if replica.commit_as_leader(commands.collect()).await.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Has coordinator `node` log the headers that it holds.
+    async fn flush_headers(&self, node: Principal, limit: Duration) -> (Principal, FlushReply) {
+        let coordinator = &self.coordinator;
+        let peers = coordinator.list_peers();
+        let is_overloaded = match peers.iter().find(|peer| peer.principal == node) {
+            Some(peer) => {
+                let client = &coordinator.node.client;
+                client.call(peer, FlushHeaders, limit).await.ok()
+            }
+            None => {
+                let flush = timeout(limit, coordinator.headers.flush_headers());
+                Some(flush.await.unwrap_or(true))
+            }
+        };
+        let reply = match is_overloaded {
+            Some(false) => FlushReply::Flushed,
+            Some(true) => FlushReply::Overloaded,
+            None => FlushReply::Unreachable,
+        };
+        (node, reply)
+    }
+
+    fn raise_round_alarms(&self, number: u64, alarms: impl IntoIterator<Item = RoundAlarm>) {
+        for alarm in alarms {
+            let monitor = &self.coordinator.node.monitor;
+            monitor.raise_alarm(alarm.get_kind(), format!("round {number}: {alarm}"));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use proofgate_transport::Router;
 use tokio::time::{Instant, sleep};
 
 use crate::recent_event::RecentEvent;
@@ -10,22 +11,41 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A runtime that takes this long to run the probe again is overloaded.
 const SLOW_PROBE: Duration = Duration::from_millis(300);
 /// An overload is reported for this long after its latest sign.
-pub(super) const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
+pub(crate) const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
+
+/// Probes the runtimes of connected banks and of TLS handshakes.
+#[derive(Clone, Default)]
+pub(crate) struct BankRuntimeProbes {
+    requests: Arc<SchedulingProbe>,
+    handshakes: Arc<SchedulingProbe>,
+}
+
+impl BankRuntimeProbes {
+    pub fn add_tasks(&self, router: Router) -> Router {
+        router
+            .add_bank_task(self.requests.clone().watch_delay())
+            .add_handshake_task(self.handshakes.clone().watch_delay())
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.requests.is_overloaded() || self.handshakes.is_overloaded()
+    }
+}
 
 #[derive(Default)]
-pub(super) struct SchedulingProbe {
+struct SchedulingProbe {
     last_run: RecentEvent,
     last_delay: RecentEvent,
 }
 
 impl SchedulingProbe {
-    pub fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self) -> bool {
         // Ticks and heartbeats run on other threads, and go on while the probe is overdue.
         self.last_delay.is_within(OVERLOAD_WINDOW) || !self.last_run.is_within(SLOW_PROBE)
     }
 
     /// Measures the runtime on which it is spawned.
-    pub async fn watch_delay(self: Arc<Self>) -> Infallible {
+    async fn watch_delay(self: Arc<Self>) -> Infallible {
         loop {
             let start = Instant::now();
             self.last_run.record_occurrence();

@@ -1,0 +1,309 @@
+//! Decides which missing bodies a closed round still waits for.
+//!
+//! A body is awaited until its body window ends, unless its bank is silent or too slow to finish.
+//! The bodies expire together, once none is awaited, so a bank may resume until then.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    ClusterHealth, RoundAlarm, RoundWait,
+    upload_rate::{SAMPLE_DURATION, UploadRate},
+};
+use crate::{
+    Body, Principal, SubmissionId,
+    state::{AttemptStatus, Holder, Phase, Round},
+    timeouts::{
+        MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, compute_lost_body_timeout,
+        compute_storage_outage_timeout,
+    },
+};
+
+/// If more than one submission in this many is too slow, they may share a bottleneck of the service.
+const SHARED_BOTTLENECK_RATIO: u32 = 10;
+
+/// What happened during one tick.
+#[derive(Clone, Copy)]
+pub(super) struct Interval {
+    pub elapsed: Duration,
+    /// Whether the leader did not tick for so long that banks may have been failing meanwhile.
+    pub is_outage: bool,
+    /// Whether a majority of the coordinators is overloaded or down.
+    pub is_overloaded: bool,
+}
+
+#[derive(Default)]
+pub(super) struct BodyWait {
+    bodies: BTreeMap<SubmissionId, MissingBody>,
+    /// Whether the previous tick followed the deadline, so that this one counts toward the window.
+    is_closed: bool,
+    time_since_deadline: Duration,
+    storage_outage_time: Duration,
+    /// The time for which an overloaded minority has paused the banks' silence.
+    minority_pause_time: Duration,
+    /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
+    uncontended_time: Duration,
+    incarnations: BTreeMap<Principal, u64>,
+    /// Each failure excuses the banks' silence once per round, so a flapping node cannot stretch it.
+    node_failures: BTreeSet<(Principal, NodeFailure)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum NodeFailure {
+    Suspect,
+    Down,
+    Restarted,
+}
+
+#[derive(Default)]
+struct MissingBody {
+    /// The holders in the log, all of which are lost.
+    holders: Vec<Holder>,
+    is_accepted: bool,
+    /// Whether the service had the body and lost it. Its bank then gets the whole window.
+    is_lost: bool,
+    /// The part of the body window that has passed.
+    waited: Duration,
+    silence: Duration,
+    rate: UploadRate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prospect {
+    Awaited,
+    TooSlow,
+    Expired,
+}
+
+impl BodyWait {
+    /// Advances the timers of the missing bodies by one tick.
+    pub fn advance(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        interval: Interval,
+        alarms: &mut Vec<RoundAlarm>,
+    ) {
+        // Earlier history decides nothing, and a scan of the ledger is not free.
+        let remaining = Duration::from_millis(round.clock.get_remaining_ms());
+        if remaining > health.timeouts.bank_silence * 2 {
+            return;
+        }
+        let elapsed = interval.elapsed;
+        let window_elapsed = if self.is_closed {
+            elapsed
+        } else {
+            Duration::ZERO
+        };
+        self.time_since_deadline += window_elapsed;
+        if !health.can_store_bodies {
+            self.storage_outage_time += window_elapsed;
+        }
+        let may_pause = self.time_since_deadline < MAX_BACKLOG_PAUSE;
+        let is_storage_outage = !health.can_store_bodies
+            && self.storage_outage_time < compute_storage_outage_timeout(&round.settings);
+        let is_outage = may_pause && (interval.is_outage || is_storage_outage);
+        let is_backlog = may_pause && (interval.is_overloaded || health.has_upload_backlog());
+        let is_window_paused = is_backlog || (may_pause && health.has_newly_silent_node());
+        let is_queue_suspected = is_backlog || self.charge_minority_pause(round, health, elapsed);
+        let has_node_failed = self.detect_node_failure(health);
+
+        let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for node in health.list_live_nodes() {
+            for &upload in &node.uploads {
+                let entry = streams.entry(upload.submission).or_default();
+                entry.push((node.node, upload));
+            }
+        }
+        for (id, body) in &mut self.bodies {
+            let has_advanced = body
+                .rate
+                .observe(streams.remove(id).unwrap_or_default(), elapsed);
+            let is_blocked = may_pause && body.rate.is_blocked();
+            if has_advanced || is_blocked || is_outage || has_node_failed {
+                body.silence = Duration::ZERO;
+            } else if body.rate.is_open() || !is_queue_suspected {
+                body.silence += elapsed;
+            }
+            if is_outage {
+                body.waited = Duration::ZERO;
+            } else if !is_window_paused && !is_blocked {
+                body.waited += window_elapsed;
+            }
+        }
+        self.update_bodies(round, health, alarms);
+        self.is_closed = round.phase != Phase::Open;
+        let is_contended = self
+            .list_prospects(round, health)
+            .any(|prospect| prospect == Prospect::Awaited);
+        self.uncontended_time = if is_contended {
+            Duration::ZERO
+        } else {
+            self.uncontended_time + elapsed
+        };
+    }
+
+    /// Makes `bodies` the set of bodies that the round needs and that no reachable node holds.
+    pub fn update_bodies(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        alarms: &mut Vec<RoundAlarm>,
+    ) {
+        let mut previous = std::mem::take(&mut self.bodies);
+        let mut lost_banks = Vec::new();
+        for attempt in round.list_needed_bodies() {
+            let is_lost = |holder: &Holder| health.is_lost(holder.node);
+            if !attempt.holders.iter().all(is_lost) {
+                continue;
+            }
+            let mut body = previous.remove(&attempt.id).unwrap_or_default();
+            let is_accepted = attempt.status != AttemptStatus::Pending;
+            if is_accepted && !body.is_accepted {
+                lost_banks.push(attempt.id.bank);
+            }
+            body.is_accepted = is_accepted;
+            body.is_lost |= is_accepted || !attempt.holders.is_empty();
+            body.holders.clone_from(&attempt.holders);
+            self.bodies.insert(attempt.id, body);
+        }
+        if let Some(&first_bank) = lost_banks.first() {
+            alarms.push(RoundAlarm::BodiesLost {
+                first_bank,
+                lost_count: lost_banks.len() as u32,
+            });
+        }
+    }
+
+    /// Returns the missing bodies, with their holders, if the round is closed and none is awaited.
+    pub fn find_expired(
+        &self,
+        round: &Round,
+        health: &ClusterHealth,
+    ) -> Option<Vec<(SubmissionId, Vec<Holder>)>> {
+        if round.phase != Phase::Closed || self.bodies.is_empty() {
+            return None;
+        }
+        let mut slow_count = 0;
+        for prospect in self.list_prospects(round, health) {
+            match prospect {
+                Prospect::Awaited => return None,
+                Prospect::TooSlow => slow_count += 1,
+                Prospect::Expired => {}
+            }
+        }
+        let submission_count = round.ledger.get_accepted_count() + round.ledger.get_pending_count();
+        let may_speed_up = self.uncontended_time < SAMPLE_DURATION
+            || slow_count > (submission_count / SHARED_BOTTLENECK_RATIO).max(1);
+        (slow_count == 0 || !may_speed_up).then(|| {
+            let bodies = self.bodies.iter();
+            bodies
+                .map(|(&id, body)| (id, body.holders.clone()))
+                .collect()
+        })
+    }
+
+    pub fn contains(&self, id: SubmissionId) -> bool {
+        self.bodies.contains_key(&id)
+    }
+
+    /// Describes the missing bodies.
+    pub fn list_waits(&self, round: &Round) -> impl Iterator<Item = RoundWait> {
+        let (body_bytes, min_rate) = (
+            get_body_length(round),
+            u64::from(round.settings.min_upload_rate),
+        );
+        self.bodies.iter().map(move |(id, body)| {
+            let bank = id.bank;
+            match body.rate.find_furthest() {
+                Some((node, received_bytes)) => {
+                    let bytes_per_second = body.rate.get_latest_rate();
+                    RoundWait::Upload {
+                        bank,
+                        node,
+                        received_bytes,
+                        body_bytes,
+                        bytes_per_second,
+                        is_trickling: !body.rate.is_blocked()
+                            && bytes_per_second.is_some_and(|rate| (1..min_rate).contains(&rate)),
+                    }
+                }
+                None if body.is_lost => RoundWait::LostBody {
+                    bank,
+                    holders: body.holders.iter().map(|holder| holder.node).collect(),
+                },
+                None => RoundWait::SilentBank { bank },
+            }
+        })
+    }
+
+    fn list_prospects(
+        &self,
+        round: &Round,
+        health: &ClusterHealth,
+    ) -> impl Iterator<Item = Prospect> {
+        let window = Duration::from_millis(round.clock.get_body_window_ms());
+        let lost_body_timeout = compute_lost_body_timeout(&round.settings, window);
+        let until_deadline = Duration::from_millis(round.clock.get_remaining_ms());
+        let (body_length, silence_timeout) = (get_body_length(round), health.timeouts.bank_silence);
+        self.bodies.values().map(move |body| {
+            let limit = if body.is_accepted {
+                lost_body_timeout
+            } else {
+                window
+            };
+            let remaining = until_deadline + limit.saturating_sub(body.waited);
+            if remaining.is_zero() || (!body.is_lost && body.silence >= silence_timeout) {
+                Prospect::Expired
+            } else if body.is_lost || body.rate.can_finish(body_length, remaining) {
+                Prospect::Awaited
+            } else {
+                Prospect::TooSlow
+            }
+        })
+    }
+
+    /// Returns whether an overloaded node may hide a bank, for one recovery window per round at most.
+    fn charge_minority_pause(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        elapsed: Duration,
+    ) -> bool {
+        let is_paused = self.minority_pause_time < round.settings.recovery_window
+            && health.list_live_nodes().any(|node| node.is_overloaded);
+        if is_paused {
+            self.minority_pause_time += elapsed;
+        }
+        is_paused
+    }
+
+    /// Returns whether a node has just failed, so that its banks need time to find another one.
+    fn detect_node_failure(&mut self, health: &ClusterHealth) -> bool {
+        let known_count = self.node_failures.len();
+        for node in health
+            .nodes
+            .iter()
+            .filter(|node| !health.is_lost(node.node))
+        {
+            let previous = self.incarnations.insert(node.node, node.incarnation);
+            let failure = if previous.is_some_and(|previous| previous != node.incarnation) {
+                NodeFailure::Restarted
+            } else if node.silence >= NODE_DOWN_TIMEOUT {
+                NodeFailure::Down
+            } else if node.silence >= health.timeouts.node_suspect {
+                NodeFailure::Suspect
+            } else {
+                continue;
+            };
+            self.node_failures.insert((node.node, failure));
+        }
+        self.node_failures.len() > known_count
+    }
+}
+
+fn get_body_length(round: &Round) -> u64 {
+    Body::get_length(&round.to_context().parameters) as u64
+}

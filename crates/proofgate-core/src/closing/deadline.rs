@@ -1,0 +1,133 @@
+//! Decides whether on-time headers may have been kept out of the log.
+//!
+//! A bank hedges its header to a majority of the coordinators, so only an impaired majority can keep
+//! it out for long. A minority delays it by one hedge, and is considered only at the deadline.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{ClusterHealth, RoundAlarm};
+use crate::{
+    Principal,
+    state::{ExtensionCause, Round},
+};
+
+/// A coordinator counts toward an overloaded majority for this long after it reported an overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+/// A coordinator raises an alarm once it has been overloaded for this long in a round, in a minority.
+const SLOW_COORDINATOR_ALARM_TIME: Duration = Duration::from_secs(3);
+
+/// A coordinator's answer to the request to log the headers that it has received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlushReply {
+    /// They are in the log.
+    Flushed,
+    /// Further headers may be waiting for the coordinator.
+    Overloaded,
+    /// It did not answer in time.
+    Unreachable,
+}
+
+#[derive(Default)]
+pub(super) struct DeadlineGuard {
+    last_overload_at: BTreeMap<Principal, Duration>,
+    minority_overload_time: BTreeMap<Principal, Duration>,
+    /// The coordinators that did not confirm their latest flush.
+    unconfirmed: BTreeMap<Principal, ExtensionCause>,
+}
+
+pub(super) fn list_coordinators(round: &Round) -> impl Iterator<Item = Principal> {
+    round
+        .committee
+        .members
+        .iter()
+        .map(|member| member.id.into())
+}
+
+impl DeadlineGuard {
+    /// Records the heartbeats of a tick of length `elapsed`, and returns whether a majority is impaired.
+    pub fn observe_overload(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        (now, elapsed): (Duration, Duration),
+        alarms: &mut Vec<RoundAlarm>,
+    ) -> bool {
+        let overloaded: Vec<_> = health
+            .list_live_nodes()
+            .filter(|node| node.is_overloaded)
+            .map(|node| node.node)
+            .filter(|&node| list_coordinators(round).any(|member| member == node))
+            .collect();
+        self.last_overload_at
+            .extend(overloaded.iter().map(|&node| (node, now)));
+        if !overloaded.is_empty() && self.is_majority_impaired(round, health, now) {
+            return true;
+        }
+        for coordinator in overloaded {
+            let time = self.minority_overload_time.entry(coordinator).or_default();
+            *time += elapsed;
+            if *time >= SLOW_COORDINATOR_ALARM_TIME {
+                *time = Duration::ZERO;
+                alarms.push(RoundAlarm::SlowCoordinator { coordinator });
+            }
+        }
+        false
+    }
+
+    /// Lists the coordinators to flush at the deadline. It omits those that are known to be down, and
+    /// a minority that failed its latest flush and can cause no further extension.
+    pub fn list_flush_targets(&self, round: &Round, health: &ClusterHealth) -> Vec<Principal> {
+        let is_exhausted = |node| {
+            let cause = self.unconfirmed.get(&node);
+            cause.is_some_and(|&cause| round.clock.compute_window_ms(cause) == 0)
+        };
+        let reachable = list_coordinators(round).filter(|&node| !health.is_lost(node));
+        let (exhausted, mut targets): (Vec<_>, Vec<_>) =
+            reachable.partition(|&node| is_exhausted(node));
+        if targets.len() < round.committee.get_subset_size() {
+            targets.extend(exhausted);
+        }
+        targets
+    }
+
+    /// Returns the reason that `replies` give to extend the deadline.
+    pub fn evaluate_flush(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        replies: &[(Principal, FlushReply)],
+        now: Duration,
+    ) -> Option<ExtensionCause> {
+        let mut causes = BTreeSet::new();
+        for &(node, reply) in replies {
+            let cause = match reply {
+                FlushReply::Flushed => {
+                    self.unconfirmed.remove(&node);
+                    continue;
+                }
+                FlushReply::Overloaded => ExtensionCause::SlowCoordinator,
+                FlushReply::Unreachable => ExtensionCause::UnreachableCoordinator,
+            };
+            self.unconfirmed.insert(node, cause);
+            self.last_overload_at.insert(node, now);
+            causes.insert(cause);
+        }
+        if !causes.is_empty() && self.is_majority_impaired(round, health, now) {
+            return Some(ExtensionCause::Overload);
+        }
+        causes
+            .into_iter()
+            .max_by_key(|&cause| round.clock.compute_window_ms(cause))
+    }
+
+    fn is_majority_impaired(&self, round: &Round, health: &ClusterHealth, now: Duration) -> bool {
+        let is_impaired = |node: &Principal| {
+            let overload_at = self.last_overload_at.get(node);
+            !health.is_up(*node) || overload_at.is_some_and(|&at| now - at < OVERLOAD_MEMORY)
+        };
+        list_coordinators(round).filter(is_impaired).count() >= round.committee.get_majority()
+    }
+}

@@ -1,0 +1,237 @@
+//! Turns the leader's monotonic clock into ticks, closes the round, and ends the wait for bodies.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{
+    ClusterHealth, FlushReply, RoundAlarm, RoundWait,
+    body_wait::{BodyWait, Interval},
+    deadline::{DeadlineGuard, list_coordinators},
+};
+use crate::{
+    Principal,
+    state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
+    timeouts::{STALL_ALARM_TIMEOUT, TICK_INTERVAL},
+};
+
+/// Waits go to every node with every view, so only the first ones are listed.
+const MAX_LISTED_WAITS: usize = 16;
+
+/// The leader's clock for one round, from the majority's signatures on its announcement to its end.
+pub struct RoundDriver {
+    last_tick_at: Duration,
+    /// Set until the first tick of a leader that took over during the round.
+    is_new_term: bool,
+    /// The tick that reaches the deadline, while the coordinators flush their headers.
+    deadline_tick: Option<Tick>,
+    deadline: DeadlineGuard,
+    bodies: BodyWait,
+    /// Whether `bodies` has been evaluated since the latest tick.
+    are_bodies_evaluated: bool,
+    /// The phase, the pending count and the uploaded bytes: one changes when a closed round advances.
+    progress: Option<(Phase, u32, u64)>,
+    stall_time: Duration,
+    has_reported_extension: bool,
+    waits: Vec<RoundWait>,
+    alarms: Vec<RoundAlarm>,
+}
+
+/// The completion of a [`DriverAction`].
+#[derive(Clone, Debug)]
+pub enum DriverEvent {
+    /// The driver is new, its sleep has ended, or its commit has succeeded or failed.
+    Resumed,
+    /// The coordinators have answered the flush or timed out.
+    Flushed(Vec<(Principal, FlushReply)>),
+}
+
+/// What the leader does before the next step.
+#[derive(Clone, Debug)]
+pub enum DriverAction {
+    /// Sleeps until this time.
+    SleepUntil(Duration),
+    /// Asks these coordinators to log the headers that they have received.
+    FlushHeaders(Vec<Principal>),
+    /// Commits these commands as one entry. A failed commit is not repeated.
+    Commit(Vec<RoundCommand>),
+}
+
+impl RoundDriver {
+    /// Creates the driver of a round whose time starts at `now`.
+    pub fn new(now: Duration) -> Self {
+        Self {
+            last_tick_at: now,
+            is_new_term: false,
+            deadline_tick: None,
+            deadline: DeadlineGuard::default(),
+            bodies: BodyWait::default(),
+            are_bodies_evaluated: false,
+            progress: None,
+            stall_time: Duration::ZERO,
+            has_reported_extension: false,
+            waits: Vec::new(),
+            alarms: Vec::new(),
+        }
+    }
+
+    /// Creates the driver of a new leader, which applied the previous leader's last tick at
+    /// `last_tick_at`. The election counts as round time, and is followed by a recovery window.
+    pub fn take_over(last_tick_at: Duration) -> Self {
+        Self {
+            is_new_term: true,
+            ..Self::new(last_tick_at)
+        }
+    }
+
+    /// Returns the next action. `round` includes the effects of every earlier commit that succeeded.
+    pub fn step(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        event: DriverEvent,
+        now: Duration,
+    ) -> DriverAction {
+        if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
+            let tick = Tick {
+                extension_cause: self.deadline.evaluate_flush(round, health, &replies, now),
+                ..tick
+            };
+            // If the tick extends the round, the deadline that follows it is ignored.
+            return DriverAction::Commit(vec![RoundCommand::Tick(tick), RoundCommand::Deadline]);
+        }
+        let is_open = round.phase == Phase::Open;
+        if !is_open && !std::mem::replace(&mut self.are_bodies_evaluated, true) {
+            self.bodies.update_bodies(round, health, &mut self.alarms);
+            self.waits = self.list_waits(round, health);
+            if let Some(bodies) = self.bodies.find_expired(round, health) {
+                return DriverAction::Commit(vec![RoundCommand::ExpireBodies(bodies)]);
+            }
+        }
+        let remaining = is_open.then(|| Duration::from_millis(round.clock.get_remaining_ms()));
+        let tick_at = self.last_tick_at + remaining.unwrap_or(TICK_INTERVAL).min(TICK_INTERVAL);
+        if now < tick_at && !self.is_new_term {
+            return DriverAction::SleepUntil(tick_at);
+        }
+        let tick = self.create_tick(round, health, now);
+        let is_deadline = remaining.is_some_and(|time| tick.elapsed_ms >= time.as_millis() as u64);
+        if is_deadline && tick.extension_cause.is_none() {
+            self.deadline_tick = Some(tick);
+            return DriverAction::FlushHeaders(self.deadline.list_flush_targets(round, health));
+        }
+        // Once the extensions have reached their limit, a cause no longer keeps the round open.
+        let deadline = is_deadline.then_some(RoundCommand::Deadline);
+        DriverAction::Commit(
+            [RoundCommand::Tick(tick)]
+                .into_iter()
+                .chain(deadline)
+                .collect(),
+        )
+    }
+
+    /// Returns what the closed round waits for, the most actionable first.
+    pub fn get_waits(&self) -> &[RoundWait] {
+        &self.waits
+    }
+
+    /// Returns the alarms that have occurred since the previous call.
+    pub fn take_alarms(&mut self) -> Vec<RoundAlarm> {
+        std::mem::take(&mut self.alarms)
+    }
+
+    fn create_tick(&mut self, round: &Round, health: &ClusterHealth, now: Duration) -> Tick {
+        let elapsed_ms = (now - self.last_tick_at).as_millis() as u64;
+        let measured = Duration::from_millis(elapsed_ms);
+        self.last_tick_at += measured;
+        let (timeouts, is_new_term) = (health.timeouts, std::mem::take(&mut self.is_new_term));
+        let elapsed = measured.min(timeouts.max_tick);
+        let is_overloaded =
+            self.deadline
+                .observe_overload(round, health, (now, elapsed), &mut self.alarms);
+        let interval = Interval {
+            elapsed,
+            is_outage: is_new_term || measured > timeouts.max_tick,
+            is_overloaded,
+        };
+        self.bodies
+            .advance(round, health, interval, &mut self.alarms);
+        self.are_bodies_evaluated = false;
+        self.detect_stall(round, interval);
+        let extension_cause = if is_new_term {
+            Some(ExtensionCause::NewTerm)
+        } else {
+            is_overloaded.then_some(ExtensionCause::Overload)
+        };
+        Tick {
+            elapsed_ms,
+            round_trip_ms: timeouts.round_trip.as_millis() as u32,
+            extension_cause,
+        }
+    }
+
+    fn detect_stall(&mut self, round: &Round, interval: Interval) {
+        if round.phase == Phase::Open {
+            let extension_ms = round.clock.get_extension_ms();
+            let is_long = Duration::from_millis(extension_ms) > round.settings.recovery_window * 2;
+            if interval.is_overloaded && is_long && !self.has_reported_extension {
+                self.has_reported_extension = true;
+                self.alarms
+                    .push(RoundAlarm::DeadlineExtended { extension_ms });
+            }
+            return;
+        }
+        let received_bytes = self.waits.iter().map(|wait| match wait {
+            RoundWait::Upload { received_bytes, .. } => *received_bytes,
+            _ => 0,
+        });
+        let progress = Some((
+            round.phase,
+            round.ledger.get_pending_count(),
+            received_bytes.fold(0, u64::wrapping_add),
+        ));
+        if progress != self.progress {
+            (self.progress, self.stall_time) = (progress, Duration::ZERO);
+        }
+        self.stall_time += interval.elapsed;
+        if self.stall_time >= STALL_ALARM_TIMEOUT {
+            self.stall_time = Duration::ZERO;
+            let wait = self.waits.first().cloned();
+            self.alarms
+                .extend(wait.map(|wait| RoundAlarm::Stalled { wait }));
+        }
+    }
+
+    fn list_waits(&self, round: &Round, health: &ClusterHealth) -> Vec<RoundWait> {
+        if round.phase != Phase::Closed {
+            let coordinators = list_coordinators(round).filter(|&node| health.is_up(node));
+            return vec![RoundWait::Certificate {
+                coordinators: coordinators.collect(),
+            }];
+        }
+        let mut waits: Vec<_> = self.bodies.list_waits(round).collect();
+        waits.sort_by_key(|wait| match wait {
+            RoundWait::LostBody { .. } => 0,
+            RoundWait::Upload { is_trickling, .. } => 2 - u8::from(*is_trickling),
+            _ => 3,
+        });
+        let list_holders = |attempt: &Attempt| -> Vec<_> {
+            attempt.holders.iter().map(|holder| holder.node).collect()
+        };
+        let stored = round
+            .list_needed_bodies()
+            .filter(|attempt| !self.bodies.contains(attempt.id));
+        let (pending, accepted): (Vec<_>, Vec<_>) =
+            stored.partition(|attempt| attempt.status == AttemptStatus::Pending);
+        let verdicts = pending.into_iter().map(|attempt| RoundWait::Verdict {
+            bank: attempt.id.bank,
+            holders: list_holders(attempt),
+        });
+        waits.extend(verdicts.take(MAX_LISTED_WAITS));
+        if waits.is_empty() {
+            let holders: BTreeSet<_> = accepted.into_iter().flat_map(list_holders).collect();
+            waits.push(RoundWait::Sum {
+                holders: holders.into_iter().collect(),
+            });
+        }
+        waits.truncate(MAX_LISTED_WAITS);
+        waits
+    }
+}

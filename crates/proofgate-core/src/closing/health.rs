@@ -1,0 +1,93 @@
+//! What the leader knows of the nodes from their heartbeats.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Principal, Role, SubmissionId,
+    timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
+};
+
+/// The state of the ingest roles at one instant. Every coordinator has that role.
+#[derive(Clone, Debug)]
+pub struct ClusterHealth {
+    /// The timeouts at the measured round trip.
+    pub timeouts: Timeouts,
+    /// The ingest roles that the leader has heard of.
+    pub nodes: Vec<NodeHealth>,
+    /// The silence of a node that is not in `nodes`: the time since the leader took over.
+    pub unlisted_silence: Duration,
+    /// Whether enough ingest roles are up to store a body.
+    pub can_store_bodies: bool,
+}
+
+/// The latest heartbeat of one ingest role.
+#[derive(Clone, Debug)]
+pub struct NodeHealth {
+    /// The node.
+    pub node: Principal,
+    /// Changes whenever the node starts.
+    pub incarnation: u64,
+    /// The time since the heartbeat.
+    pub silence: Duration,
+    /// Whether banks' connections or headers wait for the node.
+    pub is_overloaded: bool,
+    /// Whether uploads wait for the service.
+    pub is_backlogged: bool,
+    /// The uploads from banks that the node has open.
+    pub uploads: Vec<UploadProgress>,
+}
+
+/// One upload from a bank, from its first message until the body is logged as stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadProgress {
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The bytes of the body that the node has.
+    pub received_bytes: u64,
+    /// Whether the node, not the bank, is the slow side.
+    pub is_blocked: bool,
+}
+
+impl ClusterHealth {
+    /// Returns the time since the latest heartbeat of `node`.
+    pub fn get_silence(&self, node: Principal) -> Duration {
+        let listed = self.nodes.iter().find(|health| health.node == node);
+        listed.map_or(self.unlisted_silence, |health| health.silence)
+    }
+
+    /// Returns whether `node` has sent a heartbeat within [`NODE_DOWN_TIMEOUT`].
+    pub fn is_up(&self, node: Principal) -> bool {
+        self.get_silence(node) < NODE_DOWN_TIMEOUT
+    }
+
+    /// Returns whether `node` is known to be down.
+    pub fn is_lost(&self, node: Principal) -> bool {
+        self.get_silence(node) >= NODE_LOST_TIMEOUT
+    }
+
+    pub(super) fn list_live_nodes(&self) -> impl Iterator<Item = &NodeHealth> {
+        self.nodes
+            .iter()
+            .filter(|health| health.silence < NODE_DOWN_TIMEOUT)
+    }
+
+    /// Returns whether uploads wait for the service on any node, or connections on most dedicated nodes.
+    pub(super) fn has_upload_backlog(&self) -> bool {
+        let (overloaded, healthy): (Vec<_>, Vec<_>) = self
+            .list_live_nodes()
+            .filter(|health| health.node.role == Role::Ingest)
+            .partition(|health| health.is_overloaded);
+        overloaded.len() > healthy.len()
+            || self.list_live_nodes().any(|health| health.is_backlogged)
+    }
+
+    /// Returns whether a node went silent so recently that banks may still be waiting for it.
+    pub(super) fn has_newly_silent_node(&self) -> bool {
+        let range = self.timeouts.node_suspect..NODE_LOST_TIMEOUT;
+        self.nodes
+            .iter()
+            .any(|health| range.contains(&health.silence))
+    }
+}

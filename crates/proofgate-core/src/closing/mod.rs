@@ -1,0 +1,16 @@
+//! The leader's decisions on when a round closes and what it waits for, as pure state machines.
+//!
+//! Their state is soft: a new leader starts new ones from the log and from heartbeats. Times are
+//! durations since an arbitrary instant of the leader's monotonic clock.
+
+mod body_wait;
+mod deadline;
+mod driver;
+mod health;
+mod upload_rate;
+mod waits;
+
+pub use deadline::FlushReply;
+pub use driver::{DriverAction, DriverEvent, RoundDriver};
+pub use health::{ClusterHealth, NodeHealth, UploadProgress};
+pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

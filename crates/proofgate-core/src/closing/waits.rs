@@ -1,0 +1,197 @@
+//! What a round waits for, and the alarms that it raises, as operators see them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BankId, Principal, state::ClusterState};
+
+/// One thing that keeps a closed round from its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundWait {
+    /// A bank is uploading its body.
+    Upload {
+        /// The bank.
+        bank: BankId,
+        /// The node that receives the body.
+        node: Principal,
+        /// The bytes that have arrived.
+        received_bytes: u64,
+        /// The length of the body.
+        body_bytes: u64,
+        /// The rate in the latest second, once one has been measured.
+        bytes_per_second: Option<u64>,
+        /// Whether the bank sends at less than `min_upload_rate`.
+        is_trickling: bool,
+    },
+    /// A bank has sent its header, and has no upload open.
+    SilentBank {
+        /// The bank.
+        bank: BankId,
+    },
+    /// No reachable node holds a body that was stored. A holder must return, or the bank upload again.
+    LostBody {
+        /// The bank.
+        bank: BankId,
+        /// The holders, which are down.
+        holders: Vec<Principal>,
+    },
+    /// A stored submission is being verified.
+    Verdict {
+        /// The bank.
+        bank: BankId,
+        /// The nodes that hold its body.
+        holders: Vec<Principal>,
+    },
+    /// The latest accepted updates are being added to the durable sum.
+    Sum {
+        /// The nodes that hold them.
+        holders: Vec<Principal>,
+    },
+    /// The coordinators are unmasking, auditing and signing.
+    Certificate {
+        /// The coordinators that are up.
+        coordinators: Vec<Principal>,
+    },
+}
+
+/// A condition of a round that needs an operator's attention.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RoundAlarm {
+    /// A coordinator is often overloaded while the majority is not.
+    SlowCoordinator {
+        /// The coordinator.
+        coordinator: Principal,
+    },
+    /// An overloaded majority has extended the deadline by more than two recovery windows.
+    DeadlineExtended {
+        /// The sum of the extensions.
+        extension_ms: u64,
+    },
+    /// No reachable node holds accepted bodies that are not yet in the durable sum.
+    BodiesLost {
+        /// The bank of one of them.
+        first_bank: BankId,
+        /// Their number.
+        lost_count: u32,
+    },
+    /// A closed round has made no progress for a while.
+    Stalled {
+        /// The first thing that it waits for.
+        wait: RoundWait,
+    },
+    /// No round has started for a while, although rounds are not paused.
+    NotOpening {
+        /// What is missing.
+        missing: &'static str,
+    },
+}
+
+impl RoundAlarm {
+    /// Returns the stable name of the condition.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::SlowCoordinator { .. } => "slow_coordinator",
+            Self::DeadlineExtended { .. } => "deadline_extended",
+            Self::BodiesLost { .. } => "bodies_lost",
+            Self::Stalled { .. } | Self::NotOpening { .. } => "round_stalled",
+        }
+    }
+}
+
+/// Returns the alarm for `state`, in which no round has been running for a while.
+pub fn find_opening_stall(state: &ClusterState) -> Option<RoundAlarm> {
+    let missing = if state.round.is_some() {
+        "a majority's signatures on the announcement"
+    } else if state.round_limit == Some(0) || state.model.is_none() {
+        return None;
+    } else if state.next_committee.is_some() {
+        "the change of the committee"
+    } else if state.roster.banks.is_empty() {
+        "an enrolled bank"
+    } else {
+        "the subset keys"
+    };
+    Some(RoundAlarm::NotOpening { missing })
+}
+
+impl fmt::Display for RoundWait {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Upload {
+                bank,
+                node,
+                received_bytes,
+                body_bytes,
+                bytes_per_second,
+                is_trickling,
+            } => {
+                write!(
+                    formatter,
+                    "the upload of bank {bank} to {node}: {received_bytes} of {body_bytes} bytes"
+                )?;
+                if let Some(rate) = bytes_per_second {
+                    write!(formatter, " at {rate} bytes/s")?;
+                }
+                formatter.write_str(if *is_trickling { ", trickling" } else { "" })
+            }
+            Self::SilentBank { bank } => {
+                write!(formatter, "the upload of bank {bank}, which is silent")
+            }
+            Self::LostBody { bank, holders } if holders.is_empty() => {
+                write!(formatter, "the body of bank {bank}, which has no copy left")
+            }
+            Self::LostBody { bank, holders } => write!(
+                formatter,
+                "the body of bank {bank}, whose holders are down: {}",
+                join_nodes(holders)
+            ),
+            Self::Verdict { bank, holders } => write!(
+                formatter,
+                "the verdicts on bank {bank}, whose body is on {}",
+                join_nodes(holders)
+            ),
+            Self::Sum { holders } => {
+                write!(
+                    formatter,
+                    "the sum of the bodies on {}",
+                    join_nodes(holders)
+                )
+            }
+            Self::Certificate { coordinators } => write!(
+                formatter,
+                "the audit and the certificate of a majority of {}",
+                join_nodes(coordinators)
+            ),
+        }
+    }
+}
+
+impl fmt::Display for RoundAlarm {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::SlowCoordinator { coordinator } => {
+                write!(formatter, "{coordinator} is slow to take banks' headers")
+            }
+            Self::DeadlineExtended { extension_ms } => write!(
+                formatter,
+                "an overload of the coordinators has extended the deadline by {extension_ms} ms"
+            ),
+            Self::BodiesLost {
+                first_bank,
+                lost_count,
+            } => write!(
+                formatter,
+                "no reachable node holds {lost_count} accepted bodies, among them that of bank {first_bank}"
+            ),
+            Self::Stalled { wait } => write!(formatter, "no progress while waiting for {wait}"),
+            Self::NotOpening { missing } => write!(formatter, "the start waits for {missing}"),
+        }
+    }
+}
+
+fn join_nodes(nodes: &[Principal]) -> String {
+    let names: Vec<_> = nodes.iter().map(ToString::to_string).collect();
+    names.join(", ")
+}

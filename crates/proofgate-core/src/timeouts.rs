@@ -1,0 +1,159 @@
+//! The timeouts of round time, liveness and closing, derived from the settings and from the measured
+//! round trip between coordinators. Their relations are asserted here.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::RoundSettings;
+
+/// The interval between ticks, unless a commit takes longer.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// The pause between the answer to a node's heartbeat and its next one.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that has been silent for this long gets no new work.
+pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A node that has been silent for this long is known to be down, and nothing waits for it.
+pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A round that makes no progress for this long raises an alarm.
+pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after the deadline during which the service's backlog can pause the body window.
+pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
+/// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
+pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+
+const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+/// The least wait for an ingest role that can store bodies, however short the rounds are.
+const MIN_STORAGE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The timeouts that depend on the round trip between coordinators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    /// The round trip, at most [`MAX_ROUND_TRIP`].
+    pub round_trip: Duration,
+    /// The most that one tick advances round time. A longer tick is an outage.
+    pub max_tick: Duration,
+    /// The wait at the deadline for a coordinator to log the headers that it has received.
+    pub header_flush: Duration,
+    /// A coordinator that takes this long to log a header is overloaded.
+    pub slow_header: Duration,
+    /// A node that has been silent for this long may have left banks' requests unanswered.
+    pub node_suspect: Duration,
+    /// The silence of the leader after which a node calls the other coordinators too.
+    pub leader_search: Duration,
+    /// A bank that has been silent for this long is not awaited past the deadline.
+    pub bank_silence: Duration,
+}
+
+impl Timeouts {
+    /// Derives the timeouts from the longest round trip between the leader and a coordinator.
+    pub fn from_round_trip_ms(round_trip_ms: u32) -> Self {
+        let round_trip = Duration::from_millis(round_trip_ms.into()).min(MAX_ROUND_TRIP);
+        let derive = |base_ms, round_trip_count: u32| {
+            Duration::from_millis(base_ms) + round_trip * round_trip_count
+        };
+        let timeouts = Self {
+            round_trip,
+            max_tick: derive(1_000, 6),
+            header_flush: derive(350, 4),
+            slow_header: derive(750, 6),
+            node_suspect: derive(500, 1),
+            leader_search: derive(300, 1),
+            bank_silence: derive(3_000, 2),
+        };
+        timeouts.assert_relations();
+        timeouts
+    }
+
+    fn assert_relations(&self) {
+        // A commit waits for the AppendEntries in flight, and then for its own.
+        let commit = self.round_trip * 2;
+        let heartbeat_period = HEARTBEAT_INTERVAL + self.round_trip;
+        assert!(
+            TICK_INTERVAL + self.header_flush + commit < self.max_tick,
+            "a flush that times out must not count as an outage"
+        );
+        assert!(
+            self.round_trip * 2 + commit < self.header_flush.min(self.slow_header),
+            "a healthy follower must have time to forward a header and to answer"
+        );
+        assert!(
+            heartbeat_period < self.leader_search.min(self.node_suspect),
+            "a healthy node must not be suspected between two heartbeats"
+        );
+        assert!(
+            self.node_suspect < NODE_DOWN_TIMEOUT && NODE_DOWN_TIMEOUT < NODE_LOST_TIMEOUT,
+            "the stages of a node's silence must be in order"
+        );
+        assert!(
+            NODE_DOWN_TIMEOUT + heartbeat_period < self.bank_silence,
+            "a node's failure must be detected before its banks count as silent"
+        );
+    }
+}
+
+/// The minimum of the recent round trips to one peer, which excludes the time spent in queues.
+#[derive(Default)]
+pub struct RoundTripFilter {
+    /// The samples that no later one undercuts, each with its index.
+    candidates: VecDeque<(u64, Duration)>,
+    sample_count: u64,
+}
+
+impl RoundTripFilter {
+    /// The number of samples in the window: a minute of heartbeats or more.
+    const WINDOW_LENGTH: u64 = 600;
+
+    /// Adds the duration of one call.
+    pub fn record_sample(&mut self, sample: Duration) {
+        self.sample_count += 1;
+        self.candidates.retain(|&(index, duration)| {
+            duration < sample && index + Self::WINDOW_LENGTH > self.sample_count
+        });
+        self.candidates.push_back((self.sample_count, sample));
+    }
+
+    /// Returns the minimum, or 0 without a sample.
+    pub fn get_minimum_ms(&self) -> u32 {
+        let minimum = self.candidates.front();
+        minimum.map_or(0, |(_, duration)| duration.as_millis() as u32)
+    }
+}
+
+/// Returns the most time that a body of `body_length` bytes gets after the deadline.
+pub fn compute_body_window(settings: &RoundSettings, body_length: usize) -> Duration {
+    BASE_BODY_WINDOW
+        + Duration::from_millis(body_length as u64 * 1_000 / u64::from(settings.min_upload_rate))
+}
+
+/// Returns the wait for an accepted body that no reachable node holds, after which the round is aborted.
+pub fn compute_lost_body_timeout(settings: &RoundSettings, body_window: Duration) -> Duration {
+    (settings.duration / 2).max(body_window)
+}
+
+/// Returns the longest pause of the body window while too few ingest roles can store a body.
+pub fn compute_storage_outage_timeout(settings: &RoundSettings) -> Duration {
+    (settings.duration / 2).max(MIN_STORAGE_OUTAGE_TIMEOUT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relations_hold_for_every_round_trip() {
+        for round_trip_ms in (0..=1_000).chain([u32::MAX]) {
+            let timeouts = Timeouts::from_round_trip_ms(round_trip_ms);
+            assert!(timeouts.round_trip <= MAX_ROUND_TRIP);
+        }
+    }
+
+    #[test]
+    fn filter_ignores_queueing_and_follows_a_longer_path_after_its_window() {
+        let mut filter = RoundTripFilter::default();
+        filter.record_sample(Duration::from_millis(20));
+        for _ in 0..RoundTripFilter::WINDOW_LENGTH {
+            assert_eq!(filter.get_minimum_ms(), 20);
+            filter.record_sample(Duration::from_millis(350));
+        }
+        assert_eq!(filter.get_minimum_ms(), 350);
+    }
+}

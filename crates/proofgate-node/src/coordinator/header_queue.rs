@@ -1,0 +1,68 @@
+//! The headers that are on their way to the log, which the leader flushes before the deadline entry.
+
+use std::{sync::Arc, time::Duration};
+
+use proofgate_transport::{Peer, Status};
+use tokio::{
+    sync::{RwLock, RwLockReadGuard},
+    time::Instant,
+};
+
+use super::Coordinator;
+use crate::{
+    recent_event::RecentEvent,
+    rpc::FlushHeaders,
+    scheduling_probe::{BankRuntimeProbes, OVERLOAD_WINDOW},
+};
+
+#[derive(Default)]
+pub(super) struct HeaderQueue {
+    /// Held shared by each header, so that taking it exclusively flushes them all.
+    in_flight: RwLock<()>,
+    last_slow_header: RecentEvent,
+    pub probes: BankRuntimeProbes,
+}
+
+/// One header in the queue. It leaves on drop.
+pub(super) struct QueuedHeader<'a> {
+    queue: &'a HeaderQueue,
+    started_at: Instant,
+    _in_flight: RwLockReadGuard<'a, ()>,
+}
+
+impl HeaderQueue {
+    pub async fn enqueue_header(&self) -> QueuedHeader<'_> {
+        QueuedHeader {
+            queue: self,
+            _in_flight: self.in_flight.read().await,
+            started_at: Instant::now(),
+        }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.last_slow_header.is_within(OVERLOAD_WINDOW) || self.probes.is_overloaded()
+    }
+
+    /// Waits until the headers received so far are in the log, and returns whether this coordinator is overloaded.
+    pub async fn flush_headers(&self) -> bool {
+        drop(self.in_flight.write().await);
+        self.is_overloaded()
+    }
+}
+
+impl QueuedHeader<'_> {
+    /// Records that the header is in the log. Taking longer than `slow_header` is an overload.
+    pub fn record_logged(self, slow_header: Duration) {
+        if self.started_at.elapsed() > slow_header {
+            self.queue.last_slow_header.record_occurrence();
+        }
+    }
+}
+
+pub(super) async fn handle_flush(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    _: FlushHeaders,
+) -> Result<bool, Status> {
+    Ok(coordinator.headers.flush_headers().await)
+}
