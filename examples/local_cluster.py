@@ -23,7 +23,7 @@ class LocalCluster:
     def open_bank(self, bank_id: int) -> proofgate.Bank:
         return proofgate.Bank(self.get_bank_config(bank_id))
 
-    def operate(self, *arguments: str | Path) -> None:
+    def operate(self, *arguments: str | int | Path) -> None:
         """Run `proofgate operator` with `arguments`."""
         config = self.directory / "operator" / "operator.toml"
         command = [BINARY, "operator", "--config", config, *arguments]

@@ -7,9 +7,11 @@ for training_round in bank.iterate_rounds():
 
 from proofgate.bank import Bank, Clipping, Receipt, Round, RoundEnd
 from proofgate.errors import (
+    AlreadySubmittedError,
     ConfigurationError,
     InvalidTensorError,
     LateError,
+    OutcomeUnknownError,
     ProofgateError,
     RefusedError,
     ServiceTimeoutError,
@@ -17,12 +19,14 @@ from proofgate.errors import (
 from proofgate.model import Model, write_initial_model
 
 __all__ = [
+    "AlreadySubmittedError",
     "Bank",
     "Clipping",
     "ConfigurationError",
     "InvalidTensorError",
     "LateError",
     "Model",
+    "OutcomeUnknownError",
     "ProofgateError",
     "Receipt",
     "RefusedError",

@@ -1,7 +1,7 @@
 """Converts NumPy arrays and PyTorch tensors to and from row-major little-endian bytes."""
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from proofgate.errors import InvalidTensorError
 
-Weights: TypeAlias = Mapping[str, Any]
-"""NumPy arrays or PyTorch tensors by name, such as a `state_dict`."""
+Weights: TypeAlias = Any
+"""A PyTorch module, a Keras model, tensors by name (nested or not), or a list of arrays."""
 
-_EncodedTensor: TypeAlias = tuple[str, str, tuple[int, ...], bytes]
+EncodedTensor: TypeAlias = tuple[str, str, tuple[int, ...], bytes]
 
 _NUMPY_DTYPES: dict[str, np.dtype[Any]] = {
     "BOOL": np.dtype("?"),
@@ -23,12 +23,8 @@ _NUMPY_DTYPES: dict[str, np.dtype[Any]] = {
 _DTYPE_NAMES = {dtype: name for name, dtype in _NUMPY_DTYPES.items()}
 
 
-def encode_tensors(weights: Weights) -> list[_EncodedTensor]:
+def encode_tensors(weights: Mapping[str, Any]) -> list[EncodedTensor]:
     """Copy each tensor in its own dtype, whatever its strides, byte order or device."""
-    if not isinstance(weights, Mapping):
-        raise TypeError(
-            f"weights is a {type(weights).__name__}; expected a mapping from names to tensors"
-        )
     tensors = []
     for name, value in weights.items():
         try:
@@ -45,6 +41,8 @@ def _encode_tensor(value: Any) -> tuple[str, tuple[int, ...], bytes]:
         if value.dtype == torch.bfloat16:
             return "BF16", *_encode_tensor(value.detach().view(torch.int16))[1:]
         value = value.numpy(force=True)
+    elif hasattr(value, "numpy"):  # Flower, Keras and TensorFlow
+        value = value.numpy()
     array = np.asarray(value)
     dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder("<")
     # JAX and Keras hold bfloat16 in the NumPy extension dtype of ml_dtypes.
@@ -54,8 +52,15 @@ def _encode_tensor(value: Any) -> tuple[str, tuple[int, ...], bytes]:
     return dtype_name, array.shape, array.astype(dtype, copy=False).tobytes()
 
 
-def decode_tensor(name: str, dtype_name: str, shape: list[int], data: bytearray) -> NDArray[Any]:
-    """Return a writable array over `data`. NumPy has no bfloat16, so that becomes float32."""
+def convert_array(array: NDArray[Any], dtype_name: str | None) -> NDArray[Any]:
+    """Return `array` in the safetensors dtype `dtype_name`, or as it is if NumPy lacks that."""
+    return array.astype(_NUMPY_DTYPES.get(dtype_name or "", array.dtype), copy=False)
+
+
+def decode_tensor(
+    name: str, dtype_name: str, shape: Sequence[int], data: bytes | bytearray
+) -> NDArray[Any]:
+    """Return an array over `data`. NumPy has no bfloat16, so that becomes float32."""
     if dtype_name == "BF16":
         bits: NDArray[Any] = np.frombuffer(data, "<u2").astype("<u4") << 16
         return bits.view("<f4").reshape(shape)

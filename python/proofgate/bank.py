@@ -2,13 +2,14 @@
 
 import itertools
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
 
 from proofgate import _native
-from proofgate._tensors import Weights, encode_tensors
+from proofgate._tensors import Weights
+from proofgate.errors import AlreadySubmittedError
 from proofgate.model import Model
 
 _logger = logging.getLogger("proofgate")
@@ -59,7 +60,8 @@ class Round:
     """A round that the bank can take part in.
 
     `model` is the model to train from. `l2_bound` and `coordinate_bound` limit the update, which is
-    the trained weights minus `model`.
+    the trained weights minus `model`. `metric_ranges` has the minimum and the maximum of each
+    metric that the operator has declared.
     """
 
     def __init__(self, native: _native.Round) -> None:
@@ -68,6 +70,7 @@ class Round:
         self.number = native.get_number()
         self.model = Model(native.get_model())
         self.l2_bound, self.coordinate_bound = native.get_bounds()
+        self.metric_ranges = native.get_metric_ranges()
 
     def __repr__(self) -> str:
         return f"Round(number={self.number}, model={self.model!r})"
@@ -77,14 +80,38 @@ class Round:
         """The time until the deadline, which the service may extend."""
         return self._native.get_remaining_seconds()
 
-    def submit(self, weights: Weights) -> Receipt:
+    def submit(self, weights: Weights, metrics: Mapping[str, float] | None = None) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.
 
-        A round has one submission per bank: a second call returns the outcome of the first.
-        Raises `InvalidTensorError`, `RefusedError` or `ServiceTimeoutError`.
+        `weights` is the trained module or Keras model, or its tensors by name or as a list.
+        `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
+
+        A round has one submission per bank. Repeating a call returns the same receipt, and a call
+        with other weights raises `AlreadySubmittedError`. Also raises `InvalidTensorError`,
+        `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
-        digest, path, clipping = self._native.submit(encode_tensors(weights))
-        return Receipt(self.number, digest, path, Clipping(*clipping) if clipping else None)
+        values = {name: float(value) for name, value in (metrics or {}).items()}
+        digest, path, clipping, conflict = self._native.submit(
+            self.model._encode_trained(weights), values
+        )
+        receipt = Receipt(self.number, digest, path, Clipping(*clipping) if clipping else None)
+        if conflict is not None:
+            raise AlreadySubmittedError(conflict, receipt)
+        self._log_clipping(receipt.clipping)
+        return receipt
+
+    def _log_clipping(self, clipping: Clipping | None) -> None:
+        if clipping is not None and clipping.is_clipped:
+            _logger.warning(
+                "the update of round %d was clipped: its L2 norm %.4g was scaled by %.4g for the"
+                " bound %.4g, and %d coordinates were clamped to %.4g",
+                self.number,
+                clipping.original_l2_norm,
+                clipping.l2_scale_factor,
+                self.l2_bound,
+                clipping.clipped_coordinate_count,
+                self.coordinate_bound,
+            )
 
     def await_end(self) -> RoundEnd:
         """Wait until the round is published or aborted."""
@@ -109,11 +136,14 @@ class Bank:
         return Round(self._native.await_next_round())
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:
-        """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort."""
+        """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort.
+
+        A bank that has fallen behind continues with the open round.
+        """
         for _ in itertools.count() if round_count is None else range(round_count):
             training_round = self.await_next_round()
             yield training_round
-            if (reason := training_round.await_end().abort_reason) is not None:
+            if (reason := training_round._native.await_abort_reason()) is not None:
                 _logger.warning("round %d was aborted: %s", training_round.number, reason)
 
     def fetch_model(self, round_number: int | None = None) -> Model:

@@ -1,5 +1,10 @@
 """The exceptions of the package."""
 
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from proofgate.bank import Receipt
+
 
 class ProofgateError(Exception):
     """The base class of every exception of the package."""
@@ -10,7 +15,7 @@ class ConfigurationError(ProofgateError):
 
 
 class InvalidTensorError(ProofgateError, ValueError):
-    """A tensor is missing, unknown, misshapen or not finite. Nothing was sent."""
+    """A tensor or a metric is missing, unknown, misshapen or not finite. Nothing was sent."""
 
 
 class ServiceTimeoutError(ProofgateError, TimeoutError):
@@ -30,3 +35,18 @@ class RefusedError(ProofgateError):
 
 class LateError(RefusedError):
     """The round closed before the submission arrived. The bank can join the next one."""
+
+
+class AlreadySubmittedError(ProofgateError):
+    """The round already has another update of this bank, with `receipt`. Nothing was sent."""
+
+    def __init__(self, message: str, receipt: "Receipt") -> None:
+        super().__init__(message, receipt)
+        self.receipt = receipt
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class OutcomeUnknownError(ProofgateError):
+    """The bank lost access while its submission was undecided, so it may be in the model."""

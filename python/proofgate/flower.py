@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from flwr.app import (
@@ -18,16 +19,25 @@ from flwr.app import (
 from flwr.app.message import make_message
 from flwr.client import Client, NumPyClient
 from flwr.clientapp import ClientApp
-from flwr.common import Code, FitIns, ndarrays_to_parameters, parameters_to_ndarrays
-from flwr.compat.common.recorddict_compat import fitins_to_recorddict, recorddict_to_fitres
+from flwr.common import (
+    Code,
+    EvaluateIns,
+    FitIns,
+    Status,
+    ndarrays_to_parameters,
+    parameters_to_ndarrays,
+)
+from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
-from proofgate.bank import Bank, Receipt, Round
+from proofgate._sources import list_positions
+from proofgate.bank import Bank, Receipt
 from proofgate.errors import InvalidTensorError, LateError, ProofgateError
 from proofgate.model import Model
 
 _Config: TypeAlias = Mapping[str, bool | int | float | str]
 _Arrays: TypeAlias = dict[str, NDArray[Any]]
+_Metrics: TypeAlias = dict[str, Any]
 
 _logger = logging.getLogger("proofgate")
 
@@ -38,111 +48,194 @@ def run_client(
     *,
     round_count: int | None = None,
     train_config: _Config | None = None,
+    evaluate_config: _Config | None = None,
     node_config: _Config | None = None,
     run_config: _Config | None = None,
     tensor_names: Sequence[str] | None = None,
+    keep_statistics: bool = False,
 ) -> list[Receipt]:
     """Train with `client` in `round_count` rounds, or in all, and return the receipts.
 
     Each round sends the train message of Flower's FedAvg, with `train_config` and "server-round".
-    `node_config` and `run_config` go into the `Context`. The reported number of examples is
-    ignored, because banks have equal weight. A missed deadline is logged and skipped.
+    If the operator has declared metrics, the evaluate message comes first, and the declared ones
+    among the metrics of both replies are reported. `node_config` and `run_config` go into the
+    `Context`. With `keep_statistics`, the client gets its own running statistics back.
 
-    A client that exchanges lists of arrays needs their order: either the model's tensors are named
-    "0", "1" and so on, or `tensor_names` lists them, as `list(module.state_dict())` does.
+    Banks have equal weight. A round is logged and skipped if the client fails, has 0 examples or
+    misses the deadline.
+
+    Arrays have the order and the dtypes of the initial model. If that came from a file, which has
+    no order, a client that exchanges lists needs `tensor_names`, such as `list(state_dict)`.
     """
     app = client if isinstance(client, ClientApp) else ClientApp(lambda context: client.to_client())
     context = Context(0, bank.id, dict(node_config or {}), RecordDict(), dict(run_config or {}))
+    kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
+    kept_arrays: _Arrays = {}
     receipts = []
-    # Excluded tensors, such as running statistics, stay with the bank from round to round.
-    local_arrays: _Arrays = {}
     for training_round in bank.iterate_rounds(round_count):
-        model = training_round.model
+        model, number = training_round.model, training_round.number
         order = _find_order(model, tensor_names)
-        arrays = {name: local_arrays.get(name, model[name]) for name in order or model}
-        config = {**(train_config or {}), "server-round": training_round.number}
-        trained = _train(app, context, training_round, arrays, config, order)
-        local_arrays = {name: trained[name] for name in trained if not model.is_trained(name)}
+        arrays = model.convert_to_initial_dtypes() | kept_arrays
+        arrays = {name: arrays[name] for name in order or model}
+        exchange = _Exchange(app, context, number, arrays, order)
+        evaluation: _Metrics = {}
+        if training_round.metric_ranges:
+            try:
+                evaluation = exchange.evaluate(evaluate_config or {})
+            except _NoResultError as error:
+                _log_failure(f"round {number} gets no evaluation", error)
         try:
-            receipts.append(training_round.submit(trained))
+            trained, metrics = exchange.train(train_config or {})
+        except _NoResultError as error:
+            _log_failure(f"round {number} is skipped", error)
+            continue
+        kept_names = [name for name in model if model.get_role(name) in kept_roles]
+        kept_arrays = {name: trained[name] for name in kept_names if name in trained}
+        metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
+        try:
+            receipts.append(training_round.submit(trained, metrics))
         except LateError as error:
             _logger.warning("%s", error)
     return receipts
 
 
-def _list_positions(count: int) -> list[str]:
-    return [str(index) for index in range(count)]
+class _NoResultError(Exception):
+    """A reply that Flower's server would leave out of the round."""
+
+
+def _log_failure(consequence: str, error: _NoResultError) -> None:
+    _logger.warning("%s: the Flower client %s", consequence, error, exc_info=error.__cause__)
+
+
+def _select_metrics(metrics: _Metrics, ranges: Mapping[str, object]) -> dict[str, float]:
+    """Leave out what cannot be averaged, such as the NaN of a ROC-AUC without positive rows."""
+    numbers = {name: metrics[name] for name in ranges if isinstance(metrics.get(name), int | float)}
+    return {name: value for name, value in numbers.items() if value == value}
 
 
 def _find_order(model: Model, tensor_names: Sequence[str] | None) -> list[str] | None:
     """Return the names in the client's order, or None if the order is unknown."""
-    if tensor_names is not None:
-        if sorted(tensor_names) != sorted(model):
-            raise InvalidTensorError(
-                f"tensor_names is {list(tensor_names)}; expected each of {list(model)} once"
-            )
-        return list(tensor_names)
-    if set(model) == set(_list_positions(len(model))):
-        return _list_positions(len(model))
-    return list(model) if len(model) == 1 else None
-
-
-def _require_order(order: list[str] | None, array_count: int) -> list[str]:
-    if order is None:
+    if tensor_names is None:
+        return model.order
+    if sorted(tensor_names) != sorted(model):
         raise InvalidTensorError(
-            "the client exchanges a list of arrays, but the model's tensors have names;"
-            " pass their order as tensor_names"
+            f"tensor_names is {list(tensor_names)}; expected each of {list(model)} once"
         )
-    if array_count != len(order):
-        raise InvalidTensorError(f"the client returned {array_count} arrays; expected {len(order)}")
-    return order
+    return list(tensor_names)
 
 
-def _train(
-    app: ClientApp,
-    context: Context,
-    training_round: Round,
-    arrays: _Arrays,
-    config: _Config,
-    order: list[str] | None,
-) -> _Arrays:
-    # Flower has no public way to tell an app with a client_fn from one with message handlers.
-    if app._call is not None:
-        _require_order(order, len(arrays))
-        instruction = FitIns(ndarrays_to_parameters(list(arrays.values())), dict(config))
-        reply = _call_app(app, context, training_round, fitins_to_recorddict(instruction, True))
-        result = recorddict_to_fitres(reply, keep_input=False)
-        if result.status.code != Code.OK:
-            raise ProofgateError(f"the Flower client failed: {result.status.message}")
-        values = parameters_to_ndarrays(result.parameters)
-        return dict(zip(_require_order(order, len(values)), values, strict=True))
+@dataclass(frozen=True)
+class _Exchange:
+    """The messages of one round, in Flower's message API or in its older API of lists."""
 
-    record = ArrayRecord({name: Array(array) for name, array in arrays.items()})
-    content = RecordDict({"arrays": record, "config": ConfigRecord(dict(config))})
-    records = list(_call_app(app, context, training_round, content).array_records.values())
-    if len(records) != 1:
-        raise ProofgateError(f"the Flower reply has {len(records)} ArrayRecords; expected 1")
-    names = list(records[0])
-    if names == _list_positions(len(names)):
-        names = _require_order(order, len(names))
-    return dict(zip(names, records[0].to_numpy_ndarrays(), strict=True))
+    app: ClientApp
+    context: Context
+    round_number: int
+    arrays: _Arrays
+    order: list[str] | None
+
+    def train(self, config: _Config) -> tuple[_Arrays, _Metrics]:
+        if self._has_client_function():
+            instruction = FitIns(self._encode_list(), self._complete_config(config))
+            content = recorddict_compat.fitins_to_recorddict(instruction, keep_input=False)
+            reply = self._send(MessageType.TRAIN, content)
+            result = recorddict_compat.recorddict_to_fitres(reply, keep_input=False)
+            if result.status.code == Code.FIT_NOT_IMPLEMENTED:
+                raise ProofgateError(f"the Flower client failed: {result.status.message}")
+            _check_result(result.status, result.num_examples)
+            values = parameters_to_ndarrays(result.parameters)
+            names = self._require_order(len(values))
+            return dict(zip(names, values, strict=True)), dict(result.metrics)
+
+        if "train.default" not in self.app._registered_funcs:
+            raise ProofgateError("the Flower ClientApp has no function with @app.train()")
+        reply = self._send(MessageType.TRAIN, self._encode_message(config))
+        metrics = _read_metrics(reply)
+        records = list(reply.array_records.values())
+        if len(records) != 1:
+            raise ProofgateError(f"the Flower reply has {len(records)} ArrayRecords; expected 1")
+        names = list(records[0])
+        if names == list_positions(len(names)):
+            names = self._require_order(len(names))
+        return dict(zip(names, records[0].to_numpy_ndarrays(), strict=True)), metrics
+
+    def evaluate(self, config: _Config) -> _Metrics:
+        """Return no metrics if the client has no function for evaluation."""
+        if self._has_client_function():
+            instruction = EvaluateIns(self._encode_list(), self._complete_config(config))
+            content = recorddict_compat.evaluateins_to_recorddict(instruction, keep_input=False)
+            reply = self._send(MessageType.EVALUATE, content)
+            result = recorddict_compat.recorddict_to_evaluateres(reply)
+            if result.status.code == Code.EVALUATE_NOT_IMPLEMENTED:
+                return {}
+            _check_result(result.status, result.num_examples)
+            return {"loss": result.loss, **result.metrics}
+
+        if "evaluate.default" not in self.app._registered_funcs:
+            return {}
+        return _read_metrics(self._send(MessageType.EVALUATE, self._encode_message(config)))
+
+    def _has_client_function(self) -> bool:
+        # Flower has no public way to tell which functions an app has.
+        return self.app._call is not None
+
+    def _complete_config(self, config: _Config) -> dict[str, Any]:
+        return {**config, "server-round": self.round_number}
+
+    def _encode_list(self) -> Any:
+        names = self._require_order(len(self.arrays))
+        return ndarrays_to_parameters([self.arrays[name] for name in names])
+
+    def _encode_message(self, config: _Config) -> RecordDict:
+        record = ArrayRecord({name: Array(array) for name, array in self.arrays.items()})
+        return RecordDict({"arrays": record, "config": ConfigRecord(self._complete_config(config))})
+
+    def _require_order(self, array_count: int) -> list[str]:
+        if self.order is None:
+            raise InvalidTensorError(
+                "the client exchanges a list of arrays, but the model does not record the order of"
+                " its tensors; pass their order as tensor_names"
+            )
+        if array_count != len(self.order):
+            raise InvalidTensorError(
+                f"the client returned {array_count} arrays; expected {len(self.order)}"
+            )
+        return self.order
+
+    def _send(self, message_type: str, content: RecordDict) -> RecordDict:
+        metadata = Metadata(
+            run_id=self.context.run_id,
+            message_id=f"round-{self.round_number}-{message_type}",
+            src_node_id=0,
+            dst_node_id=self.context.node_id,
+            reply_to_message_id="",
+            group_id=str(self.round_number),
+            created_at=time.time(),
+            ttl=DEFAULT_TTL,
+            message_type=message_type,
+        )
+        try:
+            reply = self.app(make_message(metadata, content), self.context)
+        except Exception as error:  # Flower's SuperNode turns any exception into an error reply.
+            raise _NoResultError(f"raised {error!r}") from error
+        if reply.has_error():
+            raise _NoResultError(f"failed: {reply.error.reason}")
+        return reply.content
 
 
-def _call_app(
-    app: ClientApp, context: Context, training_round: Round, content: RecordDict
-) -> RecordDict:
-    metadata = Metadata(
-        run_id=context.run_id,
-        message_id=f"round-{training_round.number}",
-        src_node_id=0,
-        dst_node_id=context.node_id,
-        reply_to_message_id="",
-        group_id=str(training_round.number),
-        created_at=time.time(),
-        ttl=DEFAULT_TTL,
-        message_type=MessageType.TRAIN,
-    )
-    reply = app(make_message(metadata, content), context)
-    if reply.has_error():
-        raise ProofgateError(f"the Flower client failed: {reply.error.reason}")
-    return reply.content
+def _check_result(status: Status, example_count: int) -> None:
+    if status.code != Code.OK:
+        raise _NoResultError(f"failed: {status.message}")
+    _check_example_count(example_count)
+
+
+def _check_example_count(example_count: object) -> None:
+    if example_count == 0:
+        raise _NoResultError("has 0 examples")
+
+
+def _read_metrics(reply: RecordDict) -> _Metrics:
+    records = reply.metric_records.values()
+    metrics = {name: value for record in records for name, value in record.items()}
+    _check_example_count(metrics.get("num-examples", metrics.get("num_examples")))
+    return metrics

@@ -1,9 +1,10 @@
 //! A bank and its rounds.
 
-use std::{path::PathBuf, time::Instant};
+use std::{collections::BTreeMap, path::PathBuf, time::Instant};
 
-use proofgate_client::BankConfig;
+use proofgate_client::{BankConfig, Error};
 use proofgate_core::RoundResult;
+use proofgate_model::with_default_float_environment;
 use pyo3::{prelude::*, pybacked::PyBackedBytes};
 
 use crate::{
@@ -12,8 +13,9 @@ use crate::{
     runtime::run_call,
 };
 
-/// The submission digest, the receipt file, and the fields of the clip report.
-type Receipt = (String, PathBuf, Option<(f64, f64, usize)>);
+/// The submission digest, the receipt file, the fields of the clip report, and the error message
+/// if the receipt is for another update.
+type Receipt = (String, PathBuf, Option<(f64, f64, usize)>, Option<String>);
 
 #[pyclass(frozen, module = "proofgate._native")]
 pub struct Bank(proofgate_client::Bank);
@@ -72,6 +74,10 @@ impl Round {
         )
     }
 
+    fn get_metric_ranges(&self) -> BTreeMap<String, (f64, f64)> {
+        BTreeMap::new()
+    }
+
     fn get_remaining_seconds(&self) -> f64 {
         self.round
             .deadline
@@ -79,12 +85,25 @@ impl Round {
             .as_secs_f64()
     }
 
-    fn submit(&self, py: Python<'_>, tensors: Vec<Tensor<PyBackedBytes>>) -> PyResult<Receipt> {
+    fn submit(
+        &self,
+        py: Python<'_>,
+        tensors: Vec<Tensor<PyBackedBytes>>,
+        metrics: BTreeMap<String, f64>,
+    ) -> PyResult<Receipt> {
         let views = view_tensors(&tensors)?;
-        let update = py
-            .detach(|| self.round.model.compute_update(&views))
+        let mut update = py
+            .detach(|| with_default_float_environment(|| self.round.model.compute_update(&views)))
             .map_err(convert_error)?;
-        let accepted = run_call(py, self.bank.submit(&self.round, update))?;
+        update.metrics = metrics;
+        let (accepted, conflict) = run_call(py, async {
+            let result = self.bank.submit(&self.round, update).await;
+            let conflict = result.as_ref().err().map(Error::to_string);
+            match result {
+                Err(Error::AlreadySubmitted(accepted)) => Ok((*accepted, conflict)),
+                result => Ok((result?, None)),
+            }
+        })?;
         let clipping = accepted.clipping.map(|report| {
             (
                 report.original_l2_norm,
@@ -96,7 +115,17 @@ impl Round {
             accepted.receipt.acceptance.submission.to_string(),
             self.bank.get_receipt_path(self.get_number()),
             clipping,
+            conflict,
         ))
+    }
+
+    /// Waits for the end of the round without obtaining its model, which may have expired.
+    fn await_abort_reason(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        let certificate = run_call(py, self.bank.await_round_result(&self.round))?;
+        Ok(match &certificate.statement.result {
+            RoundResult::Published(_) => None,
+            RoundResult::Aborted(reason) => Some(reason.to_string()),
+        })
     }
 
     /// Returns the model after the round, the participant count and the abort reason.

@@ -7,6 +7,7 @@ use pyo3::{PyErr, import_exception};
 import_exception!(proofgate.errors, ConfigurationError);
 import_exception!(proofgate.errors, InvalidTensorError);
 import_exception!(proofgate.errors, LateError);
+import_exception!(proofgate.errors, OutcomeUnknownError);
 import_exception!(proofgate.errors, ProofgateError);
 import_exception!(proofgate.errors, RefusedError);
 import_exception!(proofgate.errors, ServiceTimeoutError);
@@ -15,10 +16,13 @@ pub fn convert_error(error: impl Into<Error>) -> PyErr {
     let error = error.into();
     let message = error.to_string();
     match error {
-        Error::Refused(refusal @ Refusal::Late { .. }) => {
+        Error::Refused(refusal @ (Refusal::Late { .. } | Refusal::Expired { .. })) => {
             LateError::new_err((message, refusal.get_reason()))
         }
         Error::Refused(refusal) => RefusedError::new_err((message, refusal.get_reason())),
+        Error::OutcomeUnknown { cause, .. } => {
+            OutcomeUnknownError::new_err(format!("{message}: {cause}"))
+        }
         Error::Model(_) => InvalidTensorError::new_err(message),
         Error::Timeout { .. } => ServiceTimeoutError::new_err(message),
         Error::File(_) | Error::Identity(_) | Error::WrongRole { .. } => {

@@ -1,9 +1,15 @@
 //! Models, and tensors as they cross the language boundary.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use proofgate_core::Digest;
-use proofgate_model::{Dtype, TensorView};
+use proofgate_model::{
+    Dtype, ImportOptions, Normalization, Spread, TensorRole, TensorView,
+    with_default_float_environment,
+};
 use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyByteArray};
 use serde::{Deserialize, de::value::StrDeserializer};
 
@@ -27,14 +33,41 @@ pub struct Model(pub Arc<proofgate_model::Model>);
 
 #[pymethods]
 impl Model {
+    /// `statistics` has the names of a mean and its variance. The rest is as in [`ImportOptions`].
     #[new]
+    #[allow(clippy::too_many_arguments, reason = "Python passes them by keyword")]
     fn new(
         py: Python<'_>,
         tensors: Vec<Tensor<PyBackedBytes>>,
         excluded_patterns: Vec<String>,
+        excluded_names: BTreeSet<String>,
+        parameter_names: BTreeSet<String>,
+        buffer_names: BTreeSet<String>,
+        statistics: Vec<(String, String)>,
+        tied: BTreeMap<String, String>,
+        is_ordered: bool,
     ) -> PyResult<Self> {
         let views = view_tensors(&tensors)?;
-        let model = py.detach(|| proofgate_model::Model::from_tensors(&views, &excluded_patterns));
+        let statistics = statistics
+            .into_iter()
+            .map(|(mean, variance)| Normalization {
+                mean: Some(mean),
+                spread: Some(Spread::Variance(variance)),
+            });
+        let options = ImportOptions {
+            excluded_patterns,
+            excluded_names,
+            parameter_names,
+            buffer_names,
+            statistics: statistics.collect(),
+            tied,
+            is_ordered,
+        };
+        let model = py.detach(|| {
+            with_default_float_environment(|| {
+                proofgate_model::Model::from_tensors_with(&views, &options)
+            })
+        });
         Ok(Self(Arc::new(model.map_err(convert_error)?)))
     }
 
@@ -46,8 +79,30 @@ impl Model {
         self.0.as_bytes()
     }
 
-    fn is_trained(&self, name: &str) -> bool {
-        self.0.is_trained(name)
+    fn list_names(&self) -> Vec<String> {
+        let tensors = self.0.get_tensors().into_iter();
+        tensors.map(|tensor| tensor.name.into_owned()).collect()
+    }
+
+    fn get_order(&self) -> Option<Vec<&str>> {
+        self.0.get_order()
+    }
+
+    fn get_role(&self, name: &str) -> PyResult<&'static str> {
+        Ok(match self.0.get_role(name).map_err(convert_error)? {
+            TensorRole::Trained => "trained",
+            TensorRole::Statistic => "statistic",
+            TensorRole::Frozen => "frozen",
+            TensorRole::Local => "local",
+        })
+    }
+
+    fn get_imported_dtype(&self, name: &str) -> Option<String> {
+        Some(self.0.get_imported_dtype(name)?.to_string())
+    }
+
+    fn get_ties(&self) -> &BTreeMap<String, String> {
+        self.0.get_ties()
     }
 
     fn copy_tensors<'py>(&self, py: Python<'py>) -> Vec<Tensor<Bound<'py, PyByteArray>>> {

@@ -1,3 +1,4 @@
+import os
 from contextlib import ExitStack
 
 import proofgate
@@ -7,15 +8,17 @@ from local_cluster import start_cluster
 # Long enough for a few small proofs on a loaded machine.
 ROUND_DURATION = "4s"
 
+os.environ["KERAS_BACKEND"] = "torch"
+
 
 @pytest.fixture
 def create_cluster(tmp_path):
     """Return a function that starts a paused cluster with the given initial weights."""
     with ExitStack() as stack:
 
-        def create(weights, bank_count=1, **settings):
+        def create(weights, bank_count=1, exclude=(), **settings):
             model_path = tmp_path / "initial.safetensors"
-            proofgate.write_initial_model(model_path, weights)
+            proofgate.write_initial_model(model_path, weights, exclude)
             settings = {"duration": ROUND_DURATION, "min_participants": 1, **settings}
             training = {
                 f"training.{key}": value for key, value in settings.pop("training", {}).items()

@@ -2,8 +2,11 @@
 
 import pickle
 import signal
+import socketserver
 import subprocess
 import sys
+import threading
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -19,7 +22,10 @@ def test_a_receipt_survives_a_restart_and_passes_the_audit(create_cluster, join_
     training_round = join_round(cluster)
     training_round.model["weights"][:] += 0.25
     receipt = training_round.submit(training_round.model)
-    assert training_round.submit(WEIGHTS) == receipt
+    assert training_round.submit(training_round.model) == receipt
+    with pytest.raises(proofgate.AlreadySubmittedError, match="was not used") as failure:
+        training_round.submit(WEIGHTS)
+    assert pickle.loads(pickle.dumps(failure.value)).receipt == receipt
     assert receipt.clipping.original_l2_norm == 0.5
     end = training_round.await_end()
     assert (end.participant_count, end.abort_reason) == (1, None)
@@ -40,7 +46,7 @@ def test_an_abort_is_reported_and_a_late_bank_is_refused(create_cluster, caplog)
     cluster.open_rounds(1)
     late_round = late_bank.await_next_round()
     for training_round in bank.iterate_rounds(1):
-        training_round.submit({"weights": np.ones(4)})
+        training_round.submit({"weights": np.full(4, 0.1)})
     reason = "1 updates were accepted; min_participants is 2"
     assert caplog.messages == [f"round 1 was aborted: {reason}"]
     assert training_round.await_end() == proofgate.RoundEnd(training_round.model, 0, reason)
@@ -48,6 +54,54 @@ def test_an_abort_is_reported_and_a_late_bank_is_refused(create_cluster, caplog)
     with pytest.raises(proofgate.LateError, match="round 1 had closed$") as failure:
         late_round.submit(WEIGHTS)
     assert pickle.loads(pickle.dumps(failure.value)).reason == "late"
+
+
+def test_a_bank_that_is_behind_the_retention_continues_with_the_open_round(create_cluster):
+    cluster = create_cluster(WEIGHTS, bank_count=2, retained_rounds=1, duration="1h")
+    cluster.operate("resume")
+    rounds, other_bank = cluster.open_bank(1).iterate_rounds(), cluster.open_bank(2)
+    expired_round = next(rounds)
+    for _ in range(4):
+        cluster.operate("abort", other_bank.await_next_round().number, "--reason=skip")
+    assert other_bank.await_next_round().number == 5
+    with pytest.raises(proofgate.LateError):
+        expired_round.submit(WEIGHTS)
+    assert next(rounds).submit(WEIGHTS).round_number == 5
+
+
+def test_a_subnormal_weight_survives_the_flush_mode_of_pytorch(create_cluster):
+    cluster = create_cluster({"weights": np.array([1e-40, 0], np.float32)})
+    script = "import torch\ntorch.set_flush_denormal(True)\nprint(flush=True)\n"
+    script += "training_round = bank.await_next_round()\n"
+    script += "training_round.submit(training_round.model)\n"
+    script += "print(training_round.await_end().model.hash)"
+    with start_script(script, cluster) as process:
+        process.stdout.readline()
+        cluster.open_rounds(1)
+        output, errors = process.communicate(timeout=120)
+    assert output.strip() == cluster.open_bank(1).fetch_model(1).hash, errors
+
+
+def test_proxy_credentials_are_sent_and_never_shown(create_cluster):
+    headers = []
+
+    class RefusingProxy(socketserver.StreamRequestHandler):
+        def handle(self):
+            headers.extend(iter(lambda: self.rfile.readline().strip(), b""))
+            self.wfile.write(b"HTTP/1.1 407 Proxy Authentication Required\r\n\r\n")
+
+    config = create_cluster(WEIGHTS).get_bank_config(1)
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), RefusingProxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        config.write_text(
+            'consortium = "../../consortium.toml"\ntimeouts.request = "3s"\n'
+            f'proxy = "user:secret@127.0.0.1:{proxy.server_address[1]}"'
+        )
+        with pytest.raises(proofgate.ProofgateError) as failure:
+            proofgate.Bank(config).fetch_model()
+        proxy.shutdown()
+    assert "secret" not in str(failure.value)
+    assert any(header.endswith(b"Basic " + b64encode(b"user:secret")) for header in headers)
 
 
 def test_a_revoked_bank_gets_the_reason(create_cluster, join_round):

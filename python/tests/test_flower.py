@@ -1,10 +1,14 @@
 """Flower clients, written for Flower alone, run as banks."""
 
+from collections import OrderedDict
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import proofgate
 import pytest
 import torch
-from flwr.app import ArrayRecord, Message, MetricRecord, RecordDict
+from flwr.app import ArrayRecord, Error, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from proofgate.flower import run_client
@@ -17,7 +21,7 @@ class IndexClient(NumPyClient):
         return [array + index * config["step"] for index, array in enumerate(parameters)], 10, {}
 
 
-def test_a_message_app_keeps_its_state_and_running_statistics(create_cluster):
+def test_a_message_app_keeps_its_state_and_counters(create_cluster):
     network = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2))
     initial_bias = network[0].bias.detach().clone()
     app, calls = ClientApp(), []
@@ -63,8 +67,65 @@ def test_a_numpy_client_gets_more_than_ten_arrays_in_order(create_cluster):
     )
 
 
-def test_a_list_of_named_tensors_needs_their_order(create_cluster):
-    cluster = create_cluster({"weight": np.zeros(1), "bias": np.zeros(1)}, bank_count=3)
+def test_arrays_have_the_order_and_the_dtypes_of_the_initial_model(create_cluster):
+    initial = {"weight": np.zeros(1, "f8"), "bias": np.zeros(1, "f2"), "scale": np.zeros(1, "f4")}
+    dtypes = []
+
+    class Client(IndexClient):
+        def fit(self, parameters, config):
+            dtypes.extend(array.dtype for array in parameters)
+            return super().fit(parameters, config)
+
+    cluster = create_cluster(OrderedDict(initial))
+    bank = cluster.open_bank(1)
+    cluster.open_rounds(1)
+    run_client(bank, Client(), round_count=1, train_config={"step": 0.25})
+    assert dtypes == [array.dtype for array in initial.values()]
+    values = [bank.fetch_model()[name][0] for name in initial]
+    assert values == pytest.approx([0, 0.25, 0.5], abs=1e-3)
+
+
+def reply_without_examples(message, context):
+    return Message(RecordDict({"metrics": MetricRecord({"num-examples": 0})}), reply_to=message)
+
+
+class IdleClient(NumPyClient):
+    def fit(self, parameters, config):
+        return parameters, 0, {}
+
+
+def create_app(train):
+    app = ClientApp()
+    app.train()(train)
+    return app
+
+
+def test_a_client_that_fails_or_has_no_examples_does_not_dilute_the_mean(create_cluster, caplog):
+    clients = [
+        IndexClient(),
+        IdleClient(),
+        create_app(reply_without_examples),
+        create_app(lambda message, context: Message(Error(0, "no rows yet"), reply_to=message)),
+        create_app(lambda message, context: 1 / 0),
+    ]
+    cluster = create_cluster([np.zeros(1), np.zeros(1)], len(clients))
+    banks = [cluster.open_bank(index + 1) for index in range(len(clients))]
+    cluster.open_rounds(2)
+    run = partial(run_client, round_count=2, train_config={"step": 0.2})
+    with ThreadPoolExecutor(len(clients)) as pool:
+        assert list(map(len, pool.map(run, banks, clients))) == [2, 0, 0, 0, 0]
+    assert banks[0].fetch_model()["1"][0] == pytest.approx(0.4, abs=1e-3)
+    causes = ["has 0 examples"] * 2 + ["failed: no rows yet"]
+    causes.append("raised ZeroDivisionError('division by zero')")
+    assert sorted(caplog.messages) == sorted(
+        f"round {number} is skipped: the Flower client {cause}"
+        for number in (1, 2)
+        for cause in causes
+    )
+
+
+def test_a_list_needs_tensor_names_if_the_model_has_the_order_of_a_file(create_cluster):
+    cluster = create_cluster({"bias": np.zeros(1), "weight": np.zeros(1)}, bank_count=3)
     app = ClientApp(client_fn=lambda context: IndexClient().to_client())
     options = {"round_count": 1, "train_config": {"step": 0.5}}
     cluster.open_rounds(1)
@@ -79,7 +140,9 @@ def test_a_list_of_named_tensors_needs_their_order(create_cluster):
 
 
 def test_a_client_without_fit_is_an_error(create_cluster):
-    cluster = create_cluster([np.zeros(1)], duration="1h")
+    cluster = create_cluster([np.zeros(1)], bank_count=2, duration="1h")
     cluster.open_rounds(1)
+    with pytest.raises(proofgate.ProofgateError, match="no function with @app.train"):
+        run_client(cluster.open_bank(2), ClientApp(), round_count=1)
     with pytest.raises(proofgate.ProofgateError, match="does not implement `fit`"):
         run_client(cluster.open_bank(1), NumPyClient(), round_count=1)

@@ -96,25 +96,6 @@ def test_scalar_empty_and_single_element_shapes_stay_distinct(create_cluster, jo
     assert (model["scalar"], model["single"][0], model["counter"]) == (0.5, 0.5, 7)
 
 
-def test_counters_and_running_statistics_stay_local(create_cluster, join_round):
-    network = torch.nn.Sequential(torch.nn.Linear(3, 2), torch.nn.BatchNorm1d(2))
-    cluster = create_cluster(network.state_dict(), training={"optimizer": "fedadam"})
-    training_round = join_round(cluster)
-    network(1000 * torch.randn(16, 3))
-    network[1].num_batches_tracked += 10**12
-    local_variance = network[1].running_var.clone()
-    assert training_round.submit(network.state_dict()).clipping.original_l2_norm == 0
-
-    model = training_round.await_end().model
-    assert model["1.running_var"].tolist() == [1, 1]
-    assert model["1.num_batches_tracked"].dtype == np.int64
-    assert not model.is_trained("1.running_var") and model.is_trained("1.weight")
-    torch.nn.init.zeros_(network[0].weight)
-    model.load_into(network)
-    np.testing.assert_array_equal(network[0].weight.detach(), model["0.weight"])
-    assert torch.equal(network[1].running_var, local_variance)
-
-
 def test_an_update_below_one_bfloat16_step_survives(create_cluster, join_round):
     network = torch.nn.Linear(1, 1, bias=False).bfloat16()
     torch.nn.init.ones_(network.weight)
@@ -147,13 +128,14 @@ def test_extreme_updates_sum_exactly_in_any_arrival_order(create_cluster):
         assert training_round.await_end().model["weights"].tolist() == expected.tolist()
 
 
-def test_clipping_is_reported_and_the_update_is_accepted(create_cluster, join_round):
+def test_clipping_is_reported_and_the_update_is_accepted(create_cluster, join_round, caplog):
     cluster = create_cluster(
         {"weights": np.zeros(100)}, training={"l2_bound": 2.0, "coordinate_bound": 1.0, "bits": 8}
     )
     training_round = join_round(cluster)
     assert (training_round.l2_bound, training_round.coordinate_bound) == pytest.approx((2, 1))
     clipping = training_round.submit({"weights": np.array([80.0, 60.0] + [0] * 98)}).clipping
+    assert "round 1 was clipped: its L2 norm 100 was scaled by 0.02" in caplog.text
     assert clipping.is_clipped and clipping.clipped_coordinate_count == 2
     assert (clipping.original_l2_norm, clipping.l2_scale_factor) == pytest.approx((100, 0.02))
     assert training_round.await_end().model["weights"].tolist() == [1, 1] + [0] * 98

@@ -22,6 +22,8 @@ pub struct ImportOptions {
     pub excluded_names: BTreeSet<String>,
     /// Tensors that are not statistics, whatever their names.
     pub parameter_names: BTreeSet<String>,
+    /// Tensors that are statistics, whatever their names.
+    pub buffer_names: BTreeSet<String>,
     /// Normalization layers in addition to those that the names show.
     pub statistics: BTreeSet<Normalization>,
     /// Maps the name of a tensor to the name of the tensor whose memory it shares.
@@ -190,9 +192,8 @@ fn assign_treatments(
             || options.tied.contains_key(name)
             || options.parameter_names.contains(name))
     });
-    annotations
-        .statistics
-        .extend(find_normalizations(candidates));
+    let layers = find_normalizations(candidates, &options.buffer_names);
+    annotations.statistics.extend(layers);
 
     let converted = tensors.iter().filter(|tensor| tensor.dtype != Dtype::F32);
     annotations

@@ -1,5 +1,6 @@
 //! A model: named tensors, backed by their canonical encoding.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -99,6 +100,11 @@ impl Model {
     /// Returns the dtype in which the tensor called `name` was imported, if it was converted.
     pub fn get_imported_dtype(&self, name: &str) -> Option<Dtype> {
         self.layout.annotations.dtypes.get(name).copied()
+    }
+
+    /// Returns the name of each tied copy, with the name of its source.
+    pub fn get_ties(&self) -> &BTreeMap<String, String> {
+        &self.layout.annotations.tied
     }
 
     /// Returns the role of the tensor called `name`.
@@ -227,7 +233,7 @@ fn find_version_1_statistics(tensors: &[TensorView], annotations: &mut Annotatio
             && is_running(&tensor.name)
     });
     let get_tensor = |name: &str| &tensors[tensors.partition_point(|tensor| &*tensor.name < name)];
-    annotations.statistics = find_normalizations(candidates);
+    annotations.statistics = find_normalizations(candidates, &BTreeSet::new());
     annotations
         .statistics
         .retain(|layer| check_statistics(layer, get_tensor).is_ok());

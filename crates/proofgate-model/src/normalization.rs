@@ -65,9 +65,11 @@ impl Normalization {
     }
 }
 
-/// Finds the normalization layers among floating-point `tensors`, by their names.
+/// Finds the normalization layers among floating-point `tensors`, by their names. Each of
+/// `buffer_names` that belongs to no layer is averaged like a mean.
 pub(crate) fn find_normalizations<'a>(
     tensors: impl IntoIterator<Item = &'a TensorView<'a>>,
+    buffer_names: &BTreeSet<String>,
 ) -> BTreeSet<Normalization> {
     let mut unassigned: BTreeMap<&str, _> = tensors
         .into_iter()
@@ -90,8 +92,10 @@ pub(crate) fn find_normalizations<'a>(
             });
         }
     }
-    for name in unassigned.into_keys().filter(|name| is_running(name)) {
+    unassigned.retain(|&name, _| is_running(name) || buffer_names.contains(name));
+    for name in unassigned.into_keys() {
         let spread = match split_name(name).1.rsplit('_').next() {
+            _ if !is_running(name) => None,
             Some("var" | "variance") => Some(Spread::Variance(name.into())),
             Some("std" | "stddev") => Some(Spread::Deviation(name.into())),
             _ => None,

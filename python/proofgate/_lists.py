@@ -1,0 +1,58 @@
+"""Finds the running statistics in a list of arrays, which has no names to show them.
+
+PyTorch and Keras both list a layer as scale, offset, mean and variance, which have one shape. So
+only a vector without negative values that follows another of its shape can be a variance.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from proofgate.errors import InvalidTensorError
+
+_INITIAL_BATCH_NORMALIZATION = [1, 0, 0, 1]
+
+
+def find_variances(arrays: Sequence[NDArray[Any]], is_excluded: Callable[[int], bool]) -> list[int]:
+    """Return the index of each running variance, whose mean precedes it.
+
+    Raises `InvalidTensorError` if an array can be either a variance or a trained vector.
+    """
+    indices: list[int] = []
+    has_matrix = any(array.ndim > 1 for array in arrays)
+    for index, array in enumerate(arrays):
+        run = _list_run(arrays, index, indices[-1] + 1 if indices else 0)
+        if len(run) < 2 or array.min() < 0 or array.max() == 0 or is_excluded(index):
+            continue
+        following = arrays[index + 1] if index + 1 < len(arrays) else None
+        has_counter = following is not None and following.dtype.kind == "i" and following.size == 1
+        if has_counter or _has_values(run[-4:], _INITIAL_BATCH_NORMALIZATION):
+            indices.append(index)
+            continue
+        has_offset = following is not None and following.shape == array.shape
+        is_scale = has_offset and (len(run) == 2 or _has_values([array, following], [1, 0]))
+        # Single values are positive by chance too often to mean anything in a shorter run.
+        if has_matrix and not is_scale and (array.size > 1 or len(run) >= 4):
+            raise InvalidTensorError(
+                f"arrays {index - 1} and {index} of the list can be a running mean and variance,"
+                " which must not be trained as weights; pass the Keras model, the PyTorch module"
+                " or a mapping from names to arrays instead of the list"
+            )
+    return indices
+
+
+def _list_run(arrays: Sequence[NDArray[Any]], end: int, lowest: int) -> list[NDArray[Any]]:
+    """Return the consecutive float vectors of one shape, from `lowest` on, that end at `end`."""
+    run: list[NDArray[Any]] = []
+    for array in reversed(arrays[lowest : end + 1]):
+        is_vector = array.dtype.kind == "f" and array.ndim == 1 and array.size > 0
+        if not is_vector or array.shape != arrays[end].shape:
+            break
+        run.insert(0, array)
+    return run
+
+
+def _has_values(arrays: Sequence[Any], values: Sequence[int]) -> bool:
+    return len(arrays) == len(values) and all(map(np.all, map(np.equal, arrays, values)))

@@ -1,0 +1,54 @@
+"""Matches the names of a bank's tensors with those of the model."""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+
+# What torch.compile, Opacus, activation checkpointing and PEFT insert into the names of a module.
+_WRAPPER_PATTERN = re.compile(
+    r"(?<![^.])(_orig_mod|_module|_checkpoint_wrapped_module)\.|(\.modules_to_save)?\.default(?![^.])"
+)
+
+
+def match_names(local_names: Collection[str], model_names: Collection[str]) -> dict[str, str]:
+    """Map each of `local_names` that has a counterpart to that one of `model_names`.
+
+    Equal names match. The others match if they differ only by their separators, by a wrapper, or
+    by one first component on one side, such as "module" in `DistributedDataParallel` or
+    "transformer" in a model with a head.
+    """
+    matches = {name: name for name in local_names if name in model_names}
+    local_keys = _index_names(name for name in local_names if name not in matches)
+    model_keys = _index_names(name for name in model_names if name not in matches)
+    for key in local_keys.keys() & model_keys.keys():
+        matches[local_keys.pop(key)] = model_keys.pop(key)
+    candidates = [
+        {local: model for model, local in _match_with_prefix(model_keys, local_keys).items()},
+        _match_with_prefix(local_keys, model_keys),
+    ]
+    # A prefix that applies to a minority of the names is a coincidence.
+    best = max(candidates, key=len)
+    return matches | best if len(best) > len(matches) else matches
+
+
+def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
+    """Match the whole name, where `*` is any characters and `?` is one."""
+    expressions = (re.escape(text).replace(r"\*", ".*").replace(r"\?", ".") for text in patterns)
+    return any(re.fullmatch(expression, name, re.DOTALL) for expression in expressions)
+
+
+def _index_names(names: Iterable[str]) -> dict[str, str]:
+    """Map each normalized name to its name, unless several names share it."""
+    keys = {name: _WRAPPER_PATTERN.sub("", name.replace("/", ".")) for name in names}
+    counts = Counter(keys.values())
+    return {key: name for name, key in keys.items() if counts[key] == 1}
+
+
+def _match_with_prefix(long_keys: dict[str, str], short_keys: dict[str, str]) -> dict[str, str]:
+    """Return the matches under the first component of `long_keys` that gives the most."""
+    matches_by_prefix: dict[str, dict[str, str]] = {}
+    for key, name in long_keys.items():
+        prefix, _, rest = key.partition(".")
+        if rest in short_keys:
+            matches_by_prefix.setdefault(prefix, {})[name] = short_keys[rest]
+    return max(matches_by_prefix.values(), key=len, default={})

@@ -1,0 +1,157 @@
+"""Reads named tensors, and what the framework knows about them, from a model or its weights."""
+
+import sys
+from collections import OrderedDict
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import Any
+
+import numpy as np
+
+from proofgate.errors import InvalidTensorError
+
+
+@dataclass
+class Source:
+    """Tensors by name. The sets of names are empty if the weights came without their model."""
+
+    tensors: dict[str, Any]
+    is_ordered: bool = True
+    """Whether `tensors` has the order in which the framework lists them."""
+    is_positional: bool = False
+    """Whether only the positions identify the tensors, and not the names."""
+    parameter_names: set[str] = field(default_factory=set)
+    buffer_names: set[str] = field(default_factory=set)
+    """Vectors and scalars that can change, but not by gradient descent."""
+    frozen_names: set[str] = field(default_factory=set)
+
+
+def is_torch_module(value: object) -> bool:
+    # A caller that has a PyTorch object has imported torch; no other caller pays for the import.
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.nn.Module)
+
+
+def is_keras_model(value: object) -> bool:
+    return hasattr(value, "get_weights") and hasattr(value, "non_trainable_weights")
+
+
+def list_positions(count: int) -> list[str]:
+    """Return the names that Flower gives to the arrays of a list."""
+    return [str(index) for index in range(count)]
+
+
+def read_source(weights: Any, leaf_names: Collection[str] = ()) -> Source:
+    """Read a module, a Keras model, a mapping or a list. Nested names are joined with dots."""
+    # A Keras model on the PyTorch backend is also a module.
+    if is_keras_model(weights):
+        return _read_keras_model(weights)
+    if is_torch_module(weights):
+        return _read_torch_module(weights)
+    if isinstance(weights, Mapping):
+        tensors: dict[str, Any] = {}
+        for name, (parent, key) in iterate_leaves(weights, leaf_names):
+            if name in tensors:
+                raise InvalidTensorError(f'tensor "{name}" occurs more than once')
+            tensors[name] = parent[key]
+        is_flower_record = hasattr(weights, "to_numpy_ndarrays")
+        return Source(
+            tensors,
+            is_ordered=isinstance(weights, OrderedDict) or not _has_file_order(tensors),
+            is_positional=is_flower_record and list(tensors) == list_positions(len(tensors)),
+        )
+    if isinstance(weights, Sequence) and not isinstance(weights, str | bytes):
+        tensors = dict(zip(list_positions(len(weights)), weights, strict=True))
+        return Source(tensors, is_positional=True)
+    raise TypeError(
+        f"weights is a {type(weights).__name__}; expected a mapping from names to tensors,"
+        " a PyTorch module, a Keras model or a list of arrays"
+    )
+
+
+def iterate_leaves(
+    tree: Mapping[Any, Any], leaf_names: Collection[str] = (), prefix: str = ""
+) -> Iterator[tuple[str, tuple[Any, Any]]]:
+    """Yield the name of each tensor in `tree`, with the mapping that holds it and its key there."""
+    for key, value in tree.items():
+        name = f"{prefix}{key}"
+        if name.endswith("_extra_state") and not hasattr(value, "shape"):
+            continue
+        if isinstance(value, Mapping) and name not in leaf_names:
+            yield from iterate_leaves(value, leaf_names, f"{name}.")
+        else:
+            yield name, (tree, key)
+
+
+def find_ties(tensors: Mapping[str, Any]) -> dict[str, str]:
+    """Map each name to the first name of the same PyTorch tensor, where those differ."""
+    first_names: dict[Hashable, str] = {}
+    ties = {}
+    for name, value in tensors.items():
+        if (identity := _identify_memory(value)) and first_names.setdefault(identity, name) != name:
+            ties[name] = first_names[identity]
+    return ties
+
+
+def _identify_memory(value: Any) -> Hashable:
+    """Return None except for PyTorch's memory: `[np.zeros(3)] * 2` is not meant as a tie."""
+    torch = sys.modules.get("torch")
+    if torch is None:
+        return None
+    if isinstance(value, np.ndarray) and isinstance(value.base, torch.Tensor) and value.size:
+        return value.ctypes.data, value.dtype, value.shape, value.strides
+    is_dense = isinstance(value, torch.Tensor) and value.layout == torch.strided
+    if is_dense and not torch.nn.parameter.is_lazy(value) and value.numel() and not value.is_meta:
+        return value.device, value.data_ptr(), value.dtype, value.shape, value.stride()
+    return None
+
+
+def _has_file_order(tensors: Mapping[str, Any]) -> bool:
+    """Loading a safetensors file loses the framework's order: it sorts the names of each dtype,
+    or shuffles them, whereas every framework lists the tensors of a layer together.
+    """
+    layers = [layer for layer, _ in groupby(name.rpartition(".")[0] for name in tensors)]
+    if len(set(layers)) < len(layers):
+        return True
+    last_names: dict[object, str] = {}
+    for name, value in tensors.items():
+        dtype = getattr(value, "dtype", None)
+        if name < last_names.get(dtype, ""):
+            return False
+        last_names[dtype] = name
+    return True
+
+
+def _read_torch_module(module: Any) -> Source:
+    import torch
+
+    source = read_source(module.state_dict(keep_vars=True))
+    source.is_ordered = True
+    for name, tensor in source.tensors.items():
+        if torch.nn.parameter.is_lazy(tensor):
+            continue
+        if isinstance(tensor, torch.nn.Parameter):
+            (source.parameter_names if tensor.requires_grad else source.frozen_names).add(name)
+        elif tensor.isinf().any() and "running_" not in name:
+            source.frozen_names.add(name)  # An attention mask.
+        elif tensor.dim() <= 1:
+            source.buffer_names.add(name)
+    return source
+
+
+def _read_keras_model(model: Any) -> Source:
+    # Generated layer names, such as dense_3, depend on what the process has built before.
+    source = Source({}, is_positional=True)
+    for index, (variable, array) in enumerate(zip(model.weights, model.get_weights(), strict=True)):
+        name = getattr(variable, "path", variable.name)
+        if name in source.tensors:
+            name = f"{index}/{name}"
+        source.tensors[name] = array
+        if variable.trainable:
+            source.parameter_names.add(name)
+        elif any(word in name.rpartition("/")[2] for word in ("moving_", "mean", "var")):
+            source.buffer_names.add(name)
+        else:
+            source.frozen_names.add(name)
+    return source
