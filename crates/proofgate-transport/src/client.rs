@@ -15,9 +15,10 @@ use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
-    Endpoint, Identity, Proxy, Rpc,
+    Download, Endpoint, Identity, Proxy, Rpc,
     connector::{Connection, open_connection},
     dial::{BoxError, DialOptions, find_root_cause},
+    keepalive::Traffic,
     profile::{Profile, get_profile},
     proxy::ProxyRule,
     upload::send_chunks,
@@ -35,6 +36,7 @@ pub struct Client {
     identity: Identity,
     dial_options: DialOptions,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
+    traffic: Arc<Traffic>,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
     node_runtime: Option<Handle>,
 }
@@ -56,6 +58,7 @@ impl Client {
                 source_address: None,
             },
             connections: Arc::default(),
+            traffic: Arc::default(),
         }
     }
 
@@ -122,6 +125,36 @@ impl Client {
         self.run_call(endpoint, R::PATH, timeout, exchange).await
     }
 
+    /// Calls a procedure whose response is followed by chunks. `timeout` ends with the response.
+    pub async fn download<R: Rpc>(
+        &self,
+        endpoint: &Endpoint,
+        request: R,
+        timeout: Duration,
+    ) -> Result<(R::Response, Download), Status> {
+        let exchange = |connection: Arc<Connection>| async move {
+            let (response, _) = send_request(&connection, endpoint, request, true)?;
+            let reader = open_response(endpoint, response.await)?;
+            Download::start::<R>(connection, endpoint, reader).await
+        };
+        self.run_call(endpoint, R::PATH, timeout, exchange).await
+    }
+
+    /// Returns the TCP payload bytes that all connections so far have sent and received.
+    pub fn get_byte_counts(&self) -> (u64, u64) {
+        self.traffic.get_byte_counts()
+    }
+
+    /// Returns the round-trip time to `endpoint` that its TLS handshake showed. Without a connection
+    /// to it, the result is the shortest to any server, or zero.
+    pub fn get_round_trip(&self, endpoint: &Endpoint) -> Duration {
+        let get_time = |shared: &SharedConnection| Some(shared.peek()?.as_ref().ok()?.round_trip);
+        let connections = self.connections.lock();
+        (connections.get(endpoint).and_then(get_time))
+            .or_else(|| connections.values().filter_map(get_time).min())
+            .unwrap_or_default()
+    }
+
     /// Opens the connection to `endpoint` before the first call needs it.
     pub async fn connect(&self, endpoint: &Endpoint, timeout: Duration) -> Result<(), Status> {
         self.wait_for_connection(endpoint, timeout).await.map(drop)
@@ -186,8 +219,9 @@ impl Client {
             self.dial_options.clone(),
             endpoint.clone(),
         );
+        let traffic = self.traffic.clone();
         let attempt = async move {
-            let connection = open_connection(&identity, &options, &target);
+            let connection = open_connection(&identity, &options, &target, &traffic);
             let describe = |error: BoxError| find_root_cause(&*error).to_string();
             connection.map_ok(Arc::new).await.map_err(describe)
         };
@@ -233,16 +267,24 @@ fn send_request<R: Rpc>(
     Ok((response, stream))
 }
 
+fn open_response(
+    endpoint: &Endpoint,
+    response: Result<Response<h2::RecvStream>, h2::Error>,
+) -> Result<MessageReader, Status> {
+    let response =
+        response.map_err(|error| name_endpoint(endpoint, wire::convert_stream_error(error)))?;
+    check_status(response.headers())?;
+    Ok(MessageReader::new(response.into_body()))
+}
+
 async fn read_response<R: Rpc>(
     endpoint: &Endpoint,
     response: Result<Response<h2::RecvStream>, h2::Error>,
     mut observe: impl FnMut(&R::Response),
 ) -> Result<R::Response, Status> {
     let name_endpoint = |status| name_endpoint(endpoint, status);
-    let response = response.map_err(|error| name_endpoint(wire::convert_stream_error(error)))?;
-    check_status(response.headers())?;
+    let mut reader = open_response(endpoint, response)?;
     let limit = MessageLimit::for_response::<R>();
-    let mut reader = MessageReader::new(response.into_body());
     let mut latest = None;
     while let Some(payload) = reader.read_payload(limit).await.map_err(name_endpoint)? {
         observe(latest.insert(wire::decode_payload(Some(payload), limit).map_err(name_endpoint)?));
@@ -255,13 +297,13 @@ async fn read_response<R: Rpc>(
     )
 }
 
-fn check_status(headers: &HeaderMap) -> Result<(), Status> {
+pub(crate) fn check_status(headers: &HeaderMap) -> Result<(), Status> {
     match Status::from_header_map(headers) {
         Some(status) if status.code() != Code::Ok => Err(status),
         _ => Ok(()),
     }
 }
 
-fn name_endpoint(endpoint: &Endpoint, status: Status) -> Status {
+pub(crate) fn name_endpoint(endpoint: &Endpoint, status: Status) -> Status {
     Status::new(status.code(), format!("{endpoint}: {}", status.message()))
 }

@@ -1,20 +1,30 @@
 //! The opening of a client connection: TLS and HTTP/2.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use http::uri::Authority;
-use tokio::{io::AsyncBufReadExt, sync::Semaphore, task::AbortHandle, time::timeout};
+use tokio::{
+    io::AsyncBufReadExt,
+    sync::Semaphore,
+    task::AbortHandle,
+    time::{Instant, timeout},
+};
 use tokio_rustls::TlsConnector;
 
 use crate::{
     Endpoint, Identity,
     dial::{BoxError, DialOptions},
-    keepalive::Activity,
+    keepalive::{Activity, Traffic},
     pki::format_dns_name,
-    profile::get_profile,
+    profile::{MAX_RESPONSE_FRAME_BYTES, RESPONSE_WINDOW, get_profile},
     socket::configure_socket,
     wire::{MAX_HEADER_BYTES, Message},
 };
+
+/// A handshake that shows more was delayed by a busy machine or by a lost packet.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// The client's first and second flights each get an answer.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 2;
 
 /// An open connection. It closes when it is dropped and its calls have ended.
 pub(crate) struct Connection {
@@ -23,6 +33,7 @@ pub(crate) struct Connection {
     pub activity: Arc<Activity>,
     /// One permit for each unread upload that may send data.
     pub prefetch_permits: Semaphore,
+    pub round_trip: Duration,
     pub task: AbortHandle,
 }
 
@@ -30,6 +41,7 @@ pub(crate) async fn open_connection(
     identity: &Identity,
     options: &DialOptions,
     endpoint: &Endpoint,
+    traffic: &Arc<Traffic>,
 ) -> Result<Connection, BoxError> {
     let profile = get_profile(identity.get_principal().role);
     let dns_name = format_dns_name(endpoint.principal);
@@ -38,27 +50,30 @@ pub(crate) async fn open_connection(
     let (connector, dns_name) = (&connector, &dns_name);
     let handshake = |socket| async move {
         let connect = async {
+            let start = Instant::now();
             let server_name = dns_name.clone().try_into()?;
             let mut stream = connector
-                .connect(server_name, configure_socket(socket)?)
+                .connect(server_name, configure_socket(socket, traffic.clone())?)
                 .await?;
             // In TLS 1.3 a client learns from the first record whether its certificate was accepted.
             if stream.fill_buf().await?.is_empty() {
                 return Err("the server closed the connection".into());
             }
-            Ok::<_, BoxError>(stream)
+            Ok::<_, BoxError>((stream, start.elapsed() / HANDSHAKE_ROUND_TRIP_COUNT))
         };
         timeout(profile.handshake_timeout, connect)
             .await
             .map_err(|_| format!("no TLS handshake within {:?}", profile.handshake_timeout))?
     };
     let route = options.resolve_route(&endpoint.address).await?;
-    let stream = (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
+    let (stream, round_trip) =
+        (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
+    let round_trip = round_trip.min(MAX_ROUND_TRIP);
     let activity = stream.get_ref().0.activity.clone();
     let (sender, mut connection) = h2::client::Builder::new()
-        .initial_window_size(profile.stream_window)
-        .initial_connection_window_size(profile.connection_window)
-        .max_frame_size(profile.max_frame_bytes)
+        .initial_window_size(RESPONSE_WINDOW)
+        .initial_connection_window_size(profile.connection_window.max(2 * RESPONSE_WINDOW))
+        .max_frame_size(MAX_RESPONSE_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         // Late responses to cancelled calls count as errors, and must not close the connection.
         .max_local_error_reset_streams(None)
@@ -67,10 +82,11 @@ pub(crate) async fn open_connection(
         .await?;
     let ping_pong = connection.ping_pong().expect("taken once");
     let (connection, task_activity) = (Box::pin(connection), activity.clone());
+    let keepalive = profile.client_keepalive.adapt_to_round_trip(round_trip);
     let task = tokio::spawn(async move {
         tokio::select! {
             _ = connection => {}
-            () = task_activity.wait_until_dead(ping_pong, &profile.client_keepalive) => {}
+            () = task_activity.wait_until_dead(ping_pong, &keepalive) => {}
         }
         task_activity.retire();
     });
@@ -79,6 +95,7 @@ pub(crate) async fn open_connection(
         authority,
         activity,
         prefetch_permits: Semaphore::new(profile.prefetch_upload_count),
+        round_trip,
         task: task.abort_handle(),
     })
 }

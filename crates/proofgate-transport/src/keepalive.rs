@@ -19,10 +19,14 @@ use tokio::{
     sync::Notify,
 };
 
+/// At this rate, a client's other connections may fill its link: half of the slowest supported link.
+const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
+
 /// When to ping a silent connection and when to abandon it.
 ///
 /// The thresholds count intervals, not elapsed time, so a process that was suspended does not
 /// abandon its connections when it resumes.
+#[derive(Clone, Copy)]
 pub(crate) struct KeepalivePolicy {
     /// A ping follows each interval in which no byte arrived.
     pub interval: Duration,
@@ -32,12 +36,46 @@ pub(crate) struct KeepalivePolicy {
     pub close_after: u32,
     /// Whether to monitor a connection that has no call in progress.
     pub while_idle: bool,
+    /// Whether the client's connections share one slow link, whose queue a transfer can fill for
+    /// seconds. An interval with such a transfer does not count as silent.
+    pub is_link_shared: bool,
+}
+
+impl KeepalivePolicy {
+    /// Leaves a ping the time for a retransmission, however distant the peer is.
+    pub fn adapt_to_round_trip(self, round_trip: Duration) -> Self {
+        let interval = self.interval.max(round_trip * 3 / 2);
+        Self { interval, ..self }
+    }
+}
+
+/// The TCP payload of all connections of one client.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+impl Traffic {
+    pub fn get_byte_counts(&self) -> (u64, u64) {
+        (
+            self.sent_bytes.load(Relaxed),
+            self.received_bytes.load(Relaxed),
+        )
+    }
+
+    fn count_bytes(&self) -> u64 {
+        let (sent_bytes, received_bytes) = self.get_byte_counts();
+        sent_bytes + received_bytes
+    }
 }
 
 /// The traffic on one connection.
 #[derive(Default)]
 pub(crate) struct Activity {
-    read_count: AtomicU64,
+    /// Counts the reads, and the writes for which the peer had to acknowledge data first.
+    response_count: AtomicU64,
+    traffic: Arc<Traffic>,
     call_count: AtomicUsize,
     call_started: Notify,
     is_retired: AtomicBool,
@@ -46,7 +84,7 @@ pub(crate) struct Activity {
 /// A call in progress.
 pub(crate) struct ActiveCall {
     activity: Arc<Activity>,
-    initial_read_count: u64,
+    initial_response_count: u64,
 }
 
 impl Activity {
@@ -56,7 +94,7 @@ impl Activity {
         }
         ActiveCall {
             activity: self.clone(),
-            initial_read_count: self.read_count.load(Relaxed),
+            initial_response_count: self.response_count.load(Relaxed),
         }
     }
 
@@ -75,20 +113,24 @@ impl Activity {
 
     /// Returns when the peer has been silent for `policy.close_after` intervals.
     ///
-    /// Any received byte counts as a response, because a pong can queue behind bulk data.
+    /// Any received or acknowledged data counts as a response, because a ping and a pong can queue
+    /// behind bulk data.
     pub async fn wait_until_dead(&self, mut ping_pong: h2::PingPong, policy: &KeepalivePolicy) {
         let mut silent_count = 0;
         while silent_count < policy.close_after {
             if silent_count == 0 && !policy.while_idle && self.is_idle() {
                 self.call_started.notified().await;
             }
-            let read_count = self.read_count.load(Relaxed);
+            let response_count = self.response_count.load(Relaxed);
+            let byte_count = self.traffic.count_bytes();
             tokio::time::sleep(policy.interval).await;
-            if self.read_count.load(Relaxed) != read_count {
+            if self.response_count.load(Relaxed) != response_count {
                 silent_count = 0;
                 continue;
             }
-            silent_count += 1;
+            let rate =
+                (self.traffic.count_bytes() - byte_count) as f64 / policy.interval.as_secs_f64();
+            silent_count += u32::from(!policy.is_link_shared || rate < BUSY_BYTES_PER_SECOND);
             if silent_count == policy.retire_after {
                 self.retire();
             }
@@ -102,7 +144,7 @@ impl Activity {
 impl ActiveCall {
     /// Retires the connection if no byte has arrived on it since this call started.
     pub fn retire_if_silent(&self) {
-        if self.activity.read_count.load(Relaxed) == self.initial_read_count {
+        if self.activity.response_count.load(Relaxed) == self.initial_response_count {
             self.activity.retire();
         }
     }
@@ -114,13 +156,26 @@ impl Drop for ActiveCall {
     }
 }
 
-/// A socket that records its reads in an [`Activity`].
+/// A socket that records its traffic in an [`Activity`].
 pub(crate) struct MonitoredStream {
-    pub socket: TcpStream,
+    socket: TcpStream,
     pub activity: Arc<Activity>,
+    is_send_buffer_full: bool,
 }
 
 impl MonitoredStream {
+    pub fn new(socket: TcpStream, traffic: Arc<Traffic>) -> Self {
+        let activity = Arc::new(Activity {
+            traffic,
+            ..Activity::default()
+        });
+        Self {
+            socket,
+            activity,
+            is_send_buffer_full: false,
+        }
+    }
+
     /// Has `runtime` poll the socket. Otherwise every read needs a wake-up from another runtime.
     pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
         let _context = runtime.enter();
@@ -135,9 +190,15 @@ impl AsyncRead for MonitoredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let initial_length = buffer.filled().len();
         let result = Pin::new(&mut self.socket).poll_read(context, buffer);
         if result.is_ready() {
-            self.activity.read_count.fetch_add(1, Relaxed);
+            let byte_count = (buffer.filled().len() - initial_length) as u64;
+            self.activity
+                .traffic
+                .received_bytes
+                .fetch_add(byte_count, Relaxed);
+            self.activity.response_count.fetch_add(1, Relaxed);
         }
         result
     }
@@ -157,7 +218,18 @@ impl AsyncWrite for MonitoredStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        let was_full = std::mem::replace(&mut self.is_send_buffer_full, result.is_pending());
+        if let Poll::Ready(Ok(byte_count)) = result {
+            self.activity
+                .traffic
+                .sent_bytes
+                .fetch_add(byte_count as u64, Relaxed);
+            self.activity
+                .response_count
+                .fetch_add(was_full.into(), Relaxed);
+        }
+        result
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -7,6 +7,7 @@ mod capacity;
 mod client;
 mod connector;
 mod dial;
+mod download;
 mod hedge;
 mod identity;
 mod keepalive;
@@ -25,6 +26,7 @@ use proofgate_core::{Principal, PublicKey, Role};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use client::Client;
+pub use download::Download;
 pub use hedge::{call_hedged, run_hedged};
 pub use identity::Identity;
 pub use limits::BankLimits;

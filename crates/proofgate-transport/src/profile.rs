@@ -9,13 +9,18 @@ use crate::keepalive::KeepalivePolicy;
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
 
+/// The HTTP/2 receive window of a client's stream: 1 Gbit/s for a round trip of 250 ms.
+pub(crate) const RESPONSE_WINDOW: u32 = 32 * MIB;
+/// The HTTP/2 frame size that a client accepts. A server writes each frame with a system call of its own.
+pub(crate) const MAX_RESPONSE_FRAME_BYTES: u32 = 128 * KIB;
+
 /// The parameters that both ends of a connection use.
 pub(crate) struct Profile {
-    /// The HTTP/2 receive window of a stream.
+    /// The HTTP/2 receive window of a server's stream.
     pub stream_window: u32,
     /// The HTTP/2 receive window of the connection.
     pub connection_window: u32,
-    /// The HTTP/2 frame size. An idle connection retains a read buffer of about this size.
+    /// The HTTP/2 frame size that a server accepts. An idle connection retains a read buffer of about this size.
     pub max_frame_bytes: u32,
     /// The bytes that an upload may send before its handler reads.
     pub prefetch_bytes: usize,
@@ -29,7 +34,7 @@ pub(crate) struct Profile {
 
 /// Banks and operators: tens of thousands of mostly idle connections, some on slow links.
 const EXTERNAL: Profile = Profile {
-    stream_window: 4 * MIB,
+    stream_window: 16 * MIB,
     connection_window: 16 * MIB,
     max_frame_bytes: 16 * KIB,
     prefetch_bytes: 128 * KIB as usize,
@@ -40,18 +45,20 @@ const EXTERNAL: Profile = Profile {
         retire_after: 3,
         close_after: 8,
         while_idle: false,
+        is_link_shared: true,
     },
     server_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(10),
         retire_after: 3,
         close_after: 3,
         while_idle: false,
+        is_link_shared: false,
     },
 };
 
 /// Service nodes: few connections, each with thousands of concurrent calls.
 const INTERNAL: Profile = Profile {
-    stream_window: 8 * MIB,
+    stream_window: 32 * MIB,
     connection_window: 256 * MIB,
     max_frame_bytes: 64 * KIB,
     prefetch_bytes: MIB as usize,
@@ -62,12 +69,14 @@ const INTERNAL: Profile = Profile {
         retire_after: 4,
         close_after: 16,
         while_idle: true,
+        is_link_shared: false,
     },
     server_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(2),
         retire_after: 4,
         close_after: 4,
         while_idle: true,
+        is_link_shared: false,
     },
 };
 

@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, future::poll_fn, panic::AssertUnwindSafe, pin::pin, sync::Arc};
 
-use bytes::Buf;
-use futures::{FutureExt, future::BoxFuture};
+use bytes::{Buf, Bytes};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header};
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tonic::Status;
 use crate::{
     ChunkReader, Peer, Rpc,
     profile::get_profile,
+    upload::get_chunk_limit,
     wire::{self, Message, MessageLimit, MessageReader},
 };
 
@@ -20,6 +21,9 @@ use crate::{
 const MAX_STATUS_MESSAGE_BYTES: usize = 4096;
 /// A larger response counts against the limits of its caller until it is sent.
 const MAX_UNTRACKED_RESPONSE_BYTES: usize = 16 * 1024;
+
+/// A download queues this much at a time, so that concurrent downloads take turns on a thread.
+const DOWNLOAD_BATCH_BYTES: usize = 256 * 1024;
 
 type Handler = dyn Fn(Peer, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;
 
@@ -71,13 +75,45 @@ impl Router {
 
     /// Adds the `handler` of a procedure that [`Client::upload`](crate::Client::upload) invokes.
     pub fn route_upload<R: Rpc, S: Send + Sync + 'static, F, Fut>(
-        mut self,
+        self,
         state: &Arc<S>,
         handler: F,
     ) -> Self
     where
         F: Fn(Arc<S>, Peer, R, ChunkReader) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = Result<R::Response, Status>> + Send + 'static,
+    {
+        self.add_route(state, move |state, peer, request, chunks| {
+            handler(state, peer, request, chunks).map_ok(|response| (response, std::iter::empty()))
+        })
+    }
+
+    /// Adds the `handler` of a procedure that [`Client::download`](crate::Client::download) invokes.
+    /// It returns the response, and the chunks that follow it.
+    pub fn route_download<R: Rpc, S: Send + Sync + 'static, F, Fut, C>(
+        self,
+        state: &Arc<S>,
+        handler: F,
+    ) -> Self
+    where
+        F: Fn(Arc<S>, Peer, R) -> Fut + Send + Sync + 'static,
+        Fut: Future<Output = Result<(R::Response, C), Status>> + Send + 'static,
+        C: Iterator<Item = Bytes> + Send + 'static,
+    {
+        self.add_route(state, move |state, peer, request, _| {
+            handler(state, peer, request)
+        })
+    }
+
+    fn add_route<R: Rpc, S: Send + Sync + 'static, F, Fut, C>(
+        mut self,
+        state: &Arc<S>,
+        handler: F,
+    ) -> Self
+    where
+        F: Fn(Arc<S>, Peer, R, ChunkReader) -> Fut + Send + Sync + 'static,
+        Fut: Future<Output = Result<(R::Response, C), Status>> + Send + 'static,
+        C: Iterator<Item = Bytes> + Send + 'static,
     {
         let (state, handler) = (state.clone(), Arc::new(handler));
         let route = Route {
@@ -89,7 +125,9 @@ impl Router {
                     let handler = |request, chunks| handler(state, peer, request, chunks);
                     let call = run_handler(handler, peer, reader, &mut responder);
                     match AssertUnwindSafe(call).catch_unwind().await {
-                        Ok(Ok(message)) => responder.send_message(message).await,
+                        Ok(Ok((message, chunks))) => {
+                            _ = responder.send_response(R::PATH, message, chunks).await
+                        }
                         Ok(Err(status)) => responder.send_error(status),
                         Err(_) => responder.send_error(Status::internal("the handler panicked")),
                     }
@@ -102,17 +140,22 @@ impl Router {
     }
 }
 
-async fn run_handler<R: Rpc, Fut: Future<Output = Result<R::Response, Status>>>(
+async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), Status>>>(
     handler: impl FnOnce(R, ChunkReader) -> Fut,
     peer: Peer,
     mut reader: MessageReader,
     responder: &mut Responder,
-) -> Result<Message, Status> {
+) -> Result<(Message, C), Status> {
     let limit = MessageLimit::for_request::<R>();
     let request = wire::decode_payload(reader.read_payload(limit).await?, limit)?;
     let (chunks, mut upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
-    let encode = |response| wire::encode_message(response, MessageLimit::for_response::<R>());
+    let encode = |(response, chunks)| {
+        Ok((
+            wire::encode_message(response, MessageLimit::for_response::<R>())?,
+            chunks,
+        ))
+    };
     let prefetch_bytes = get_profile(peer.principal.role).prefetch_bytes;
     tokio::select! {
         biased;
@@ -176,15 +219,30 @@ impl Responder {
         Status::cancelled("the caller cancelled the call")
     }
 
-    async fn send_message(mut self, message: Message) {
-        let Ok(body) = self.open_body() else { return };
-        let is_large = message.remaining() > MAX_UNTRACKED_RESPONSE_BYTES;
-        if body.send_data(message, false).is_ok() && is_large {
-            let _ = wire::wait_for_capacity(body).await;
+    async fn send_response(
+        mut self,
+        path: &'static str,
+        message: Message,
+        chunks: impl Iterator<Item = Bytes>,
+    ) -> Result<(), h2::Error> {
+        let body = self.open_body()?;
+        let mut queued_bytes = message.remaining();
+        body.send_data(message, false)?;
+        for chunk in chunks {
+            if queued_bytes >= DOWNLOAD_BATCH_BYTES {
+                wire::wait_for_capacity(body).await?;
+                queued_bytes = 0;
+            }
+            queued_bytes += chunk.len();
+            let message = wire::frame_payload(chunk, get_chunk_limit(path));
+            body.send_data(message.map_err(|_| h2::Reason::INTERNAL_ERROR)?, false)?;
+        }
+        if queued_bytes > MAX_UNTRACKED_RESPONSE_BYTES {
+            wire::wait_for_capacity(body).await?;
         }
         let mut trailers = HeaderMap::new();
         trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        let _ = body.send_trailers(trailers);
+        body.send_trailers(trailers)
     }
 
     pub fn send_error(mut self, status: Status) {

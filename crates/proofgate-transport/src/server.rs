@@ -160,7 +160,7 @@ impl Server {
     }
 
     async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
-        let mut stream = configure_socket(socket)?;
+        let mut stream = configure_socket(socket, Arc::default())?;
         stream.move_to_runtime(&self.runtimes.handshakes)?;
         let activity = stream.activity.clone();
         let acceptor = TlsAcceptor::from(self.identity.refresh_credentials().server_config);

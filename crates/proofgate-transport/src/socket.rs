@@ -1,10 +1,10 @@
 //! Socket options and process limits.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::keepalive::MonitoredStream;
+use crate::keepalive::{MonitoredStream, Traffic};
 
 /// The kernel reduces this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -27,14 +27,20 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Sets the options of a connected socket and starts to record its reads.
-pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<MonitoredStream> {
+/// Sets the options of a connected socket and starts to record its traffic.
+pub(crate) fn configure_socket(
+    socket: TcpStream,
+    traffic: Arc<Traffic>,
+) -> io::Result<MonitoredStream> {
     socket.set_nodelay(true)?;
     let options = socket2::SockRef::from(&socket);
     options.set_keepalive(true)?;
     // Unsent bulk data stays in HTTP/2, where small calls and pings can overtake it.
     #[cfg(target_os = "linux")]
     options.set_tcp_notsent_lowat(256 * 1024)?;
-    let activity = Default::default();
-    Ok(MonitoredStream { socket, activity })
+    // Loss-based algorithms collapse at 1% loss, fill deep queues and restart after an idle period.
+    // Where the administrator does not permit BBR, the call fails and the default remains.
+    #[cfg(target_os = "linux")]
+    let _ = options.set_tcp_congestion(b"bbr");
+    Ok(MonitoredStream::new(socket, traffic))
 }

@@ -31,7 +31,7 @@ pub fn split_into_chunks(mut bytes: Bytes) -> impl Stream<Item = Bytes> + Send +
     }))
 }
 
-fn get_chunk_limit(path: &'static str) -> MessageLimit {
+pub(crate) fn get_chunk_limit(path: &'static str) -> MessageLimit {
     MessageLimit {
         kind: "chunk",
         path,
