@@ -12,6 +12,7 @@ mod refusal;
 mod registry;
 mod settings;
 mod signed;
+pub mod signer;
 pub mod state;
 mod statements;
 mod submission;

@@ -19,6 +19,8 @@ pub enum Violation {
         signer: Principal,
         domain: &'static str,
     },
+    #[error("a majority has not signed the certificate of round {0}")]
+    UnsignedCertificate(u64),
     #[error("the evidence does not support the decision on submission {} of bank {}", .0.digest, .0.bank)]
     UnsupportedDecision(SubmissionId),
 }

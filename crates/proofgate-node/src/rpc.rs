@@ -9,9 +9,11 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use proofgate_core::{
-    BankSigned, BlobRef, Committee, Endorsed, Header, Principal, Refusal, SubmissionId,
+    BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, Refusal, Signed,
+    SubmissionId,
     closing::UploadProgress,
     decision::Verdict,
+    signer::Seal,
     state::{BodyReport, Command, Exclusions, Holder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
@@ -41,7 +43,9 @@ define_rpcs! { "Node":
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     CheckMaskClaims -> Vec<bool>, [Coordinator], 4 * MIB, MIB;
-    SignReceipts -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    SignLogged -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
     ReleaseMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -211,20 +215,28 @@ pub struct CheckMaskClaims {
     pub claims: Vec<MaskClaim>,
 }
 
-/// Asks a coordinator to sign the batches of acceptances that lack a majority in its own log.
+/// Asks a coordinator to sign the statements that lack a majority in its own log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SignReceipts {
+pub struct SignLogged {
     /// The coordinator first applies the log up to this index.
     pub min_log_index: u64,
 }
 
-/// Asks a holder of a subset key for the sum of the masks of the set sealed in its own log.
+/// Waits briefly for a coordinator's signature on the seal of this round.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AwaitSealSignature(pub u64);
+
+/// Waits briefly for a coordinator's signature on the model of this round.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AwaitCertificateSignature(pub u64);
+
+/// Asks a holder of subset keys for the total of their masks over a sealed set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseMaskSum {
-    /// The round.
-    pub round: u64,
-    /// The subset.
-    pub subset: u32,
+    /// The seal of the current round, which a majority must have signed.
+    pub seal: Endorsed<Seal>,
+    /// The subsets.
+    pub subsets: Vec<u32>,
 }
 
 /// Asks a coordinator to copy a blob from the caller and make it durable.

@@ -114,15 +114,24 @@ pub fn unmask(
             actual: mask_sums.len(),
         });
     }
-    if masked_sum.parameters != *parameters
-        || masked_sum.get_blocks() != parameters.list_blocks()
-        || mask_sums.iter().any(|sum| sum.parameters != *parameters)
-    {
+    unmask_merged(parameters, masked_sum, mask_sums)
+}
+
+/// Removes the masks, given sums that together cover each subset once.
+pub fn unmask_merged<'a>(
+    parameters: &Parameters,
+    masked_sum: &MaskedSum,
+    mask_sums: impl IntoIterator<Item = &'a MaskSum>,
+) -> Result<Aggregate, SumError> {
+    if masked_sum.parameters != *parameters || masked_sum.get_blocks() != parameters.list_blocks() {
         return Err(SumError::ParameterMismatch);
     }
     let mut residues = masked_sum.residues.clone();
     let mut row_blinders = vec![Scalar::default(); parameters.get_end().row];
     for mask_sum in mask_sums {
+        if mask_sum.parameters != *parameters {
+            return Err(SumError::ParameterMismatch);
+        }
         parameters.combine_blocks(
             parameters.list_blocks(),
             Modulus::subtract_vector,

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, Order, Tick};
+use super::{Fold, Order, Subject, Tick};
 use crate::{
-    BankSigned, BlobRef, Commitment, CoordinatorId, Header, ModelState, Principal, PublicKey,
-    Publication, Refusal, Signed, SubmissionId, decision::Decision,
+    BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Principal,
+    Refusal, Signed, SubmissionId, decision::Decision, signer::SubsetKey,
 };
 
 /// One input of the state machine. A command may be lost, delayed or committed twice: one that no
@@ -19,7 +18,7 @@ pub enum Command {
     /// An operator's action.
     Operate(Arc<Signed<Order>>),
     /// A subset's key for the next round. The first one wins.
-    OfferSubsetKey(SubsetKey),
+    OfferSubsetKey(Signed<SubsetKey>),
     /// A coordinator's signatures on statements that it has applied.
     Endorse {
         /// The signer.
@@ -70,13 +69,8 @@ pub enum RoundCommand {
         /// The encoded sum.
         masked_sum: BlobRef,
     },
-    /// A coordinator has audited the aggregate and stored the next model. A majority publishes it.
-    Attest {
-        /// The coordinator.
-        coordinator: CoordinatorId,
-        /// What it computed.
-        attestation: Box<Attestation>,
-    },
+    /// The certificate of the next model, which a majority has signed outside the log.
+    Publish(Box<Endorsed<Certificate>>),
 }
 
 /// An ingest node that stores a body.
@@ -97,41 +91,4 @@ pub enum BodyReport {
     Mismatch(Box<Refusal>),
     /// The reporting node's copy is missing or corrupt.
     Lost,
-}
-
-/// A statement that awaits signatures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Subject {
-    /// The announcement of a round.
-    Announcement(u64),
-    /// A round's batch of acceptances, by its index.
-    Batch(u64, u32),
-    /// The certificate of a round.
-    Certificate(u64),
-    /// A committee, by its version.
-    Committee(u32),
-}
-
-/// The key that one subset of coordinators shares for one round.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SubsetKey {
-    /// The committee whose subset it is.
-    pub committee_version: u32,
-    /// The only round that uses the key.
-    pub round: u64,
-    /// The subset's index.
-    pub subset: u32,
-    /// The public key.
-    pub public_key: PublicKey,
-    /// The secret key, encrypted to each member of the subset.
-    pub wrapped_keys: Vec<(CoordinatorId, Bytes)>,
-}
-
-/// The result that a coordinator computed from a sealed round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attestation {
-    /// The next model.
-    pub state: ModelState,
-    /// What went into it.
-    pub publication: Publication,
 }

@@ -1,97 +1,174 @@
 //! Collects coordinators' signatures through the log. A coordinator signs only what it has applied,
 //! so a majority of signatures shows that a majority has stored the statement.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ed25519_dalek::Signature;
+use serde::{Deserialize, Serialize};
 
-use super::{Changes, ClusterState, Subject};
-use crate::{CoordinatorId, Digest, Endorsed, Statement};
+use super::{Changes, ClusterState, Ledger, Phase, Vote};
+use crate::{
+    Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation,
+    signed::verify_signature_once,
+};
+
+/// A statement in the log that awaits signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    /// The announcement of a round.
+    Announcement(u64),
+    /// A round's batch of acceptances, by its index.
+    Batch(u64, u32),
+    /// A vote on the request to abort a round.
+    AbortVote(u64, Vote),
+    /// The certificate of an aborted round.
+    Abort(u64),
+    /// A committee, by its version.
+    Committee(u32),
+}
+
+impl Ledger {
+    /// Returns the batch at `index`, with its acceptances.
+    pub fn get_batch(&self, index: u32) -> Option<(&Endorsed<AcceptanceBatch>, &[Acceptance])> {
+        let batch = self.batches.get(index as usize)?;
+        Some((&batch.endorsed, &batch.leaves))
+    }
+}
 
 impl ClusterState {
-    /// Lists the statements, with their digests, that lack a majority and `coordinator`'s signature.
-    pub fn list_unsigned(&self, coordinator: CoordinatorId) -> Vec<(Subject, Digest)> {
-        fn find_unsigned<T: Statement>(
-            subject: Subject,
-            endorsed: &Endorsed<T>,
-            signer: CoordinatorId,
-            majority: usize,
-        ) -> Option<(Subject, Digest)> {
-            let is_needed =
-                endorsed.signatures.len() < majority && !endorsed.signatures.contains_key(&signer);
-            is_needed.then(|| (subject, endorsed.statement.compute_digest()))
+    /// Lists the statements that lack a majority, each with the coordinators that have signed it.
+    pub fn list_incomplete(&self) -> Vec<(Subject, BTreeSet<CoordinatorId>)> {
+        fn list_signers<T>(endorsed: &Endorsed<T>) -> BTreeSet<CoordinatorId> {
+            endorsed.signatures.keys().copied().collect()
         }
-        let committee = self.committees.get_latest();
-        let majority = committee.get_majority();
-        let mut unsigned = Vec::new();
-        if committee.find_member(coordinator).is_none() {
-            return unsigned;
-        }
+        let mut subjects = Vec::new();
         if let Some(next) = &self.next_committee {
-            unsigned.extend(find_unsigned(
+            subjects.push((
                 Subject::Committee(next.statement.version),
-                next,
-                coordinator,
-                majority,
+                list_signers(next),
             ));
         }
         if let Some(round) = &self.round {
             let number = round.get_number();
-            unsigned.extend(find_unsigned(
+            subjects.push((
                 Subject::Announcement(number),
-                &round.announcement,
-                coordinator,
-                majority,
+                list_signers(&round.announcement),
             ));
             for batch in round.ledger.list_unsigned_batches() {
-                unsigned.extend(find_unsigned(
+                subjects.push((
                     Subject::Batch(number, batch.statement.index),
-                    batch,
-                    coordinator,
-                    majority,
+                    list_signers(batch),
                 ));
             }
-            if let Some(certificate) = &round.certificate {
-                unsigned.extend(find_unsigned(
-                    Subject::Certificate(number),
-                    certificate,
-                    coordinator,
-                    majority,
+            if let Some(request) = &round.abort_request {
+                let consent = Vote {
+                    request_index: round.dismissed_abort_count,
+                    is_consent: true,
+                };
+                subjects.push((
+                    Subject::AbortVote(number, consent),
+                    request.consents.clone(),
                 ));
+            }
+            if let (Phase::Aborted, Some(certificate)) = (round.phase, &round.certificate) {
+                subjects.push((Subject::Abort(number), list_signers(certificate)));
             }
         }
-        unsigned
+        let majority = self.committees.get_latest().get_majority();
+        subjects.retain(|(_, signers)| signers.len() < majority);
+        subjects
+    }
+
+    /// Lists the statements that lack a majority and the signature of `coordinator`, if it is a member.
+    pub fn list_unsigned(&self, coordinator: CoordinatorId) -> Vec<Subject> {
+        let is_member = self
+            .committees
+            .get_latest()
+            .find_member(coordinator)
+            .is_some();
+        let incomplete = self.list_incomplete().into_iter();
+        incomplete
+            .filter(|(_, signers)| is_member && !signers.contains(&coordinator))
+            .map(|(subject, _)| subject)
+            .collect()
+    }
+
+    /// Returns the digest that signatures on `subject` cover, unless the log is past or before it.
+    pub fn find_digest(&self, subject: Subject) -> Option<Digest> {
+        let find_round = |number| {
+            self.round
+                .as_ref()
+                .filter(|round| round.get_number() == number)
+        };
+        Some(match subject {
+            Subject::Announcement(number) => {
+                find_round(number)?.announcement.statement.compute_digest()
+            }
+            Subject::Batch(number, index) => {
+                let (batch, _) = find_round(number)?.ledger.get_batch(index)?;
+                batch.statement.compute_digest()
+            }
+            Subject::AbortVote(number, vote) => find_round(number)
+                .filter(|round| round.dismissed_abort_count == vote.request_index)?
+                .compute_vote_digest(vote),
+            Subject::Abort(number) => {
+                let round = find_round(number).filter(|round| round.phase == Phase::Aborted)?;
+                round.certificate.as_ref()?.statement.compute_digest()
+            }
+            Subject::Committee(version) => {
+                let next = &self.next_committee.as_ref()?.statement;
+                (next.version == version).then(|| next.compute_digest())?
+            }
+        })
+    }
+
+    /// Returns whether `signature` counts for `subject`. It is a violation only if it is invalid.
+    pub fn check_signature(
+        &self,
+        coordinator: CoordinatorId,
+        (subject, signature): &(Subject, Signature),
+    ) -> Result<bool, Violation> {
+        let member = self.committees.get_latest().find_member(coordinator);
+        let Some((member, digest)) = member.zip(self.find_digest(*subject)) else {
+            return Ok(false);
+        };
+        let violation = Violation::InvalidSignature {
+            signer: coordinator.into(),
+            domain: "a statement in the log",
+        };
+        let verified =
+            verify_signature_once::<AcceptanceBatch>(digest, member.signing_key, signature);
+        verified.map_or(Err(violation), |()| Ok(true))
     }
 
     pub(super) fn endorse(
         &mut self,
         coordinator: CoordinatorId,
-        subject: Subject,
-        signature: Signature,
+        (subject, signature): (Subject, Signature),
         changes: &mut Changes,
     ) {
-        let committee = self.committees.get_latest();
-        if committee.find_member(coordinator).is_none() {
+        if self.check_signature(coordinator, &(subject, signature)) != Ok(true) {
             return;
         }
         let endorsement = Endorsement {
             coordinator,
             signature,
-            majority: committee.get_majority(),
+            majority: self.committees.get_latest().get_majority(),
         };
         match (subject, &mut self.round, &mut self.next_committee) {
-            (Subject::Committee(version), _, Some(next)) if next.statement.version == version => {
-                endorsement.add_to(next);
-            }
-            (Subject::Announcement(number), Some(round), _) if round.get_number() == number => {
+            (Subject::Committee(_), _, Some(next)) => _ = endorsement.add_to(next),
+            (Subject::Announcement(_), Some(round), _) => {
                 endorsement.add_to(Arc::make_mut(&mut round.announcement));
             }
-            (Subject::Batch(number, index), Some(round), _) if round.get_number() == number => {
+            (Subject::Batch(_, index), Some(round), _) => {
                 round
                     .ledger
                     .endorse_batch(index, |batch| endorsement.add_to(batch), changes);
             }
-            (Subject::Certificate(number), Some(round), _) if round.get_number() == number => {
+            (Subject::AbortVote(_, vote), Some(round), _) => {
+                round.record_vote(coordinator, vote, changes);
+            }
+            (Subject::Abort(_), Some(round), _) => {
                 if let Some(certificate) = &mut round.certificate {
                     endorsement.add_to(certificate);
                 }

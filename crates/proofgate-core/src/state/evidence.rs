@@ -1,6 +1,6 @@
 //! Checks the signatures that a command carries. Raft orders commands, and vouches for none.
 
-use super::{ClusterState, Command};
+use super::{ClusterState, Command, RoundCommand};
 use crate::{BankId, BankSigned, Statement, Violation};
 
 impl ClusterState {
@@ -14,6 +14,20 @@ impl ClusterState {
                 let bank = header.statement.bank;
                 verify_bank(header, bank)?;
                 (commitment.iter()).try_for_each(|commitment| verify_bank(commitment, bank))
+            }
+            Command::OfferSubsetKey(offer) => {
+                let committee = self.committees.get_latest();
+                if offer.statement.committee_version == committee.version {
+                    offer.verify_offer(committee)
+                } else {
+                    self.registry.verify(offer).map(drop)
+                }
+            }
+            Command::Round(number, RoundCommand::Publish(certificate))
+                if *number < self.get_next_round_number() =>
+            {
+                let verified = self.committees.verify_certificate(certificate);
+                verified.map_err(|_| Violation::UnsignedCertificate(*number))
             }
             _ => Ok(()),
         }

@@ -3,10 +3,13 @@
 
 mod admission;
 mod bodies;
+mod certification;
 mod clock;
 mod command;
 mod endorsement;
 mod evidence;
+#[cfg(feature = "dishonest")]
+mod forgery;
 mod ledger;
 mod operation;
 mod operation_error;
@@ -22,8 +25,10 @@ use std::{
 
 pub use admission::MAX_ATTEMPTS;
 pub use bodies::Fold;
+pub use certification::{AbortRequest, Vote};
 pub use clock::{ExtensionCause, RoundClock, Tick};
-pub use command::{Attestation, BodyReport, Command, Holder, RoundCommand, Subject, SubsetKey};
+pub use command::{BodyReport, Command, Holder, RoundCommand};
+pub use endorsement::Subject;
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use operation::Operation;
 pub use operation_error::OperationError;
@@ -35,7 +40,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Endorsed,
-    Member, ModelState, NodeRegistry, RoundSettings, Statement, Violation,
+    Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement, Violation,
+    signer::SubsetKey,
 };
 
 /// What applying commands changed, for those who wait.
@@ -69,7 +75,7 @@ pub struct ClusterState {
     /// The latest certified model, with its dimension.
     pub model: Option<(ModelState, u64)>,
     /// The subset keys of the next round, by index.
-    pub next_subset_keys: BTreeMap<u32, SubsetKey>,
+    pub next_subset_keys: BTreeMap<u32, Signed<SubsetKey>>,
     /// The round that is not yet certified.
     pub round: Option<Round>,
     /// The retained certified rounds, oldest first.
@@ -108,20 +114,18 @@ impl ClusterState {
         }
         match command {
             Command::Operate(order) => self.apply_order(order, changes),
-            Command::OfferSubsetKey(key) => {
-                let committee = self.committees.get_latest();
-                let is_current = key.committee_version == committee.version
-                    && key.round == self.get_next_round_number();
-                if is_current && (key.subset as usize) < committee.count_subsets() {
-                    self.next_subset_keys.entry(key.subset).or_insert(key);
+            Command::OfferSubsetKey(offer) => {
+                let (key, committee) = (&offer.statement, self.committees.get_latest());
+                if key.is_for(committee, self.get_next_round_number()) {
+                    self.next_subset_keys.entry(key.subset).or_insert(offer);
                 }
             }
             Command::Endorse {
                 coordinator,
                 signatures,
             } => {
-                for (subject, signature) in signatures {
-                    self.endorse(coordinator, subject, signature, changes);
+                for signed in signatures {
+                    self.endorse(coordinator, signed, changes);
                 }
             }
             // The proposer reads a refusal from the state, with `check_commitment`.
@@ -289,7 +293,7 @@ impl ClusterState {
             subset_keys: self
                 .next_subset_keys
                 .values()
-                .map(|key| key.public_key)
+                .map(|offer| offer.statement.public_key)
                 .collect(),
         };
         let Ok(context) = announcement.to_context() else {

@@ -1,20 +1,18 @@
 //! One round: its phases and the transitions between them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Attestation, Changes, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, SubsetKey,
-};
+use super::{AbortRequest, Changes, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand};
 use crate::{
-    AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
-    ModelState, Refusal, RoundResult, RoundSettings, Statement,
+    AbortReason, Announcement, BlobRef, Body, Certificate, Committee, Endorsed, RoundSettings,
+    Signed, signer::SubsetKey,
 };
 
 /// ```text
-/// Open --deadline--> Closed --all decided, sum durable--> Sealed --majority attests--> Published
+/// Open --deadline--> Closed --all decided, sum durable--> Sealed ---majority signs---> Published
 ///   \__________________\___ too few participants, lost data, or the operator ___\____> Aborted
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +40,7 @@ pub struct Round {
     /// The settings at the time of opening.
     pub settings: RoundSettings,
     /// The subset keys, by index. They are dropped when the round is archived.
-    pub subset_keys: Vec<SubsetKey>,
+    pub subset_keys: Vec<Signed<SubsetKey>>,
     /// The phase.
     pub phase: Phase,
     /// Round time.
@@ -53,8 +51,10 @@ pub struct Round {
     pub fold: Option<Fold>,
     /// The sum of the accepted masked updates. It is set by the seal, and only a sealed set may be unmasked.
     pub masked_sum: Option<BlobRef>,
-    /// What each coordinator computed from the seal.
-    pub attestations: BTreeMap<CoordinatorId, Attestation>,
+    /// The abort that awaits the signers' votes.
+    pub abort_request: Option<AbortRequest>,
+    /// The number of abort requests that met an objection or were replaced.
+    pub dismissed_abort_count: u32,
     /// The certificate, from the moment that the round is published or aborted.
     pub certificate: Option<Endorsed<Certificate>>,
 }
@@ -65,7 +65,7 @@ impl Round {
         parameters: &Parameters,
         committee: Committee,
         settings: RoundSettings,
-        subset_keys: Vec<SubsetKey>,
+        subset_keys: Vec<Signed<SubsetKey>>,
     ) -> Self {
         Self {
             announcement: Arc::new(Endorsed::new(announcement)),
@@ -77,7 +77,8 @@ impl Round {
             ledger: Ledger::default(),
             fold: None,
             masked_sum: None,
-            attestations: BTreeMap::new(),
+            abort_request: None,
+            dismissed_abort_count: 0,
             certificate: None,
         }
     }
@@ -108,15 +109,6 @@ impl Round {
     /// Returns whether the accepted set is complete and awaits its seal.
     pub fn is_ready_to_seal(&self) -> bool {
         self.phase == Phase::Closed && self.ledger.get_pending_count() == 0
-    }
-
-    /// Returns whether a majority has signed the announcement, every receipt and the certificate.
-    pub(super) fn is_certified(&self) -> bool {
-        self.certificate
-            .as_ref()
-            .is_some_and(|certificate| self.is_endorsed(certificate))
-            && self.is_endorsed(&self.announcement)
-            && self.ledger.list_unsigned_batches().next().is_none()
     }
 
     pub(super) fn apply(&mut self, command: RoundCommand, changes: &mut Changes) {
@@ -165,13 +157,7 @@ impl Round {
                 self.phase = Phase::Sealed;
                 self.masked_sum = Some(masked_sum);
             }
-            (
-                RoundCommand::Attest {
-                    coordinator,
-                    attestation,
-                },
-                Phase::Sealed,
-            ) => self.attest(coordinator, *attestation),
+            (RoundCommand::Publish(certificate), _) => self.publish(*certificate),
             _ => {}
         }
     }
@@ -195,46 +181,5 @@ impl Round {
                 changes,
             );
         }
-    }
-
-    pub(super) fn abort(&mut self, reason: AbortReason, changes: &mut Changes) {
-        let round = self.get_number();
-        self.ledger
-            .refuse_pending(|_| true, &Refusal::RoundAborted { round }, changes);
-        self.phase = Phase::Aborted;
-        self.certify(
-            self.announcement.statement.base,
-            RoundResult::Aborted(reason),
-        );
-    }
-
-    fn attest(&mut self, coordinator: CoordinatorId, attestation: Attestation) {
-        if self.committee.find_member(coordinator).is_none() {
-            return;
-        }
-        self.attestations.insert(coordinator, attestation);
-        let equal = self
-            .attestations
-            .values()
-            .filter(|&other| *other == attestation);
-        if equal.count() >= self.committee.get_majority() {
-            self.phase = Phase::Published;
-            self.certify(
-                attestation.state,
-                RoundResult::Published(attestation.publication),
-            );
-        }
-    }
-
-    fn certify(&mut self, state: ModelState, result: RoundResult) {
-        let announcement = &self.announcement.statement;
-        self.certificate = Some(Endorsed::new(Certificate {
-            cluster_id: announcement.cluster_id,
-            round: announcement.round,
-            previous_certificate: announcement.previous_certificate,
-            announcement: announcement.compute_digest(),
-            state,
-            result,
-        }));
     }
 }

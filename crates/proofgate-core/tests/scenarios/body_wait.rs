@@ -210,9 +210,15 @@ fn accepted_bodies_without_a_live_holder_raise_an_alarm_and_end_the_round() {
         leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
     }
     let aborted_at_ms = leader.run_until(&mut cluster, |_, cluster| {
-        cluster.get_round().phase == Phase::Aborted
+        cluster.get_round().abort_request.is_some()
     });
     assert_eq!(aborted_at_ms, DEADLINE_MS + DEADLINE_MS / 2 + 200);
+    cluster.advance();
+    let reason = AbortReason::DataLost { lost_count: 2 };
+    assert_eq!(
+        cluster.get_certificate(1).result,
+        RoundResult::Aborted(reason)
+    );
     assert_matches!(
         &leader.alarms[0],
         RoundAlarm::BodiesLost { lost_count: 2, .. }

@@ -356,7 +356,7 @@ fn replacement_takes_effect_after_the_round_with_new_subset_keys() {
             .get_round()
             .subset_keys
             .iter()
-            .all(|key| key.committee_version == 1)
+            .all(|key| key.statement.committee_version == 1)
     );
     assert_refused(&mut cluster, create_replacement(2, 1), "already used");
 

@@ -81,12 +81,8 @@ fn seal_needs_the_deadline_every_decision_and_the_whole_set() {
     cluster.seal(2);
     cluster.decide(proof, &pending);
     cluster.seal(2);
-    cluster.attest(1, &[1]);
     let round = cluster.get_round();
-    assert_eq!(
-        (round.phase, round.masked_sum, round.attestations.len()),
-        (Phase::Closed, None, 0)
-    );
+    assert_eq!((round.phase, round.masked_sum), (Phase::Closed, None));
     cluster.seal(3);
     cluster.seal(2);
     assert_eq!(
@@ -96,36 +92,33 @@ fn seal_needs_the_deadline_every_decision_and_the_whole_set() {
 }
 
 #[test]
-fn publication_needs_a_majority_of_equal_attestations() {
+fn publication_needs_a_majority_of_signatures() {
     let mut cluster = Cluster::start();
     cluster.accept_banks(0..2);
+    cluster.certify([1, 2], &[1]);
+    assert_eq!(cluster.get_round().phase, Phase::Open);
     cluster.close();
     cluster.seal(2);
-    let expected = create_attestation(cluster.get_round(), &[1]);
-    for (coordinator, value) in [(1, 1), (1, 1), (9, 1), (2, 2)] {
-        cluster.attest(coordinator, &[value]);
+    let round = cluster.get_round();
+    let expected = create_publication(
+        &round.announcement.statement,
+        &round.ledger.to_participants(),
+        &[1],
+    );
+    for signers in [vec![1], vec![1, 9]] {
+        let changes = cluster.certify(signers, &[1]);
+        assert_eq!(changes.violations, [Violation::UnsignedCertificate(1)]);
         assert_eq!(cluster.get_round().phase, Phase::Sealed);
     }
-    cluster.attest(3, &[1]);
-    assert!(
-        cluster
-            .operate(Operation::Abort {
-                round: 1,
-                reason: String::new()
-            })
-            .is_err()
-    );
-    cluster.endorse(1);
-    assert!(cluster.state.get_certificate(1).is_none());
+    cluster.certify([1, 3], &[1]);
+    let (round, reason) = (1, String::new());
+    assert!(cluster.operate(Operation::Abort { round, reason }).is_err());
     cluster.advance();
     let (certificate, next) = (
         cluster.get_certificate(1),
         &cluster.get_round().announcement.statement,
     );
-    assert_eq!(
-        (certificate.state, certificate.get_publication()),
-        (expected.state, Some(&expected.publication))
-    );
+    assert_eq!(*certificate, expected);
     assert_eq!(
         (next.round, next.base, next.previous_certificate),
         (2, expected.state, certificate.compute_digest())
@@ -165,14 +158,16 @@ fn aborted_sealed_round_is_never_published() {
     cluster.accept_banks(0..2);
     cluster.close();
     cluster.seal(2);
-    cluster.attest(1, &[1]);
     cluster
         .operate(Operation::Abort {
             round: 1,
             reason: "audit".into(),
         })
         .unwrap();
-    cluster.attest(2, &[1]);
+    cluster.endorse(1);
+    assert_eq!(cluster.get_round().phase, Phase::Sealed);
+    cluster.endorse(2);
+    cluster.certify([1, 2], &[1]);
     cluster.advance();
     assert_eq!(
         cluster.get_certificate(1).result,
@@ -202,11 +197,9 @@ fn lost_body_aborts_the_round_unless_it_is_uploaded_again() {
             cluster.store(&submission);
         }
         leader.run_for(&mut cluster, 1_000);
-        let result = cluster
-            .get_round()
-            .certificate
-            .clone()
-            .map(|certificate| certificate.statement.result);
+        cluster.advance();
+        let certificate = cluster.state.get_certificate(1);
+        let result = certificate.map(|certificate| certificate.statement.result.clone());
         assert_eq!(
             result,
             (!is_uploaded).then_some(RoundResult::Aborted(AbortReason::DataLost {
@@ -229,7 +222,7 @@ fn certificate_waits_for_the_signatures_of_every_receipt() {
         else {
             unreachable!()
         };
-        signatures.retain(|(subject, _)| *subject == Subject::Certificate(1));
+        signatures.retain(|(subject, _)| *subject == Subject::Abort(1));
         assert_eq!(signatures.len(), 1);
         cluster.apply(Command::Endorse {
             coordinator,

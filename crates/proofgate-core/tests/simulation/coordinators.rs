@@ -132,18 +132,19 @@ impl World {
                 }
             }
         }
+        // The module `signers` runs the real exchange. Here one replica has the signatures of a majority.
         if let Some(round) = state
             .round
             .as_ref()
-            .filter(|round| round.phase == Phase::Sealed && !round.attestations.contains_key(id))
+            .filter(|round| round.phase == Phase::Sealed)
+            && self.rng.random_bool(1.0 / committee.members.len() as f64)
         {
-            let attestation = Box::new(create_attestation(round, &self.unmask_round(round)));
-            commands.push(Command::Round(
-                round.get_number(),
-                RoundCommand::Attest {
-                    coordinator: *id,
-                    attestation,
-                },
+            let signers = committee.members.iter().map(|member| member.id);
+            let signers = signers.take(committee.get_majority());
+            commands.push(create_publish_command(
+                round,
+                &self.unmask_round(round),
+                signers,
             ));
         }
         commands

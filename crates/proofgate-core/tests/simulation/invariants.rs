@@ -139,12 +139,6 @@ impl World {
                 "min_participants"
             );
         }
-        if transition == (Sealed, Published) {
-            assert!(
-                after.attestations.len() > after.committee.members.len() / 2,
-                "majority_attests"
-            );
-        }
         if transition == (Sealed, Aborted) {
             self.count_event("aborted after the seal");
         }

@@ -19,12 +19,21 @@ impl Cluster {
         }
     }
 
-    /// Returns a cluster in which round 1 is announced.
-    pub fn start() -> Self {
-        let mut cluster = Self::create_empty();
+    /// Returns a cluster in which round 1 lacks only its subset keys.
+    pub fn configure(consortium: &Consortium) -> Self {
+        let mut cluster = Self {
+            state: ClusterState::new(consortium),
+            log: Vec::new(),
+        };
         for operation in list_setup_operations(create_settings(), BANK_COUNT) {
             cluster.operate(operation).unwrap();
         }
+        cluster
+    }
+
+    /// Returns a cluster in which round 1 is announced.
+    pub fn start() -> Self {
+        let mut cluster = Self::configure(&create_consortium(3));
         cluster.advance();
         cluster
     }
@@ -65,17 +74,40 @@ impl Cluster {
         }
     }
 
+    /// Logs the subset keys that the next round lacks.
+    pub fn offer_keys(&mut self) {
+        for subset in 0..self.state.committees.get_latest().count_subsets() as u32 {
+            if !self.state.next_subset_keys.contains_key(&subset) {
+                self.apply(create_key_offer(&self.state, subset));
+            }
+        }
+    }
+
+    /// Logs the operator's order to abort the current round, which may be refused.
+    pub fn request_abort(&mut self) {
+        let (round, reason) = (self.state.certificates.len() as u64 + 1, "test".into());
+        let abort = Operation::Abort { round, reason };
+        self.apply(create_operate_command(
+            &self.state,
+            self.state.operations.len() + 1_000,
+            abort,
+        ));
+    }
+
+    /// Gives up on the bodies of every accepted submission.
+    pub fn lose_bodies(&mut self) {
+        let accepted = self.get_round().ledger.list_accepted(0);
+        let bodies = accepted.map(|attempt| (attempt.id, attempt.holders.clone()));
+        self.apply_to_round(RoundCommand::ExpireBodies(bodies.collect()));
+    }
+
     /// Logs signatures and subset keys until none is missing.
     pub fn advance(&mut self) {
         let log_length = self.log.len();
         for member in self.state.committees.get_latest().members.clone() {
             self.endorse(member.id.0);
         }
-        for subset in 0..3 {
-            if !self.state.next_subset_keys.contains_key(&subset) {
-                self.apply(create_key_offer(&self.state, subset));
-            }
-        }
+        self.offer_keys();
         if self.log.len() > log_length {
             self.advance();
         }
@@ -158,22 +190,29 @@ impl Cluster {
         });
     }
 
-    pub fn attest(&mut self, coordinator: u32, aggregate: &[i32]) {
-        let attestation = Box::new(create_attestation(self.get_round(), aggregate));
-        self.apply_to_round(RoundCommand::Attest {
-            coordinator: CoordinatorId(coordinator),
-            attestation,
-        });
+    /// Logs the certificate of `aggregate` with the signatures of `signers`.
+    pub fn certify(
+        &mut self,
+        signers: impl IntoIterator<Item = u32>,
+        aggregate: &[i32],
+    ) -> Changes {
+        let signers = signers.into_iter().map(CoordinatorId);
+        self.apply(create_publish_command(self.get_round(), aggregate, signers))
     }
 
     /// Closes, seals, publishes and certifies the current round.
     pub fn publish(&mut self) {
         self.close();
         self.seal(self.get_round().ledger.get_accepted_count());
-        for member in self.get_round().committee.members.clone() {
-            self.attest(member.id.0, &[1]);
-        }
-        assert_eq!(self.get_round().phase, Phase::Published);
+        let (number, committee) = (
+            self.get_round().get_number(),
+            self.get_round().committee.clone(),
+        );
+        self.certify(committee.members.iter().map(|member| member.id.0), &[1]);
+        assert_eq!(
+            self.state.get_round(number).unwrap().phase,
+            Phase::Published
+        );
         self.advance();
     }
 

@@ -6,11 +6,16 @@ pub mod cluster;
 pub mod driver;
 pub mod proofs;
 
-use std::time::Duration;
+use std::{
+    collections::HashMap,
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
 
-use ed25519_dalek::{Signer, SigningKey};
-use proofgate_core::{state::*, *};
+use ed25519_dalek::{Signer as _, SigningKey};
+use proofgate_core::{signer::*, state::*, *};
 use proofgate_model::TrainingSettings;
+use proofgate_proof::SecretKey;
 
 pub const DIMENSION: usize = 8;
 pub const COORDINATE_BOUND: u16 = 7;
@@ -41,12 +46,25 @@ pub fn create_blob(label: &impl serde::Serialize) -> BlobRef {
     BlobRef::compute(&encoding::encode(label))
 }
 
+fn derive_wrapping_key(id: CoordinatorId) -> SecretKey {
+    SecretKey::from_bytes(&compute_hash(&("wrapping key", id)).0)
+}
+
+pub fn create_signer(id: CoordinatorId, consortium: &Consortium, record: Record) -> Signer {
+    let keys = SignerKeys {
+        id,
+        signing_key: derive_key(id, 0),
+        wrapping_key: derive_wrapping_key(id),
+    };
+    Signer::new(keys, consortium, record)
+}
+
 pub fn create_member(id: u32) -> Member {
     Member {
         id: CoordinatorId(id),
         address: format!("coordinator-{id}.invalid:7000"),
         signing_key: get_public_key(&derive_key(CoordinatorId(id), 0)),
-        wrapping_key: PublicKey([id as u8; 32]),
+        wrapping_key: PublicKey(derive_wrapping_key(CoordinatorId(id)).get_public_key()),
     }
 }
 
@@ -143,14 +161,28 @@ pub fn create_operate_command(
     Command::Operate(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())
 }
 
+/// Returns the offer of the first member of `subset`. Encryption is random, so offers are cached.
 pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
-    Command::OfferSubsetKey(SubsetKey {
-        committee_version: state.committees.get_latest().version,
-        round: state.get_next_round_number(),
-        subset,
-        public_key: PublicKey(proofs::get_subset_key(subset as usize).get_public_key()),
-        wrapped_keys: Vec::new(),
-    })
+    static OFFERS: LazyLock<Mutex<HashMap<Digest, Signed<SubsetKey>>>> =
+        LazyLock::new(Mutex::default);
+    let (committee, round) = (state.committees.get_latest(), state.get_next_round_number());
+    let create_offer = || {
+        let key = proofs::get_subset_key(subset as usize);
+        let offerer = committee.list_subsets()[subset as usize][0].id;
+        sign_as(
+            offerer,
+            SubsetKey::wrap(committee, round, subset, key).unwrap(),
+        )
+    };
+    let cache_key = compute_hash(&(committee, round, subset));
+    Command::OfferSubsetKey(
+        OFFERS
+            .lock()
+            .unwrap()
+            .entry(cache_key)
+            .or_insert_with(create_offer)
+            .clone(),
+    )
 }
 
 /// Signs every statement of `state` that needs the signature of `coordinator`.
@@ -160,7 +192,7 @@ pub fn create_endorsement(state: &ClusterState, coordinator: CoordinatorId) -> O
     let key = derive_key(coordinator, 0);
     let signatures = unsigned
         .into_iter()
-        .map(|(subject, digest)| (subject, key.sign(&digest.0)))
+        .map(|subject| (subject, key.sign(&state.find_digest(subject).unwrap().0)))
         .collect();
     Some(Command::Endorse {
         coordinator,
@@ -168,20 +200,44 @@ pub fn create_endorsement(state: &ClusterState, coordinator: CoordinatorId) -> O
     })
 }
 
-pub fn create_attestation(round: &Round, aggregate: &[i32]) -> Attestation {
-    let participants = round.ledger.to_participants();
-    Attestation {
-        state: create_model_state(
-            round.get_number(),
-            &(round.announcement.statement.base, aggregate),
+pub fn create_publication(
+    announcement: &Announcement,
+    participants: &Participants,
+    aggregate: &[i32],
+) -> Certificate {
+    let publication = Publication {
+        participant_count: participants.0.len() as u32,
+        accepted_root: participants.compute_root(),
+        participants: BlobRef::compute(&participants.encode()),
+        aggregate: create_blob(&aggregate),
+    };
+    let state = create_model_state(announcement.round, &(announcement.base, aggregate));
+    announcement.to_certificate(state, RoundResult::Published(publication))
+}
+
+/// Returns the command that publishes `aggregate` with the signatures of `signers`.
+pub fn create_publish_command(
+    round: &Round,
+    aggregate: &[i32],
+    signers: impl IntoIterator<Item = CoordinatorId>,
+) -> Command {
+    let statement = create_publication(
+        &round.announcement.statement,
+        &round.ledger.to_participants(),
+        aggregate,
+    );
+    let sign = |signer| (signer, sign_as(signer, statement.clone()).signature);
+    let signatures = signers.into_iter().map(sign).collect();
+    Command::Round(
+        round.get_number(),
+        RoundCommand::Publish(
+            Endorsed {
+                statement,
+                signatures,
+            }
+            .into(),
         ),
-        publication: Publication {
-            participant_count: participants.0.len() as u32,
-            accepted_root: participants.compute_root(),
-            participants: BlobRef::compute(&participants.encode()),
-            aggregate: create_blob(&aggregate),
-        },
-    }
+    )
 }
 
 pub fn create_tick(elapsed_ms: u64) -> Tick {

@@ -1,56 +1,69 @@
-//! The sums of the accepted masks and commitments, which grow as updates are accepted.
-//!
-//! Two unmasked sums over sets that differ by one bank reveal that bank. The running sums therefore
-//! stay inside one task, which shares them only once they cover exactly the set that is sealed in
-//! this coordinator's own log. No request can name a set.
+//! Keeps the sums of the accepted masks and commitments up to date, and exchanges the mask sums of a
+//! sealed round. The signer decides what is released; no request can name a set.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use proofgate_core::{
-    BankSigned, Commitment,
+    Committee, CoordinatorId, Endorsed,
+    signer::{AdditionError, RoundKeys, RunningSums, Seal, SealedSums, assign_releases},
     state::{ClusterState, Phase},
 };
-use proofgate_proof::{CommitmentSum, MaskSum, SumError, prepare_verifier};
-use proofgate_transport::{Peer, Status};
+use proofgate_proof::{Parameters, prepare_verifier};
+use proofgate_proto::{call_hedged, get_endpoint};
+use proofgate_transport::Status;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
-use super::{Coordinator, keys::RoundKeys};
+use super::{RETRY_DELAY, signing::LocalSigner};
 use crate::{
     failpoint,
-    node::{run_blocking, to_retry},
+    node::{Node, run_blocking, to_retry},
+    raft::AppliedState,
     rpc::ReleaseMaskSum,
 };
 
 /// While a round is open, acceptances are added this often.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a holder waits for its own sums before it answers "retry".
+const SUMS_TIMEOUT: Duration = Duration::from_secs(10);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A release that arrives at fewer bytes per second than this is hedged to other holders.
+const MIN_RELEASE_RATE: f64 = 15e6;
 
-/// The sums over the sealed set of one round.
-pub(super) struct SealedSums {
-    round: u64,
-    /// By subset; `None` for the subsets of other coordinators.
-    pub masks: Vec<Option<MaskSum>>,
-    pub commitments: CommitmentSum,
-}
-
-#[derive(Default)]
 pub(super) struct MaskSums {
-    sealed: watch::Sender<Option<Arc<SealedSums>>>,
+    node: Arc<Node>,
+    applied: Arc<AppliedState>,
+    signer: LocalSigner,
+    /// The sums of the current round, once they cover its complete accepted set.
+    complete: watch::Sender<Option<Arc<RunningSums>>>,
     recount: Notify,
 }
 
 impl MaskSums {
-    /// Waits for the sums of `round`, which exist only after its seal.
-    pub async fn wait_for_sealed(&self, round: u64) -> Arc<SealedSums> {
-        let mut sealed = self.sealed.subscribe();
-        let sums = sealed
-            .wait_for(|sums| sums.as_ref().is_some_and(|sums| sums.round == round))
+    pub fn new(node: Arc<Node>, applied: Arc<AppliedState>, signer: LocalSigner) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            applied,
+            signer,
+            complete: watch::Sender::new(None),
+            recount: Notify::new(),
+        })
+    }
+
+    /// Waits until the sums cover the complete accepted set of `round`.
+    pub async fn wait_for_complete(&self, round: u64) -> Arc<RunningSums> {
+        let mut complete = self.complete.subscribe();
+        let sums = complete
+            .wait_for(|sums| {
+                sums.as_ref()
+                    .is_some_and(|sums| sums.to_seal().round == round)
+            })
             .await;
         sums.expect("self holds the sender")
             .clone()
@@ -59,166 +72,160 @@ impl MaskSums {
 
     /// Discards the sums and computes them again, after a failed audit.
     pub fn recount(&self) {
-        self.sealed.send_replace(None);
+        self.complete.send_replace(None);
         self.recount.notify_waiters();
     }
-}
 
-pub(super) async fn handle_release(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    ReleaseMaskSum { round, subset }: ReleaseMaskSum,
-) -> Result<Bytes, Status> {
-    let sums = timeout(
-        RELEASE_TIMEOUT,
-        coordinator.mask_sums.wait_for_sealed(round),
-    )
-    .await;
-    let sums = sums.map_err(|_| {
-        to_retry(format!(
-            "coordinator {} has no sealed sums of round {round}",
-            coordinator.id
-        ))
-    })?;
-    failpoint::trigger("mask_release");
-    let encode = move || Some(sums.masks.get(subset as usize)?.as_ref()?.encode().into());
-    run_blocking(encode)
-        .await
-        .ok_or_else(|| to_retry(format!("this coordinator lacks the key of subset {subset}")))
-}
+    /// Returns the sums of `seal` if the signer permits it.
+    pub async fn open_sums(&self, seal: &Endorsed<Seal>) -> Result<SealedSums, Status> {
+        let round = seal.statement.round;
+        let sums = timeout(SUMS_TIMEOUT, self.wait_for_complete(round)).await;
+        let principal = self.node.principal;
+        let sums =
+            sums.map_err(|_| to_retry(format!("{principal} has no sums of round {round}")))?;
+        self.signer
+            .commit_step(|signer, state| signer.open_sums(state, seal, sums))
+            .await
+    }
 
-impl Coordinator {
-    pub(super) async fn sum_masks(self: Arc<Self>) -> Infallible {
+    pub async fn release_sum(&self, request: ReleaseMaskSum) -> Result<Bytes, Status> {
+        let sums = self.open_sums(&request.seal).await?;
+        failpoint::trigger("mask_release");
+        let encoded = run_blocking(move || sums.encode_release(&request.subsets)).await;
+        let encoded = encoded.ok_or_else(|| to_retry("this coordinator lacks a subset's key"))?;
+        Ok(failpoint::flip_bit("wrong_release", encoded).into())
+    }
+
+    /// Fetches the mask sums of `subsets`, each from its first member in `holders`, and from its next
+    /// one if the first is slow.
+    pub async fn fetch_releases(
+        &self,
+        (committee, parameters): (&Committee, &Parameters),
+        seal: &Endorsed<Seal>,
+        subsets: &[u32],
+        holders: &[CoordinatorId],
+    ) -> Result<Vec<Bytes>, Status> {
+        let fetch_assigned = async |subsets: &[u32], holders: &[CoordinatorId]| {
+            let assignment = assign_releases(committee, subsets, holders);
+            if assignment.values().map(Vec::len).sum::<usize>() < subsets.len() {
+                return Err(to_retry("no other coordinator holds the key of a subset"));
+            }
+            let calls = assignment.into_iter().map(async |(holder, subsets)| {
+                let member = committee.find_member(holder).expect("a holder is a member");
+                let (endpoint, seal) = (get_endpoint(member), seal.clone());
+                let request = ReleaseMaskSum { seal, subsets };
+                self.node
+                    .client
+                    .call(&endpoint, request, RELEASE_TIMEOUT)
+                    .await
+            });
+            try_join_all(calls).await
+        };
+        let transfer_s = parameters.get_masked_update_len() as f64 / MIN_RELEASE_RATE;
+        let delay = MIN_HEDGE_DELAY + Duration::from_secs_f64(transfer_s);
+        let assignment = assign_releases(committee, subsets, holders);
+        if assignment.values().map(Vec::len).sum::<usize>() < subsets.len() {
+            return Err(to_retry("no other coordinator holds the key of a subset"));
+        }
+        let groups = assignment.into_iter().map(async |(holder, subsets)| {
+            let (first, others): (Vec<_>, Vec<_>) = holders.iter().partition(|&&id| id == holder);
+            let attempts =
+                [&first, &others].map(|holders| fetch_assigned(&subsets, holders).boxed());
+            call_hedged(attempts, 1, delay).await
+        });
+        let releases = try_join_all(groups).await?;
+        Ok(releases.into_iter().flatten().flatten().collect())
+    }
+
+    pub async fn sum_rounds(self: Arc<Self>) -> Infallible {
+        let find_running = |state: &ClusterState| {
+            let round = state
+                .round
+                .as_ref()
+                .filter(|round| round.phase != Phase::Aborted)?;
+            Some(round.get_number())
+        };
         loop {
-            let number = self
-                .applied
-                .wait_for(|state| {
-                    state
-                        .round
-                        .as_ref()
-                        .filter(|round| round.phase != Phase::Aborted)
-                        .map(|round| round.get_number())
-                })
-                .await;
-            let has_ended = |state: &ClusterState| {
-                state.round.as_ref().is_none_or(|round| {
-                    round.get_number() != number || round.phase == Phase::Aborted
-                })
-            };
+            let number = self.applied.wait_for(find_running).await;
             let share_sums = async {
                 match self.sum_round(number).await {
                     Ok(sums) => {
-                        self.mask_sums.sealed.send_replace(Some(Arc::new(sums)));
+                        self.complete.send_replace(Some(Arc::new(sums)));
                         std::future::pending().await
                     }
                     Err(error) => {
-                        self.node.monitor.raise_alarm(
-                            "mask_sum",
-                            format!("cannot sum the masks of round {number}: {error:#}"),
-                        );
+                        let message = format!("cannot sum the masks of round {number}: {error}");
+                        self.node.monitor.raise_alarm("mask_sum", message);
                         sleep(RESTART_DELAY).await;
                     }
                 }
             };
+            let has_ended =
+                |state: &ClusterState| (find_running(state) != Some(number)).then_some(());
             tokio::select! {
                 biased;
-                () = self.applied.wait_for(|state| has_ended(state).then_some(())) => self.keys.erase_round(number),
-                () = self.mask_sums.recount.notified() => {}
+                () = self.applied.wait_for(has_ended) => {}
+                () = self.recount.notified() => {}
                 () = share_sums => {}
             }
-            self.mask_sums.sealed.send_replace(None);
+            self.complete.send_replace(None);
+            // This erases the subset keys of a certified round, also while no round follows it.
+            _ = self
+                .signer
+                .run_step(|signer, state| signer.follow_certificates(state));
         }
     }
 
-    async fn sum_round(&self, number: u64) -> anyhow::Result<SealedSums> {
-        let keys = self.get_round_keys(number)?;
-        let parameters = &keys.context.parameters;
-        // The audit needs the generators, which are slow to derive at 2,000,000 coordinates.
-        let audited = *parameters;
-        run_blocking(move || prepare_verifier(&audited)).await;
-        let masks = keys
-            .keys
-            .iter()
-            .map(|key| key.as_ref().map(|_| MaskSum::new(parameters)))
-            .collect();
-        let mut sums = SealedSums {
-            round: number,
-            masks,
-            commitments: CommitmentSum::new(parameters),
-        };
-        let mut summed_count = 0;
+    /// Retries after a denial: the signer is ahead of a log that is being replayed.
+    async fn wait_for_keys(&self) -> Arc<RoundKeys> {
         loop {
-            let find_new = |state: &ClusterState| {
+            match self
+                .signer
+                .run_step(|signer, state| signer.get_round_keys(state))
+            {
+                Ok(keys) => return keys,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Returns the sums of the complete accepted set. It never returns once round `number` has ended.
+    async fn sum_round(&self, number: u64) -> Result<RunningSums, AdditionError> {
+        let keys = self.wait_for_keys().await;
+        for unusable in keys.list_unusable_keys() {
+            let message = format!("round {}: {unusable}", keys.get_context().round);
+            self.node.monitor.raise_alarm("subset_key", message);
+        }
+        // The audit needs the generators, which are slow to derive at 2,000,000 coordinates.
+        let parameters = keys.get_context().parameters;
+        run_blocking(move || prepare_verifier(&parameters)).await;
+        let mut sums = RunningSums::new(keys);
+        loop {
+            let summed_count = sums.to_seal().head.participant_count;
+            let find_progress = |state: &ClusterState| {
                 let round = state
                     .round
                     .as_ref()
                     .filter(|round| round.get_number() == number)?;
-                let ledger = &round.ledger;
-                let accepted: Vec<_> = ledger
-                    .list_accepted(summed_count)
-                    .filter_map(|attempt| ledger.get_commitment(attempt.id.bank).cloned())
-                    .collect();
-                let is_sealed = round.masked_sum.is_some()
-                    && ledger.get_accepted_count() >= round.announcement.statement.min_participants;
-                (is_sealed || !accepted.is_empty()).then_some((accepted, is_sealed, round.phase))
+                let is_behind = round.ledger.get_accepted_count() > summed_count;
+                (is_behind || round.is_complete()).then_some((is_behind, round.phase))
             };
-            let (accepted, is_sealed, phase) = self.applied.wait_for_ledger(find_new).await;
-            summed_count += accepted.len();
-            sums = add_commitments(sums, &keys, accepted.into()).await?;
-            if is_sealed {
+            let (is_behind, phase) = self.applied.wait_for_ledger(find_progress).await;
+            if !is_behind {
                 return Ok(sums);
+            }
+            match self
+                .signer
+                .run_step(|signer, state| signer.list_additions(state, &sums))
+            {
+                Ok(additions) => {
+                    sums = run_blocking(move || sums.add_participants(additions)).await?
+                }
+                Err(_) => sleep(RETRY_DELAY).await,
             }
             if phase == Phase::Open {
                 sleep(BATCH_INTERVAL).await;
             }
         }
     }
-}
-
-/// Adds `accepted` to every sum, each on its own thread.
-async fn add_commitments(
-    sums: SealedSums,
-    keys: &Arc<RoundKeys>,
-    accepted: Arc<[Arc<BankSigned<Commitment>>]>,
-) -> Result<SealedSums, SumError> {
-    let SealedSums {
-        round,
-        masks,
-        mut commitments,
-    } = sums;
-    let add_masks = masks.into_iter().enumerate().map(|(subset, sum)| {
-        let (keys, accepted) = (keys.clone(), accepted.clone());
-        async move {
-            let Some(mut sum) = sum else { return Ok(None) };
-            run_blocking(move || {
-                let key = keys.keys[subset]
-                    .as_ref()
-                    .expect("a sum exists only for a held key");
-                for commitment in accepted.iter().map(|signed| &signed.statement) {
-                    sum.add(
-                        &keys.context,
-                        commitment.bank.0,
-                        subset,
-                        &commitment.bytes,
-                        key,
-                    )?;
-                }
-                Ok(Some(sum))
-            })
-            .await
-        }
-    });
-    let add_masks = try_join_all(add_masks);
-    let add_rows = run_blocking(move || {
-        accepted
-            .iter()
-            .try_for_each(|signed| commitments.add(&signed.statement.bytes))
-            .map(|()| commitments)
-    });
-    let (masks, commitments) = tokio::try_join!(add_masks, add_rows)?;
-    Ok(SealedSums {
-        round,
-        masks,
-        commitments,
-    })
 }

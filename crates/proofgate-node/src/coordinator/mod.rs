@@ -4,7 +4,7 @@
 mod attachment;
 mod bank_api;
 mod blobs;
-mod endorser;
+mod exchange;
 mod finalizer;
 mod header_queue;
 mod intake;
@@ -14,6 +14,7 @@ mod mask_sums;
 mod operator_api;
 mod rejoin;
 mod revocation;
+mod signing;
 mod stand_in;
 mod status;
 mod upload_grants;
@@ -21,16 +22,22 @@ mod upload_grants;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-pub use keys::create_wrapping_key;
 use parking_lot::RwLock;
-use proofgate_core::{CoordinatorId, Member, Role, state::Attestation};
+use proofgate_core::{CoordinatorId, Member, PublicKey, Role};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Router};
+pub use signing::create_wrapping_key;
 use tokio::sync::watch;
 
 use self::{
-    attachment::AttachedBodies, blobs::BlobStore, header_queue::HeaderQueue, keys::KeyRing,
-    leader::Leader, mask_sums::MaskSums, upload_grants::UploadGrants,
+    attachment::AttachedBodies,
+    blobs::BlobStore,
+    exchange::Results,
+    header_queue::HeaderQueue,
+    leader::Leader,
+    mask_sums::MaskSums,
+    signing::{LocalSigner, StoredSigner},
+    upload_grants::UploadGrants,
 };
 use crate::{
     NodeConfig,
@@ -52,14 +59,14 @@ pub fn format_coordinator(config: &NodeConfig) -> anyhow::Result<()> {
 pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Coordinator)?;
     let id = CoordinatorId(node.principal.id);
-    let keys = KeyRing::load(&node.config.identity_directory)?;
+    let signer = StoredSigner::open(&node)?;
     let founder = node
         .consortium
         .coordinators
         .iter()
         .find(|member| member.id == id);
     if let Some(member) = founder {
-        check_own_keys(&node, &keys, member).with_context(|| {
+        check_own_keys(&node, signer.get_wrapping_key(), member).with_context(|| {
             format!(
                 "coordinator {id} differs from its entry in {}",
                 node.config.consortium.display()
@@ -72,6 +79,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     // The leader takes a coordinator's address from the committee.
     let ingest = Ingest::start(&node, &link, None, &mut tasks)?;
     let replica = Replica::start(&node).await?;
+    let signer = LocalSigner::new(signer, node.clone(), replica.applied.clone());
     let coordinator = Arc::new(Coordinator {
         id,
         node: node.clone(),
@@ -80,12 +88,12 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         replica: replica.clone(),
         ingest: ingest.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
-        keys,
         headers: HeaderQueue::default(),
         attached_bodies: AttachedBodies::default(),
         upload_grants: UploadGrants::default(),
-        mask_sums: MaskSums::default(),
-        attestation: watch::Sender::new(None),
+        mask_sums: MaskSums::new(node.clone(), replica.applied.clone(), signer.clone()),
+        signer,
+        results: Arc::default(),
         audit_failures: watch::Sender::default(),
         leader: RwLock::default(),
     });
@@ -100,9 +108,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn_fallible(coordinator.clone().lead_when_elected());
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(coordinator.clone().offer_subset_keys());
-    tasks.spawn(coordinator.clone().sum_masks());
-    tasks.spawn(coordinator.clone().finalize_rounds());
-    tasks.spawn(coordinator.clone().endorse_statements());
+    tasks.spawn(coordinator.mask_sums.clone().sum_rounds());
+    tasks.spawn(finalizer::finalize_rounds(coordinator.clone()));
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
@@ -124,8 +131,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 }
 
 /// Checks that the keys of this coordinator are those that the committee lists for it.
-fn check_own_keys(node: &Node, keys: &KeyRing, member: &Member) -> anyhow::Result<()> {
-    let (signing_key, wrapping_key) = (node.identity.get_public_key(), keys.get_wrapping_key());
+fn check_own_keys(node: &Node, wrapping_key: PublicKey, member: &Member) -> anyhow::Result<()> {
+    let signing_key = node.identity.get_public_key();
     ensure!(
         member.signing_key == signing_key,
         "expected signing_key {}, found {signing_key}",
@@ -147,13 +154,12 @@ struct Coordinator {
     applied: Arc<AppliedState>,
     ingest: Arc<Ingest>,
     blobs: Arc<BlobStore>,
-    keys: KeyRing,
+    signer: LocalSigner,
     headers: HeaderQueue,
     attached_bodies: AttachedBodies,
     upload_grants: UploadGrants,
-    mask_sums: MaskSums,
-    /// The latest round that this coordinator has audited and stored, with its result.
-    attestation: watch::Sender<Option<(u64, Attestation)>>,
+    mask_sums: Arc<MaskSums>,
+    results: Arc<Results>,
     audit_failures: watch::Sender<finalizer::AuditFailures>,
     /// Set while this coordinator leads.
     leader: RwLock<Option<Arc<Leader>>>,
@@ -168,11 +174,15 @@ impl Coordinator {
             .route(self, header_queue::handle_flush)
             .route(self, keys::handle_claims)
             .route(self, |coordinator: Arc<Self>, _, request| async move {
-                coordinator.sign_receipts(request).await
+                coordinator.signer.sign_logged(request).await
             })
-            .route(self, mask_sums::handle_release)
+            .route(
+                &self.mask_sums,
+                |sums: Arc<MaskSums>, _, request| async move { sums.release_sum(request).await },
+            )
             .route(self, blobs::handle_read)
             .route(self, blobs::handle_store);
+        let router = self.results.add_routes(router);
         let router = bank_api::add_routes(router, self);
         let router = operator_api::add_routes(router, self);
         leader::add_routes(router, self)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofgate_core::{
     Charter, Digest, Principal, Signed, Violation,
-    state::{Command, Operation, Order},
+    state::{ClusterState, Command, Operation, Order, Phase},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
@@ -99,7 +99,36 @@ async fn operate(
     if is_new && let Err(error) = coordinator.check_availability(&order.statement.operation) {
         return Ok(OrderOutcome::Refused(error));
     }
-    log_order(&coordinator, order).await
+    match (
+        log_order(&coordinator, order.clone()).await?,
+        &order.statement.operation,
+    ) {
+        (OrderOutcome::Applied, &Operation::Abort { round, .. }) => {
+            wait_for_abort(&coordinator, round).await
+        }
+        (outcome, _) => Ok(outcome),
+    }
+}
+
+/// Waits for the signers' vote, which the abort of a complete accepted set needs.
+async fn wait_for_abort(coordinator: &Coordinator, number: u64) -> Result<OrderOutcome, Status> {
+    let find_outcome = |state: &ClusterState| match state.get_round(number) {
+        Ok(round) if round.abort_request.is_some() => None,
+        Ok(round) => Some(round.phase == Phase::Aborted),
+        Err(_) => Some(
+            state
+                .get_certificate(number)?
+                .statement
+                .get_publication()
+                .is_none(),
+        ),
+    };
+    Ok(match coordinator.applied.wait_for(find_outcome).await {
+        true => OrderOutcome::Applied,
+        false => OrderOutcome::Refused(format!(
+            "round {number} was not aborted: a coordinator has already signed its model"
+        )),
+    })
 }
 
 async fn load_model(

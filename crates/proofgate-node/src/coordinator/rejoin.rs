@@ -53,12 +53,14 @@ impl Coordinator {
                     .get_latest()
                     .find_member(self.id)
             {
-                check_own_keys(&self.node, &self.keys, member).with_context(|| {
-                    format!(
-                        "coordinator {} differs from its entry in the committee",
-                        self.id
-                    )
-                })?;
+                check_own_keys(&self.node, self.signer.get_wrapping_key(), member).with_context(
+                    || {
+                        format!(
+                            "coordinator {} differs from its entry in the committee",
+                            self.id
+                        )
+                    },
+                )?;
             }
             let has_caught_up = has_log && self.restore_blobs().await.is_ok();
             let join = Join {

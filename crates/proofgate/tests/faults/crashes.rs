@@ -76,11 +76,13 @@ define_tests! {
     leader_at_sign_receipts: crash_at(Leader, "sign_receipts");
     leader_at_sum_requested: crash_at(Leader, "sum_requested");
     leader_at_seal_applied: crash_at(Leader, "seal_applied");
+    leader_at_record_synced: crash_at(Leader, "record_synced");
+    leader_at_sign_seal: crash_at(Leader, "sign_seal");
     leader_at_mask_release: crash_at(Leader, "mask_release");
     leader_at_unmasked: crash_at(Leader, "unmasked");
     leader_at_result_stored: crash_at(Leader, "result_stored");
-    leader_at_result_attested: crash_at(Leader, "result_attested");
     leader_at_sign_certificate: crash_at(Leader, "sign_certificate");
+    leader_at_certificate_collected: crash_at(Leader, "certificate_collected");
 
     leader_at_claims_checked: crash_at(LeaderOnly, "claims_checked");
     leader_at_decisions_logged: crash_at(LeaderOnly, "decisions_logged");
@@ -100,10 +102,11 @@ define_tests! {
     follower_at_sign_receipts: crash_at(Follower, "sign_receipts");
     follower_at_sum_requested: crash_at(Follower, "sum_requested");
     follower_at_seal_applied: crash_at(Follower, "seal_applied");
+    follower_at_record_synced: crash_at(Follower, "record_synced");
+    follower_at_sign_seal: crash_at(Follower, "sign_seal");
     follower_at_mask_release: crash_at(Follower, "mask_release");
     follower_at_unmasked: crash_at(Follower, "unmasked");
     follower_at_result_stored: crash_at(Follower, "result_stored");
-    follower_at_result_attested: crash_at(Follower, "result_attested");
     follower_at_sign_certificate: crash_at(Follower, "sign_certificate");
 
     holder_at_body_received: crash_at(Holder, "body_received");

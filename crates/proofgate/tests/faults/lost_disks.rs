@@ -284,9 +284,9 @@ async fn restored_leader_is_exposed_by_peers_that_answer_late() {
     round.finish().await;
 }
 
-/// The log keeps a coordinator's attestation after its disk has lost the attested model.
+/// A signer's record keeps the certificate after the data disk has lost its model.
 #[tokio::test]
-async fn wiped_attester_signs_no_certificate_without_the_model() {
+async fn wiped_signer_signs_no_certificate_without_the_model() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
@@ -295,13 +295,14 @@ async fn wiped_attester_signs_no_certificate_without_the_model() {
     };
     cluster.arm_failpoint(without_model, "blob_write", "fail");
     cluster.arm_failpoint(holder, "result_stored", "fail");
-    cluster.arm_failpoint(wiped, "result_attested", "fail");
+    cluster.arm_failpoint(wiped, "sign_certificate", "fail");
     cluster.release_clock();
-    cluster.wait_for_failpoint(wiped, "result_attested").await;
+    cluster.wait_for_failpoint(wiped, "sign_certificate").await;
     cluster.wait_for_failpoint(holder, "result_stored").await;
 
     cluster.nodes.wipe_node(wiped).unwrap();
     cluster.arm_failpoint(wiped, "blob_write", "fail");
+    cluster.disarm_failpoint(wiped, "sign_certificate");
     cluster.start_nodes(&[wiped]);
     cluster.disarm_failpoint(holder, "result_stored");
     cluster.wait_for_failpoint(wiped, "blob_write").await;
@@ -310,7 +311,7 @@ async fn wiped_attester_signs_no_certificate_without_the_model() {
         cluster.get_session(1).await_certificate(1, None, None),
     )
     .await;
-    round.wait_for_phase(Phase::Published).await;
+    round.wait_for_phase(Phase::Sealed).await;
     cluster.disarm_failpoint(wiped, "blob_write");
     round.expect_publication().await;
 }

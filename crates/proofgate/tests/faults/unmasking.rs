@@ -5,35 +5,62 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use proofgate_core::{
-    AbortReason, Principal,
+    AbortReason, CoordinatorId, Endorsed,
+    signer::Seal,
     state::{Operation, Phase},
 };
-use proofgate_node::rpc::ReleaseMaskSum;
+use proofgate_node::rpc::{AwaitSealSignature, ReleaseMaskSum};
 
 use crate::support::{ANY_NODE, Cluster, Setup, wait_for};
 
 /// The subsets of three coordinators, each with its two members.
 const SUBSETS: [[u32; 2]; 3] = [[1, 2], [1, 3], [2, 3]];
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Asks each member of each subset for its mask sum in round 1, as a curious coordinator would.
+/// Asks each member of each subset for its mask sum in round 1, as a curious coordinator would: with
+/// the best seal that it can collect.
 async fn request_releases(cluster: &Cluster) -> Vec<Option<Bytes>> {
     let client = cluster.open_node_client(cluster.list_coordinators()[0]);
+    let seal = collect_seal(cluster).await;
     let holders = SUBSETS
         .into_iter()
         .zip(0..)
         .flat_map(|(members, subset)| members.map(|id| (id, subset)));
     join_all(holders.map(async |(id, subset)| {
-        let holder = cluster.get_endpoint(Principal::new(proofgate_core::Role::Coordinator, id));
+        let holder = cluster.get_endpoint(CoordinatorId(id).into());
+        let (seal, subsets) = (seal.clone(), vec![subset]);
         client
-            .call(
-                &holder,
-                ReleaseMaskSum { round: 1, subset },
-                Duration::from_secs(2),
-            )
+            .call(&holder, ReleaseMaskSum { seal, subsets }, CALL_TIMEOUT)
             .await
             .ok()
     }))
     .await
+}
+
+/// Returns the seal of round 1 with every signature that the coordinators hand out.
+async fn collect_seal(cluster: &Cluster) -> Endorsed<Seal> {
+    let client = cluster.open_node_client(cluster.list_coordinators()[0]);
+    let polls = cluster.list_coordinators().into_iter().map(async |signer| {
+        client
+            .call(
+                &cluster.get_endpoint(signer),
+                AwaitSealSignature(1),
+                CALL_TIMEOUT,
+            )
+            .await
+            .ok()
+    });
+    let mut seal = Endorsed::new(Seal {
+        round: 1,
+        announcement: Default::default(),
+        head: Default::default(),
+    });
+    for signed in join_all(polls).await.into_iter().flatten() {
+        seal.statement = signed.statement;
+        seal.signatures
+            .insert(CoordinatorId(signed.signer.id), signed.signature);
+    }
+    seal
 }
 
 async fn assert_no_release(cluster: &Cluster) {

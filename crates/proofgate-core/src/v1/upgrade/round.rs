@@ -1,10 +1,12 @@
 //! Converts a round.
 
+use ed25519_dalek::Signature;
+
 use super::Upgrade;
 use crate::{
-    state,
+    CoordinatorId, Digest, Signed, signer, state,
     v1::{
-        command::{Attestation, SubsetKey},
+        command::SubsetKey,
         round::{Phase, Round},
     },
 };
@@ -23,7 +25,9 @@ impl Upgrade for Round {
             phase: self.phase.upgrade(),
             clock: self.clock.upgrade(),
             ledger: self.ledger.upgrade(),
-            attestations: self.attestations.upgrade(),
+            // Each signer audits the sealed sum again.
+            abort_request: None,
+            dismissed_abort_count: 0,
             certificate: self.certificate.upgrade(),
         }
     }
@@ -44,27 +48,24 @@ impl Upgrade for Phase {
     }
 }
 
+/// Version 1 did not sign offers, so this signature is invalid. A signer accepts such keys only under
+/// an announcement that a majority has already signed.
 impl Upgrade for SubsetKey {
-    type Current = state::SubsetKey;
+    type Current = Signed<signer::SubsetKey>;
 
     fn upgrade(self) -> Self::Current {
-        Self::Current {
-            committee_version: self.committee_version,
-            round: self.round,
-            subset: self.subset,
-            public_key: self.public_key,
-            wrapped_keys: self.wrapped_keys,
-        }
-    }
-}
-
-impl Upgrade for Attestation {
-    type Current = state::Attestation;
-
-    fn upgrade(self) -> Self::Current {
-        Self::Current {
-            state: self.state.upgrade(),
-            publication: self.publication.upgrade(),
+        let offerer = self.wrapped_keys.first().map_or(0, |(member, _)| member.0);
+        Signed {
+            signer: CoordinatorId(offerer).into(),
+            signature: Signature::from_bytes(&[0; Signature::BYTE_SIZE]),
+            statement: signer::SubsetKey {
+                cluster_id: Digest::default(),
+                committee_version: self.committee_version,
+                round: self.round,
+                subset: self.subset,
+                public_key: self.public_key,
+                wrapped_keys: self.wrapped_keys,
+            },
         }
     }
 }

@@ -13,7 +13,15 @@ use crate::{
 impl Upgrade for ClusterState {
     type Current = state::ClusterState;
 
-    fn upgrade(self) -> Self::Current {
+    fn upgrade(mut self) -> Self::Current {
+        // No bank has seen a round without a signed announcement. It opens again with signed key offers.
+        if let Some(round) = self
+            .round
+            .take_if(|round| !round.is_endorsed(&round.announcement))
+        {
+            let is_aborted = round.certificate.is_some();
+            self.round_limit = self.round_limit.map(|limit| limit + u64::from(!is_aborted));
+        }
         let (committees, next_members) = (self.committees.upgrade(), self.next_members.upgrade());
         let next_committee = self.next_committee.upgrade();
         let successors = committees.changes.iter().chain(&next_committee);
@@ -33,7 +41,7 @@ impl Upgrade for ClusterState {
             next_committee,
             roster: self.roster.upgrade(),
             settings: self.settings.upgrade(),
-            next_subset_keys: self.next_subset_keys.upgrade(),
+            next_subset_keys: Default::default(),
             round: self.round.upgrade(),
             certificates: self.certificates.upgrade(),
             operations: self.operations.upgrade(),

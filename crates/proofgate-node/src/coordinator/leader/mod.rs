@@ -2,8 +2,8 @@
 //! its state is soft, and a new leader rebuilds it from the log and from heartbeats.
 
 mod claims;
+mod endorsements;
 mod pool;
-mod receipts;
 mod repair;
 mod sealing;
 mod ticker;
@@ -80,7 +80,7 @@ impl Coordinator {
         tasks.spawn(leader.clone().drive_rounds());
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
-        tasks.spawn(leader.clone().endorse_receipts());
+        tasks.spawn(endorsements::collect_signatures(self.clone()));
         tasks.spawn(leader.clone().repair_bodies());
         tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);

@@ -23,7 +23,8 @@ pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     rpc::StoreReplica, rpc::RepairBody, rpc::FetchProofs, rpc::SumBodies, rpc::Propose,
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
-    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::SignReceipts
+    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::SignLogged,
+    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature
 };
 
 /// Decodes a prefix of `bytes`. A value that one node decodes is encoded again for the log or for

@@ -1,0 +1,222 @@
+//! The signer: the only holder of a coordinator's signing key and subset keys.
+//!
+//! Raft orders commands, but a leader that lies can show each coordinator another log, or roll one
+//! back with a snapshot. The signer therefore treats the replicated state as a proposal. It verifies
+//! what it signs, and compares it with its [`Record`], which is durable before any output exists. It
+//! signs one announcement, one chain of batches, one seal and one certificate per round, and one
+//! successor per committee. Two majorities of 4 or 6 coordinators share an honest signer, so each of
+//! these is unique in the cluster.
+//!
+//! Without a liar, every signed statement follows from a committed log, so no rule ever blocks a
+//! round: after a crash the signer signs the same digests again. The module has no I/O, no clock and
+//! no task.
+
+mod chain;
+mod eviction;
+mod keys;
+mod record;
+mod round;
+mod rule;
+mod sums;
+mod tally;
+
+use std::sync::Arc;
+
+pub use chain::{Head, Seal};
+use ed25519_dalek::{Signature, Signer as _, SigningKey};
+pub use eviction::{Eviction, FrozenRecord, Report, Resolution, Settlement, SignedSettlement};
+pub use keys::{RoundKeys, SubsetKey, UnusableKey};
+use proofgate_proof::{KeyError, SecretKey};
+pub use record::{Record, RecordError, Unsynced};
+pub use rule::{Denial, Rule};
+pub use sums::{
+    AdditionError, Additions, Audit, RunningSums, SealedSums, Unmasked, assign_releases,
+};
+pub use tally::Tally;
+
+use self::{record::Promises, round::OpenRound, rule::Rules};
+use crate::{
+    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, Signed,
+    Statement,
+    state::{ClusterState, Subject},
+};
+
+/// The secrets of one coordinator.
+pub struct SignerKeys {
+    /// The coordinator.
+    pub id: CoordinatorId,
+    /// Signs statements.
+    pub signing_key: SigningKey,
+    /// Decrypts subset keys.
+    pub wrapping_key: SecretKey,
+}
+
+/// Decides what one coordinator signs and releases.
+pub struct Signer {
+    keys: SignerKeys,
+    rules: Rules,
+    record: Record,
+    /// The record of the latest output, and the number of changes until then.
+    issued: (Record, u64),
+    founding_committees: CommitteeChain,
+    /// Verified by the signer itself, like `predecessor` and `round`.
+    committees: CommitteeChain,
+    /// The certificate of the round before that of the record.
+    predecessor: Option<Arc<Endorsed<Certificate>>>,
+    round: Option<OpenRound>,
+}
+
+/// Signatures on statements in the log, and the first reason for which others are missing.
+#[derive(Debug, Default)]
+pub struct LogSignatures {
+    /// The statements and their signatures.
+    pub signatures: Vec<(Subject, Signature)>,
+    /// Why a statement was not signed.
+    pub denial: Option<Denial>,
+}
+
+impl Signer {
+    /// Creates a signer from its durable `record`, which is the default if it has never signed.
+    pub fn new(keys: SignerKeys, consortium: &Consortium, record: Record) -> Self {
+        Self {
+            keys,
+            rules: Rules::default(),
+            issued: (record.clone(), 0),
+            record,
+            founding_committees: CommitteeChain::new(consortium),
+            committees: CommitteeChain::new(consortium),
+            predecessor: None,
+            round: None,
+        }
+    }
+
+    /// Makes this signer skip the check of `rule`, to test that the simulation detects it.
+    #[cfg(feature = "dishonest")]
+    pub fn ignore_rule(&mut self, rule: Rule) {
+        self.rules.ignored = Some(rule);
+    }
+
+    /// Encrypts `key` to the members of `subset`, and signs the offer. The caller draws `key` at
+    /// random and drops it. An offer promises nothing, so it needs no record.
+    pub fn offer_subset_key(
+        &self,
+        committee: &Committee,
+        round: u64,
+        subset: u32,
+        key: &SecretKey,
+    ) -> Result<Signed<SubsetKey>, KeyError> {
+        SubsetKey::wrap(committee, round, subset, key).map(|offer| self.sign(offer))
+    }
+
+    /// Signs the statements in `state` that lack a majority and this coordinator's signature.
+    pub fn sign_logged(&mut self, state: &ClusterState) -> Unsynced<LogSignatures> {
+        let mut output = LogSignatures::default();
+        for subject in state.list_unsigned(self.keys.id) {
+            match self.approve(state, subject) {
+                Ok((subject, digest)) => {
+                    let signature = self.keys.signing_key.sign(&digest.0);
+                    output.signatures.push((subject, signature));
+                }
+                Err(denial) => _ = output.denial.get_or_insert(denial),
+            }
+        }
+        self.issue(output)
+    }
+
+    /// Moves to the round after the latest certificate of `state`, which erases older subset keys.
+    pub fn follow_certificates(&mut self, state: &ClusterState) -> Result<(), Denial> {
+        let freeze = self.record.promises.freeze;
+        let is_resolved = freeze.is_none_or(|freeze| freeze.settlement.is_some());
+        self.rules.check(Rule::Frozen, is_resolved)?;
+        let known_version = self.committees.get_latest().version;
+        for change in state.committees.get_changes_after(known_version) {
+            let extended = self.committees.extend(change.clone());
+            extended.map_err(|_| Rule::SignedPredecessor)?;
+        }
+        let (rules, promises) = (self.rules, &mut self.record.promises);
+        let predecessor = state.certificates.last();
+        let number = predecessor.map_or(1, |last| last.statement.round.saturating_add(1));
+        let version = self.committees.get_for_round(number).version;
+        rules.check(Rule::NoEarlierRound, number >= promises.round)?;
+        rules.check(
+            Rule::NoEarlierCommittee,
+            version >= promises.committee_version,
+        )?;
+        if predecessor != self.predecessor.as_ref() {
+            let is_signed = |last: &Arc<_>| self.committees.verify_certificate(last).is_ok();
+            rules.check(Rule::SignedPredecessor, predecessor.is_none_or(is_signed))?;
+            self.predecessor = predecessor.cloned();
+        }
+        if version != promises.committee_version {
+            (promises.committee_version, promises.successor) = (version, None);
+            self.record.successor = None;
+        }
+        if number != promises.round {
+            *promises = Promises {
+                committee_version: version,
+                successor: promises.successor,
+                freeze,
+                round: number,
+                ..Promises::default()
+            };
+            (self.record.certificate, self.round) = (None, None);
+        }
+        Ok(())
+    }
+
+    /// Records the promise that a signature on `subject` makes, and returns what to sign.
+    fn approve(
+        &mut self,
+        state: &ClusterState,
+        subject: Subject,
+    ) -> Result<(Subject, Digest), Denial> {
+        let digest = match subject {
+            Subject::Committee(_) => self.approve_successor(state)?,
+            Subject::Announcement(_) => self.enter_round(state)?.1.keys.announcement,
+            Subject::Batch(_, index) => self.approve_batch(state, index)?,
+            Subject::AbortVote(..) => return self.approve_vote(state),
+            Subject::Abort(_) => self.approve_abort(state)?,
+        };
+        Ok((subject, digest))
+    }
+
+    fn approve_successor(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
+        self.follow_certificates(state)?;
+        let committee = self.get_committee();
+        let next = state.next_committee.as_ref().map(|next| &next.statement);
+        let next = next
+            .filter(|next| next.cluster_id == committee.cluster_id)
+            .filter(|next| next.version == committee.version + 1)
+            .ok_or(Denial::NotReady)?;
+        let (digest, promises) = (next.compute_digest(), &mut self.record.promises);
+        let is_between_rounds =
+            next.first_round == promises.round && promises.announcement.is_none();
+        self.rules
+            .check(Rule::SuccessorBetweenRounds, is_between_rounds)?;
+        let is_first = promises.successor.is_none_or(|signed| signed == digest);
+        self.rules.check(Rule::OneSuccessor, is_first)?;
+        promises.successor = Some(digest);
+        self.record.successor = Some(next.clone());
+        Ok(digest)
+    }
+
+    /// Returns the committee of the record's round.
+    fn get_committee(&self) -> &Committee {
+        self.committees.get_for_round(self.record.promises.round)
+    }
+
+    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::sign(statement, self.keys.id.into(), &self.keys.signing_key)
+    }
+
+    fn issue<T>(&mut self, output: T) -> Unsynced<T> {
+        if self.record != self.issued.0 {
+            self.issued = (self.record.clone(), self.issued.1 + 1);
+        }
+        Unsynced {
+            revision: self.issued.1,
+            record: self.record.clone(),
+            output,
+        }
+    }
+}

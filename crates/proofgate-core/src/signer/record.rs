@@ -1,0 +1,130 @@
+//! What a signer must remember across a crash.
+
+use serde::{Deserialize, Serialize};
+
+use super::{FrozenRecord, Head};
+use crate::{
+    Certificate, Committee, Digest, Statement,
+    encoding::{self, DecodeError},
+};
+
+const FORMAT_VERSION: u8 = 1;
+/// A disk writes this many aligned bytes atomically.
+const SECTOR_BYTES: usize = 512;
+
+/// What the signer has promised in its latest round. Its size does not grow with the round.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    pub(super) promises: Promises,
+    /// The statements that `promises` names, for the report of an eviction.
+    pub(super) certificate: Option<Certificate>,
+    pub(super) successor: Option<Committee>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Promises {
+    pub committee_version: u32,
+    /// The signed successor of `committee_version`.
+    pub successor: Option<Digest>,
+    pub round: u64,
+    pub announcement: Option<Digest>,
+    /// Covers every signed batch.
+    pub head: Head,
+    /// Whether the seal of `announcement` and `head` is signed.
+    pub is_sealed: bool,
+    /// The index of the latest abort request that the signer has consented to.
+    pub consent: Option<u32>,
+    pub certificate: Option<SignedResult>,
+    /// The latest eviction.
+    pub freeze: Option<Freeze>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Freeze {
+    pub sequence_number: u64,
+    pub record: FrozenRecord,
+    /// The digest of the signed settlement. The signer is frozen until it has one.
+    pub settlement: Option<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedResult {
+    pub digest: Digest,
+    pub is_abort: bool,
+}
+
+impl From<&Certificate> for SignedResult {
+    fn from(certificate: &Certificate) -> Self {
+        Self {
+            digest: certificate.compute_digest(),
+            is_abort: certificate.get_publication().is_none(),
+        }
+    }
+}
+
+/// Stored bytes that are not a record.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// The first sector is truncated or corrupt.
+    #[error("the checksum of the first {SECTOR_BYTES} bytes does not match")]
+    Checksum,
+    /// Another release wrote the record.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+impl Record {
+    /// Returns the bytes to write over the start of the record's file.
+    ///
+    /// The promises and their checksum fill the first sector, so a crash leaves either the old or
+    /// the new ones. The statements that follow are authenticated by their digests in the promises.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut payload =
+            encoding::encode(&encoding::encode_versioned(FORMAT_VERSION, &self.promises));
+        assert!(payload.len() <= SECTOR_BYTES - size_of::<Digest>());
+        payload.resize(SECTOR_BYTES - size_of::<Digest>(), 0);
+        let statements = encoding::encode(&(&self.certificate, &self.successor));
+        [&Digest::compute(&payload).0[..], &payload, &statements].concat()
+    }
+
+    /// Decodes the output of [`Self::encode`], which the rest of a longer record may follow.
+    pub fn decode(bytes: &[u8]) -> Result<Self, RecordError> {
+        let (sector, statements) = bytes
+            .split_at_checked(SECTOR_BYTES)
+            .ok_or(RecordError::Checksum)?;
+        let (checksum, payload) = sector.split_at(size_of::<Digest>());
+        if checksum != Digest::compute(payload).0 {
+            return Err(RecordError::Checksum);
+        }
+        let versioned = postcard::from_bytes(payload).map_err(DecodeError::from)?;
+        let promises: Promises = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
+        let (certificate, successor): (Option<Certificate>, Option<Committee>) =
+            postcard::from_bytes(statements).unwrap_or_default();
+        Ok(Self {
+            certificate: certificate.filter(|found| Some(found.into()) == promises.certificate),
+            successor: successor.filter(|found| Some(found.compute_digest()) == promises.successor),
+            promises,
+        })
+    }
+}
+
+/// An output of the signer, which is available only once its record is durable.
+#[must_use]
+pub struct Unsynced<T> {
+    pub(super) revision: u64,
+    pub(super) record: Record,
+    pub(super) output: T,
+}
+
+impl<T> Unsynced<T> {
+    /// Returns the number of times that the record has changed since the signer was created. A
+    /// record covers every output of the same or a lower revision.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Returns the output if `store` succeeds. `store` must make this record or a later one durable.
+    pub fn sync<E>(self, store: impl FnOnce(&Record) -> Result<(), E>) -> Result<T, E> {
+        store(&self.record).map(|()| self.output)
+    }
+}

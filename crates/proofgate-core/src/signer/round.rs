@@ -1,0 +1,267 @@
+//! The signer's steps within one round: announcement, batches, seal, release and certificate.
+
+use std::sync::Arc;
+
+use super::{
+    Additions, Audit, Denial, RoundKeys, Rule, RunningSums, Seal, SealedSums, Signer, Unsynced,
+    chain::Chain, record::SignedResult,
+};
+use crate::{
+    AbortReason, Announcement, Certificate, Digest, Endorsed, RoundResult, Signed, Statement,
+    state::{ClusterState, Phase, Round, Subject, Vote},
+};
+
+/// What the signer has verified of the record's round.
+pub(super) struct OpenRound {
+    announcement: Announcement,
+    pub keys: Arc<RoundKeys>,
+    chain: Chain,
+}
+
+impl Signer {
+    /// Returns the subset keys of the round in `state`.
+    pub fn get_round_keys(&mut self, state: &ClusterState) -> Result<Arc<RoundKeys>, Denial> {
+        Ok(self.enter_round(state)?.1.keys.clone())
+    }
+
+    /// Verifies the acceptances in `state`, and returns those that `sums` lacks.
+    pub fn list_additions(
+        &mut self,
+        state: &ClusterState,
+        sums: &RunningSums,
+    ) -> Result<Additions, Denial> {
+        let rules = self.rules;
+        let (_, OpenRound { keys, chain, .. }) = self.follow_batches(state)?;
+        Ok(Additions {
+            announcement: keys.announcement,
+            first_head: sums.to_seal().head,
+            last_head: chain.get_head(),
+            participants: chain.list_participants(sums.count_participants()).to_vec(),
+            rules,
+        })
+    }
+
+    /// Signs the seal of the complete accepted set. The caller has seen that its sum is durable.
+    pub fn sign_seal(&mut self, state: &ClusterState) -> Result<Unsynced<Signed<Seal>>, Denial> {
+        let (round, open) = self.follow_batches(state)?;
+        let (seal, required) = (open.to_seal(), open.announcement.min_participants);
+        if !round.is_complete() {
+            return Err(Denial::NotReady);
+        }
+        self.rules.check(
+            Rule::MinParticipants,
+            seal.head.participant_count >= required,
+        )?;
+        self.rules
+            .check(Rule::NoSealAfterAbort, !self.has_signed_abort())?;
+        if !self.record.promises.is_sealed {
+            self.check_consent(round)?;
+            self.record.promises.is_sealed = true;
+        }
+        Ok(self.issue(self.sign(seal)))
+    }
+
+    /// Makes `sums` readable if a majority has signed `seal` and they cover exactly its set. An abort
+    /// ends the releases.
+    pub fn open_sums(
+        &mut self,
+        state: &ClusterState,
+        seal: &Endorsed<Seal>,
+        sums: Arc<RunningSums>,
+    ) -> Result<Unsynced<SealedSums>, Denial> {
+        let (round, open) = self.enter_round(state)?;
+        if round.phase == Phase::Aborted || sums.to_seal().announcement != open.keys.announcement {
+            return Err(Denial::NotReady);
+        }
+        self.rules
+            .check(Rule::SignedSeal, seal.verify(self.get_committee()).is_ok())?;
+        self.rules
+            .check(Rule::SumsMatchSeal, sums.to_seal() == seal.statement)?;
+        Ok(self.issue(SealedSums(sums)))
+    }
+
+    /// Signs `certificate`, which the caller has derived from the aggregate that passed `audit`, and
+    /// whose blobs it has stored.
+    pub fn sign_publication(
+        &mut self,
+        state: &ClusterState,
+        audit: Audit,
+        certificate: Certificate,
+    ) -> Result<Unsynced<Signed<Certificate>>, Denial> {
+        let (round, open) = self.enter_round(state)?;
+        if round.phase == Phase::Aborted || audit.0.announcement != open.keys.announcement {
+            return Err(Denial::NotReady);
+        }
+        let publication = certificate.get_publication();
+        let is_audited = certificate.is_end_of(&open.announcement)
+            && publication.map(|publication| publication.participant_count)
+                == Some(audit.0.head.participant_count);
+        self.rules.check(Rule::OwnAudit, is_audited)?;
+        if self.record.promises.certificate.is_none() {
+            self.check_consent(round)?;
+        }
+        self.promise_certificate(&certificate)?;
+        Ok(self.issue(self.sign(certificate)))
+    }
+
+    /// Accepts the announcement in `state` as the only one of its round.
+    pub(super) fn enter_round<'a>(
+        &mut self,
+        state: &'a ClusterState,
+    ) -> Result<(&'a Round, &mut OpenRound), Denial> {
+        self.follow_certificates(state)?;
+        let round = state.round.as_ref().ok_or(Denial::NotReady)?;
+        let announcement = &round.announcement.statement;
+        if self.round.as_ref().map(|open| &open.announcement) != Some(announcement) {
+            let open = self.verify_announcement(round)?;
+            self.record.promises.announcement = Some(open.keys.announcement);
+            self.round = Some(open);
+        }
+        Ok((round, self.round.as_mut().expect("the round is open")))
+    }
+
+    fn verify_announcement(&self, round: &Round) -> Result<OpenRound, Denial> {
+        let (rules, promises, committee) =
+            (self.rules, &self.record.promises, self.get_committee());
+        let announcement = &round.announcement.statement;
+        let digest = announcement.compute_digest();
+        let is_first = promises.announcement.is_none_or(|known| known == digest);
+        rules.check(Rule::OneAnnouncement, is_first)?;
+        rules.check(Rule::SuccessorBetweenRounds, promises.successor.is_none())?;
+        let predecessor = self.predecessor.as_ref().map(|last| &last.statement);
+        let continues_model =
+            announcement.cluster_id == committee.cluster_id && announcement.follows(predecessor);
+        rules.check(Rule::ContinuesModel, continues_model)?;
+        // An honest signer of a majority has checked the offers. Version 1 did not sign them.
+        if round.is_endorsed(&round.announcement) {
+            let is_signed = round.announcement.verify(committee).is_ok();
+            rules.check(Rule::SignedAnnouncement, is_signed)?;
+        } else {
+            let offered = round.subset_keys.iter().zip(0..).map(|(offer, subset)| {
+                let key = &offer.statement;
+                let is_valid = key.is_for(committee, announcement.round)
+                    && key.subset == subset
+                    && offer.verify_offer(committee).is_ok();
+                is_valid.then_some(&key.public_key)
+            });
+            let is_offered = round.subset_keys.len() == committee.count_subsets()
+                && offered.eq(announcement.subset_keys.iter().map(Some));
+            rules.check(Rule::SubsetKeyOffers, is_offered)?;
+        }
+        let context = announcement
+            .to_context()
+            .map_err(|_| Rule::ContinuesModel)?;
+        let owner = (self.keys.id, &self.keys.wrapping_key);
+        let keys = RoundKeys::unwrap(owner, committee, (digest, context), &round.subset_keys);
+        Ok(OpenRound {
+            announcement: announcement.clone(),
+            keys: Arc::new(keys),
+            chain: Chain::default(),
+        })
+    }
+
+    /// Moves the head over the batches in `state`.
+    fn follow_batches<'a>(
+        &mut self,
+        state: &'a ClusterState,
+    ) -> Result<(&'a Round, &OpenRound), Denial> {
+        let (round, _) = self.enter_round(state)?;
+        let open = self.round.as_mut().expect("the round is open");
+        let promises = &mut self.record.promises;
+        let recorded = (promises.head, promises.is_sealed);
+        open.chain
+            .extend(&open.announcement, round, recorded, self.rules)?;
+        promises.head = open.chain.get_head();
+        Ok((round, open))
+    }
+
+    pub(super) fn approve_batch(
+        &mut self,
+        state: &ClusterState,
+        index: u32,
+    ) -> Result<Digest, Denial> {
+        let rules = self.rules;
+        let (round, open) = self.follow_batches(state)?;
+        let (batch, _) = round.ledger.get_batch(index).ok_or(Denial::NotReady)?;
+        let digest = batch.statement.compute_digest();
+        rules.check(
+            Rule::ExtendsHead,
+            open.chain.get_batch_digest(index) == Some(digest),
+        )?;
+        Ok(digest)
+    }
+
+    /// Consents to the requested abort, unless the signer has signed something that excludes it.
+    pub(super) fn approve_vote(
+        &mut self,
+        state: &ClusterState,
+    ) -> Result<(Subject, Digest), Denial> {
+        let (round, _) = self.enter_round(state)?;
+        let request = round.abort_request.as_ref().ok_or(Denial::NotReady)?;
+        let is_by_operator = matches!(request.reason, AbortReason::Operator { .. });
+        let promises = &mut self.record.promises;
+        let has_published = promises.certificate.is_some_and(|signed| !signed.is_abort);
+        let vote = Vote {
+            request_index: round.dismissed_abort_count,
+            is_consent: !has_published && (is_by_operator || !promises.is_sealed),
+        };
+        if vote.is_consent {
+            promises.consent = promises.consent.max(Some(vote.request_index));
+        }
+        let subject = Subject::AbortVote(round.get_number(), vote);
+        Ok((subject, round.compute_vote_digest(vote)))
+    }
+
+    pub(super) fn approve_abort(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
+        let rules = self.rules;
+        let (round, open) = self.enter_round(state)?;
+        let certificate = &round
+            .certificate
+            .as_ref()
+            .ok_or(Denial::NotReady)?
+            .statement;
+        rules.check(Rule::OwnAudit, certificate.get_publication().is_none())?;
+        if let RoundResult::Aborted(reason) = &certificate.result {
+            let keeps_model = certificate.is_end_of(&open.announcement)
+                && certificate.state == open.announcement.base;
+            rules.check(Rule::AbortKeepsModel, keeps_model)?;
+            let is_by_operator = matches!(reason, AbortReason::Operator { .. });
+            let is_allowed = is_by_operator || !self.record.promises.is_sealed;
+            rules.check(Rule::OperatorAbortsAfterSeal, is_allowed)?;
+        }
+        self.promise_certificate(certificate)
+    }
+
+    fn promise_certificate(&mut self, certificate: &Certificate) -> Result<Digest, Denial> {
+        let result = SignedResult::from(certificate);
+        let signed = &mut self.record.promises.certificate;
+        let is_first = signed.is_none_or(|signed| signed == result);
+        self.rules.check(Rule::OneCertificate, is_first)?;
+        *signed = Some(result);
+        self.record.certificate = Some(certificate.clone());
+        Ok(result.digest)
+    }
+
+    fn has_signed_abort(&self) -> bool {
+        let signed = self.record.promises.certificate;
+        signed.is_some_and(|signed| signed.is_abort)
+    }
+
+    /// A majority of consents aborts the round, after which each of those signers must be able to
+    /// sign the abort.
+    fn check_consent(&self, round: &Round) -> Result<(), Rule> {
+        let consent = self.record.promises.consent;
+        let is_free = consent.is_none_or(|index| index < round.dismissed_abort_count);
+        self.rules.check(Rule::KeepsConsent, is_free)
+    }
+}
+
+impl OpenRound {
+    fn to_seal(&self) -> Seal {
+        Seal {
+            round: self.announcement.round,
+            announcement: self.keys.announcement,
+            head: self.chain.get_head(),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The sums of the accepted masks and commitments, from the first acceptance to the audit.
+//!
+//! Two unmasked sums over sets that differ by one bank reveal that bank, so the types form a chain.
+//! [`RunningSums`] shows no mask. Only the signer turns it into [`SealedSums`], for the seal that a
+//! majority has signed. Only those give an [`Unmasked`] aggregate, and only its [`Audit`] makes the
+//! signer sign a model.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use proofgate_proof::{
+    Aggregate, AuditError, CommitmentSum, MaskSum, MaskedSum, SumError, audit, unmask_merged,
+};
+use rayon::prelude::*;
+
+use super::{Head, RoundKeys, Rule, Seal, rule::Rules};
+use crate::{Committee, CoordinatorId, Digest, Participant, Participants};
+
+/// Verified acceptances that [`RunningSums`] lacks.
+pub struct Additions {
+    pub(super) announcement: Digest,
+    pub(super) first_head: Head,
+    pub(super) last_head: Head,
+    pub(super) participants: Vec<Participant>,
+    pub(super) rules: Rules,
+}
+
+/// Why acceptances cannot be summed.
+#[derive(Debug, thiserror::Error)]
+pub enum AdditionError {
+    /// The additions are for other sums, or hold a commitment that was not accepted.
+    #[error(transparent)]
+    Rule(#[from] Rule),
+    /// An accepted commitment is malformed.
+    #[error(transparent)]
+    Sum(#[from] SumError),
+}
+
+/// The sums over a prefix of the accepted updates.
+pub struct RunningSums {
+    keys: Arc<RoundKeys>,
+    head: Head,
+    participants: Vec<Participant>,
+    /// By subset; `None` for the subsets of other coordinators.
+    masks: Vec<Option<MaskSum>>,
+    commitments: CommitmentSum,
+}
+
+impl RunningSums {
+    /// Returns the sums over no update.
+    pub fn new(keys: Arc<RoundKeys>) -> Self {
+        let parameters = &keys.context.parameters;
+        let create_sum = |key: &Option<_>| key.as_ref().map(|_| MaskSum::new(parameters));
+        Self {
+            head: Head::default(),
+            participants: Vec::new(),
+            masks: keys.keys.iter().map(create_sum).collect(),
+            commitments: CommitmentSum::new(parameters),
+            keys,
+        }
+    }
+
+    /// Returns the seal of exactly the summed updates.
+    pub fn to_seal(&self) -> Seal {
+        Seal {
+            round: self.keys.context.round,
+            announcement: self.keys.announcement,
+            head: self.head,
+        }
+    }
+
+    /// Returns the public record of the summed updates.
+    pub fn to_participants(&self) -> Participants {
+        let mut participants = self.participants.clone();
+        participants.sort_by_key(|participant| participant.header.statement.bank);
+        Participants(participants)
+    }
+
+    pub(super) fn count_participants(&self) -> usize {
+        self.participants.len()
+    }
+
+    /// Adds `additions` to every sum in parallel. An error discards the sums, which may be partial.
+    pub fn add_participants(mut self, additions: Additions) -> Result<Self, AdditionError> {
+        if (additions.announcement, additions.first_head) != (self.keys.announcement, self.head) {
+            return Err(Rule::SumsMatchSeal.into());
+        }
+        let (context, participants) = (&self.keys.context, &additions.participants);
+        let add_masks = |(subset, (sum, key)): (usize, (&mut Option<MaskSum>, &Option<_>))| {
+            let Some((sum, key)) = sum.as_mut().zip(key.as_ref()) else {
+                return Ok(());
+            };
+            participants.iter().try_for_each(|participant| {
+                let bank = participant.header.statement.bank;
+                let commitment = &participant.commitment.statement.bytes;
+                sum.add(context, bank.0, subset, commitment, key)
+            })
+        };
+        let add_rows = |participant: &Participant| {
+            let commitment = &participant.commitment.statement.bytes;
+            let is_accepted =
+                Digest::compute(commitment) == participant.header.statement.commitment;
+            additions
+                .rules
+                .check(Rule::AcceptedCommitment, is_accepted)?;
+            Ok::<_, AdditionError>(self.commitments.add(commitment)?)
+        };
+        let masks = self.masks.par_iter_mut().zip(&self.keys.keys).enumerate();
+        let (rows, masks) = rayon::join(
+            || participants.iter().try_for_each(add_rows),
+            || masks.try_for_each(add_masks),
+        );
+        rows?;
+        masks?;
+        self.head = additions.last_head;
+        self.participants.extend(additions.participants);
+        Ok(self)
+    }
+}
+
+/// The sums over the set that a majority has sealed.
+#[derive(Clone)]
+pub struct SealedSums(pub(super) Arc<RunningSums>);
+
+impl SealedSums {
+    /// Lists the subsets whose mask sums other coordinators must release.
+    pub fn list_foreign_subsets(&self) -> Vec<u32> {
+        let subsets = self.0.masks.iter().zip(0..);
+        subsets
+            .filter_map(|(sum, subset)| sum.is_none().then_some(subset))
+            .collect()
+    }
+
+    /// Returns the encoded total of the mask sums of `subsets`, if this coordinator has each of them.
+    pub fn encode_release(&self, subsets: &[u32]) -> Option<Vec<u8>> {
+        let get_sum = |&subset: &u32| self.0.masks.get(subset as usize)?.as_ref();
+        let (first, others) = subsets.split_first()?;
+        let mut total = std::borrow::Cow::Borrowed(get_sum(first)?);
+        for subset in others.iter().take(self.0.masks.len()) {
+            total.to_mut().merge(get_sum(subset)?);
+        }
+        Some(total.encode())
+    }
+
+    /// Removes the masks from `masked_sum`. `releases` must cover each foreign subset once.
+    pub fn unmask(
+        &self,
+        masked_sum: &MaskedSum,
+        releases: &[MaskSum],
+    ) -> Result<Unmasked, SumError> {
+        let masks = self.0.masks.iter().flatten().chain(releases);
+        let aggregate = unmask_merged(&self.0.keys.context.parameters, masked_sum, masks)?;
+        Ok(Unmasked {
+            sums: self.0.clone(),
+            aggregate,
+        })
+    }
+}
+
+/// Assigns each of `subsets` to its first member in `holders`. A subset without one is left out.
+///
+/// Every subset intersects every majority, so the signers of a seal can release all of its sums.
+pub fn assign_releases(
+    committee: &Committee,
+    subsets: &[u32],
+    holders: &[CoordinatorId],
+) -> BTreeMap<CoordinatorId, Vec<u32>> {
+    let (members, mut assignment) = (committee.list_subsets(), BTreeMap::<_, Vec<_>>::new());
+    for &subset in subsets {
+        let is_member = |id: &&_| {
+            members[subset as usize]
+                .iter()
+                .any(|member| member.id == **id)
+        };
+        if let Some(&holder) = holders.iter().find(is_member) {
+            assignment.entry(holder).or_default().push(subset);
+        }
+    }
+    assignment
+}
+
+/// An aggregate that may be wrong. The server step can run on it while it is audited.
+pub struct Unmasked {
+    sums: Arc<RunningSums>,
+    aggregate: Aggregate,
+}
+
+impl Unmasked {
+    /// Returns the aggregate.
+    pub fn get_aggregate(&self) -> &Aggregate {
+        &self.aggregate
+    }
+
+    /// Checks that the aggregate opens the sum of the sealed commitments.
+    pub fn audit(&self) -> Result<Audit, AuditError> {
+        let sums = &self.sums;
+        audit(
+            &sums.keys.context.parameters,
+            &sums.commitments,
+            &self.aggregate,
+        )?;
+        Ok(Audit(sums.to_seal()))
+    }
+}
+
+/// Shows that this coordinator has unmasked and audited the set of a seal.
+#[derive(Clone, Copy, Debug)]
+pub struct Audit(pub(super) Seal);

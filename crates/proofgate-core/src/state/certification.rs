@@ -1,0 +1,150 @@
+//! How a round ends: with a certificate that the signers have signed outside the log, or with an abort.
+//!
+//! Once the accepted set is complete, signers seal it and sign its model without a log entry in
+//! between. The log cannot then know whether an abort comes too late, so it asks them: a majority of
+//! consents aborts the round, and one objection dismisses the request.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Changes, Phase, Round};
+use crate::{
+    AbortReason, Announcement, Certificate, CoordinatorId, Digest, Endorsed, ModelState, Refusal,
+    RoundResult, Statement, encoding,
+};
+
+/// An abort that awaits the signers' votes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbortRequest {
+    /// The reason, which goes into the certificate.
+    pub reason: AbortReason,
+    /// The signers that have promised to sign nothing that excludes the abort.
+    pub consents: BTreeSet<CoordinatorId>,
+}
+
+/// A signer's answer to an [`AbortRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The number of requests that the round dismissed before this one.
+    pub request_index: u32,
+    /// False if the signer has already signed something that excludes the abort.
+    pub is_consent: bool,
+}
+
+impl Announcement {
+    /// Returns whether this opens the round after `previous`, from the model that it certifies.
+    pub fn follows(&self, previous: Option<&Certificate>) -> bool {
+        let found = (self.round, self.previous_certificate);
+        previous.map_or(found == (1, Digest::default()), |previous| {
+            found == (previous.round.saturating_add(1), previous.compute_digest())
+                && self.base == previous.state
+        })
+    }
+
+    /// Returns the certificate that ends this round with `state` and `result`.
+    pub fn to_certificate(&self, state: ModelState, result: RoundResult) -> Certificate {
+        Certificate {
+            cluster_id: self.cluster_id,
+            round: self.round,
+            previous_certificate: self.previous_certificate,
+            announcement: self.compute_digest(),
+            state,
+            result,
+        }
+    }
+}
+
+impl Certificate {
+    /// Returns whether this ends the round of `announcement`.
+    pub fn is_end_of(&self, announcement: &Announcement) -> bool {
+        *self == announcement.to_certificate(self.state, self.result.clone())
+    }
+}
+
+impl Round {
+    /// Returns whether the accepted set is final, large enough and not aborted, so that signers may seal it.
+    pub fn is_complete(&self) -> bool {
+        let is_decided =
+            self.is_ready_to_seal() || matches!(self.phase, Phase::Sealed | Phase::Published);
+        is_decided
+            && self.ledger.get_accepted_count() >= self.announcement.statement.min_participants
+    }
+
+    /// Returns whether a majority has signed the announcement, every receipt and the certificate.
+    pub(super) fn is_certified(&self) -> bool {
+        self.certificate
+            .as_ref()
+            .is_some_and(|certificate| self.is_endorsed(certificate))
+            && self.is_endorsed(&self.announcement)
+            && self.ledger.list_unsigned_batches().next().is_none()
+    }
+
+    /// Returns the digest that a signer signs to cast `vote`.
+    pub fn compute_vote_digest(&self, vote: Vote) -> Digest {
+        let announcement = self.announcement.statement.compute_digest();
+        let statement = ("proofgate/abort-vote/v1", announcement, vote);
+        Digest::compute(&encoding::encode(&statement))
+    }
+
+    /// Aborts the round, or requests the signers' consent if they may have sealed it. Only the
+    /// operator's request replaces another.
+    pub(super) fn abort(&mut self, reason: AbortReason, changes: &mut Changes) {
+        let is_by_operator = |reason: &_| matches!(reason, AbortReason::Operator { .. });
+        if !self.is_complete() {
+            return self.complete_abort(reason, changes);
+        }
+        if let Some(request) = &self.abort_request {
+            if is_by_operator(&request.reason) || !is_by_operator(&reason) {
+                return;
+            }
+            self.dismissed_abort_count += 1;
+        }
+        let consents = BTreeSet::new();
+        self.abort_request = Some(AbortRequest { reason, consents });
+    }
+
+    /// Counts a vote on the current request, whose signature is valid.
+    pub(super) fn record_vote(&mut self, voter: CoordinatorId, vote: Vote, changes: &mut Changes) {
+        let Some(mut request) = self.abort_request.take() else {
+            return;
+        };
+        if !vote.is_consent {
+            self.dismissed_abort_count += 1;
+            return;
+        }
+        request.consents.insert(voter);
+        if request.consents.len() >= self.committee.get_majority() {
+            self.complete_abort(request.reason, changes);
+        } else {
+            self.abort_request = Some(request);
+        }
+    }
+
+    /// Publishes the round if `certificate`, which a majority has signed, is its publication.
+    pub(super) fn publish(&mut self, certificate: Endorsed<Certificate>) {
+        let statement = &certificate.statement;
+        let is_signed = |known: &Endorsed<_>| self.is_endorsed(known);
+        if self.is_complete()
+            && !self.certificate.as_ref().is_some_and(is_signed)
+            && statement.get_publication().is_some()
+            && statement.is_end_of(&self.announcement.statement)
+        {
+            self.phase = Phase::Published;
+            self.abort_request = None;
+            self.certificate = Some(certificate);
+        }
+    }
+
+    fn complete_abort(&mut self, reason: AbortReason, changes: &mut Changes) {
+        let refusal = Refusal::RoundAborted {
+            round: self.get_number(),
+        };
+        self.ledger.refuse_pending(|_| true, &refusal, changes);
+        self.phase = Phase::Aborted;
+        let announcement = &self.announcement.statement;
+        let certificate =
+            announcement.to_certificate(announcement.base, RoundResult::Aborted(reason));
+        self.certificate = Some(Endorsed::new(certificate));
+    }
+}

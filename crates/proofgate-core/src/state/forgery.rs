@@ -1,0 +1,40 @@
+//! Changes that no command can make to a ledger, for tests of what a forged snapshot achieves.
+
+use std::sync::Arc;
+
+use super::{Batch, Ledger};
+use crate::{BankSigned, Commitment, Endorsed};
+
+impl Ledger {
+    /// Appends a second batch with the acceptances of the first.
+    pub fn repeat_first_batch(&mut self) {
+        let mut batch = self.batches[0].clone();
+        batch.endorsed.statement.index = self.batches.len() as u32;
+        self.push_unsigned(batch);
+    }
+
+    /// Gives the last batch a root that is not that of its acceptances.
+    pub fn replace_last_root(&mut self) {
+        let mut batch = self.batches.pop().expect("the ledger has a batch");
+        batch.endorsed.statement.root.0[0] ^= 1;
+        self.push_unsigned(batch);
+    }
+
+    /// Drops every batch but the first, and keeps the count of acceptances.
+    pub fn truncate_batches(&mut self) {
+        self.batches.truncate(1);
+        self.unsigned_batches.retain(|&index| index == 0);
+    }
+
+    /// Replaces the commitment of its bank.
+    pub fn replace_commitment(&mut self, commitment: Arc<BankSigned<Commitment>>) {
+        let record = self.banks.entry(commitment.statement.bank).or_default();
+        record.commitment = Some(commitment);
+    }
+
+    fn push_unsigned(&mut self, mut batch: Batch) {
+        batch.endorsed = Endorsed::new(batch.endorsed.statement);
+        self.unsigned_batches.insert(batch.endorsed.statement.index);
+        self.batches.push(batch);
+    }
+}

@@ -1,0 +1,81 @@
+//! Runs a simulation over many seeds, on every core.
+
+use std::{
+    collections::BTreeMap,
+    panic::{RefUnwindSafe, catch_unwind},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+};
+
+fn read_variable(name: &str) -> Option<u64> {
+    let text = std::env::var(name).ok()?;
+    Some(
+        text.parse()
+            .unwrap_or_else(|_| panic!("{name} is {text:?}; expected an unsigned integer")),
+    )
+}
+
+/// Runs seeds `0..seed_count` until one fails, and returns the lowest that did, with its panic message.
+pub fn find_failing_seed(
+    seed_count: u64,
+    run_seed: impl Fn(u64) + Sync + RefUnwindSafe,
+) -> Option<(u64, String)> {
+    let (next_seed, failures) = (AtomicU64::new(0), Mutex::new(BTreeMap::new()));
+    let run_seeds = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|&seed| seed < seed_count) {
+            if let Err(panic) = catch_unwind(|| run_seed(seed)) {
+                let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+                let message = text.or(panic.downcast_ref::<String>().cloned());
+                failures
+                    .lock()
+                    .unwrap()
+                    .insert(seed, message.unwrap_or_default());
+                next_seed.fetch_max(seed_count, Ordering::Relaxed);
+            }
+        }
+    };
+    // The prover runs on the rayon pool, so seeds that wait for a cached proof must not.
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(2, usize::from) {
+            scope.spawn(run_seeds);
+        }
+    });
+    failures.into_inner().unwrap().pop_first()
+}
+
+/// Checks that no seed fails, and that the seeds reach each of `required_events`. `run_seed` takes
+/// a seed and whether to print its log, and returns its events.
+pub fn check_seeds<E: IntoIterator<Item = String>>(
+    default_seed_count: u64,
+    required_events: &[&str],
+    run_seed: impl Fn(u64, bool) -> E + Sync + RefUnwindSafe,
+) {
+    if let Some(seed) = read_variable("PROOFGATE_SIMULATION_SEED") {
+        run_seed(seed, true);
+        return;
+    }
+    let seed_count = read_variable("PROOFGATE_SIMULATION_SEED_COUNT").unwrap_or(default_seed_count);
+    let seed_counts = Mutex::new(BTreeMap::<String, u64>::new());
+    let failure = find_failing_seed(seed_count, |seed| {
+        for event in run_seed(seed, false) {
+            *seed_counts.lock().unwrap().entry(event).or_default() += 1;
+        }
+    });
+    if let Some((seed, message)) = failure {
+        panic!("{message}\nreproduce with PROOFGATE_SIMULATION_SEED={seed}");
+    }
+    let seed_counts = seed_counts.into_inner().unwrap();
+    println!("{seed_count} seeds. Seeds per event: {seed_counts:#?}");
+    let missing: Vec<_> = required_events
+        .iter()
+        .filter(|&&event| !seed_counts.contains_key(event))
+        .collect();
+    assert!(
+        missing.is_empty() || seed_count < default_seed_count,
+        "no seed reached {missing:?}"
+    );
+}

@@ -1,0 +1,228 @@
+//! Drives the signer: loads its keys, and syncs its record before any of its outputs is used.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use ed25519_dalek::Signature;
+use parking_lot::Mutex;
+use proofgate_core::{
+    Committee, CoordinatorId, PublicKey, Signed,
+    signer::{Denial, Record, Signer, SignerKeys, SubsetKey, Unsynced},
+    state::{ClusterState, Subject},
+};
+use proofgate_proof::{KeyError, SecretKey};
+use proofgate_transport::Status;
+use zeroize::Zeroizing;
+
+use crate::{
+    failpoint,
+    files::write_durably,
+    node::{Node, run_blocking, to_retry},
+    raft::AppliedState,
+    rpc::SignLogged,
+};
+
+const KEY_FILE_NAME: &str = "wrapping.key";
+const RECORD_FILE_NAME: &str = "signer-record";
+/// The key file's prefix tells a key that has no record yet from one whose record is lost.
+const NEW_KEY_PREFIX: &str = "proofgate-wrapping-key-v1 ";
+const RECORDED_KEY_PREFIX: &str = "proofgate-wrapping-key-v2 ";
+
+/// Generates a coordinator's wrapping key unless it exists, and returns its public key.
+pub fn create_wrapping_key(identity_directory: &Path) -> anyhow::Result<PublicKey> {
+    let path = identity_directory.join(KEY_FILE_NAME);
+    if !path.try_exists()? {
+        write_key(&path, NEW_KEY_PREFIX, &SecretKey::generate())?;
+    }
+    Ok(PublicKey(read_key(&path)?.0.get_public_key()))
+}
+
+fn write_key(path: &Path, prefix: &str, key: &SecretKey) -> anyhow::Result<()> {
+    let digits = Zeroizing::new(hex::encode(key.to_bytes()));
+    write_durably(path, &[prefix.as_bytes(), digits.as_bytes(), b"\n"])
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns the key, and whether it has had a record.
+fn read_key(path: &Path) -> anyhow::Result<(SecretKey, bool)> {
+    let text = fs::read_to_string(path);
+    let text = Zeroizing::new(text.with_context(|| format!("cannot read {}", path.display()))?);
+    let mut bytes = Zeroizing::new([0; 32]);
+    let decoded = [NEW_KEY_PREFIX, RECORDED_KEY_PREFIX]
+        .iter()
+        .find_map(|prefix| text.trim_end().strip_prefix(prefix))
+        .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok());
+    decoded.with_context(|| {
+        format!(
+            "{}: expected {NEW_KEY_PREFIX:?} or {RECORDED_KEY_PREFIX:?}, and 64 hexadecimal digits",
+            path.display()
+        )
+    })?;
+    let has_record = text.starts_with(RECORDED_KEY_PREFIX);
+    Ok((SecretKey::from_bytes(&bytes), has_record))
+}
+
+/// A signer with its record's file, before the log is open.
+pub(super) struct StoredSigner {
+    signer: Mutex<Signer>,
+    wrapping_key: PublicKey,
+    file: File,
+    /// The latest durable revision. What was read at the start may be only in the page cache.
+    synced_revision: Mutex<Option<u64>>,
+}
+
+impl StoredSigner {
+    /// Loads the keys and the record, which it creates at the first start with a key.
+    pub fn open(node: &Node) -> anyhow::Result<Self> {
+        let directory = &node.config.identity_directory;
+        let (key_path, path) = (
+            directory.join(KEY_FILE_NAME),
+            directory.join(RECORD_FILE_NAME),
+        );
+        let (wrapping_key, has_record) = read_key(&key_path)?;
+        let advice = format!(
+            "{} cannot sign without knowing what it has signed; \
+             replace it with `proofgate operator replace-coordinator`",
+            node.principal
+        );
+        if !path.try_exists()? {
+            ensure!(!has_record, "{} is missing, and {advice}", path.display());
+            write_durably(&path, &[&Record::default().encode()])
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if !has_record {
+            write_key(&key_path, RECORDED_KEY_PREFIX, &wrapping_key)?;
+        }
+        let open = || io::Result::Ok((fs::read(&path)?, File::options().write(true).open(&path)?));
+        let (bytes, file) = open().with_context(|| format!("cannot open {}", path.display()))?;
+        let record = Record::decode(&bytes)
+            .with_context(|| format!("{} is unreadable, and {advice}", path.display()))?;
+        let keys = SignerKeys {
+            id: CoordinatorId(node.principal.id),
+            signing_key: node.identity.get_signing_key().clone(),
+            wrapping_key,
+        };
+        Ok(Self {
+            wrapping_key: PublicKey(keys.wrapping_key.get_public_key()),
+            signer: Mutex::new(Signer::new(keys, &node.consortium, record)),
+            file,
+            synced_revision: Mutex::new(None),
+        })
+    }
+
+    pub fn get_wrapping_key(&self) -> PublicKey {
+        self.wrapping_key
+    }
+
+    fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
+        let mut synced_revision = self.synced_revision.lock();
+        if *synced_revision < Some(revision) {
+            failpoint::check_disk_space("record_write")?;
+            self.file.write_all_at(&record.encode(), 0)?;
+            self.file.sync_data()?;
+            failpoint::trigger("record_synced");
+            *synced_revision = Some(revision);
+        }
+        Ok(())
+    }
+}
+
+/// This coordinator's signer, which reads the applied state.
+#[derive(Clone)]
+pub(super) struct LocalSigner {
+    stored: Arc<StoredSigner>,
+    node: Arc<Node>,
+    applied: Arc<AppliedState>,
+}
+
+impl LocalSigner {
+    pub fn new(stored: StoredSigner, node: Arc<Node>, applied: Arc<AppliedState>) -> Self {
+        Self {
+            stored: Arc::new(stored),
+            node,
+            applied,
+        }
+    }
+
+    pub fn get_wrapping_key(&self) -> PublicKey {
+        self.stored.wrapping_key
+    }
+
+    pub fn offer_subset_key(
+        &self,
+        committee: &Committee,
+        round: u64,
+        subset: u32,
+        key: &SecretKey,
+    ) -> Result<Signed<SubsetKey>, KeyError> {
+        let signer = self.stored.signer.lock();
+        signer.offer_subset_key(committee, round, subset, key)
+    }
+
+    /// Runs `step`. A denial asks the caller to retry, and raises an alarm if a node must have lied.
+    pub fn run_step<T>(
+        &self,
+        step: impl FnOnce(&mut Signer, &ClusterState) -> Result<T, Denial>,
+    ) -> Result<T, Status> {
+        let output = step(&mut self.stored.signer.lock(), &self.applied.read());
+        output.map_err(|denial| self.report_denial(denial))
+    }
+
+    /// Runs `step`, and returns its output once the record is durable.
+    pub async fn commit_step<T: Send + 'static>(
+        &self,
+        step: impl FnOnce(&mut Signer, &ClusterState) -> Result<Unsynced<T>, Denial>,
+    ) -> Result<T, Status> {
+        let (unsynced, stored) = (self.run_step(step)?, self.stored.clone());
+        let revision = unsynced.get_revision();
+        let sync = move || unsynced.sync(|record| stored.store_record(revision, record));
+        run_blocking(sync).await.map_err(|error| {
+            let message = format!("cannot write {RECORD_FILE_NAME}: {error}");
+            self.node.monitor.raise_alarm("disk_error", message.clone());
+            to_retry(message)
+        })
+    }
+
+    pub async fn sign_logged(
+        &self,
+        SignLogged { min_log_index }: SignLogged,
+    ) -> Result<Vec<(Subject, Signature)>, Status> {
+        self.applied.wait_for_index(min_log_index).await?;
+        let output = self
+            .commit_step(|signer, state| Ok(signer.sign_logged(state)))
+            .await?;
+        if let Some(denial) = output.denial {
+            self.report_denial(denial);
+        }
+        for (subject, _) in &output.signatures {
+            failpoint::trigger(get_failpoint_name(*subject));
+        }
+        Ok(output.signatures)
+    }
+
+    fn report_denial(&self, denial: Denial) -> Status {
+        let message = format!("the signer of {} refuses: {denial}", self.node.principal);
+        if denial.is_evidence_of_lie() {
+            self.node
+                .monitor
+                .raise_alarm("signer_refused", message.clone());
+        }
+        to_retry(message)
+    }
+}
+
+fn get_failpoint_name(subject: Subject) -> &'static str {
+    match subject {
+        Subject::Announcement(_) => "sign_announcement",
+        Subject::Batch(..) => "sign_receipts",
+        Subject::AbortVote(..) => "sign_abort_vote",
+        Subject::Abort(_) => "sign_abort",
+        Subject::Committee(_) => "sign_committee",
+    }
+}
