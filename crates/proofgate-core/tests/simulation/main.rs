@@ -12,6 +12,7 @@ mod coordinators;
 mod faults;
 mod invariants;
 mod seeds;
+mod signers;
 #[path = "../support/mod.rs"]
 mod support;
 mod workers;

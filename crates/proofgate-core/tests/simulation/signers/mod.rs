@@ -1,0 +1,128 @@
+//! The real signers against one liar, as leader and as follower, and without one.
+
+mod honest_leader;
+mod lying_leader;
+mod node;
+mod oracle;
+mod world;
+
+use std::collections::BTreeSet;
+
+use proofgate_core::signer::Rule;
+use strum::VariantArray;
+
+use self::{honest_leader::HonestLeader, lying_leader::LyingLeader, world::World};
+use crate::seeds::{check_seeds, find_failing_seed};
+
+const DEFAULT_SEED_COUNT: u64 = 2_000;
+
+/// The events that the default seeds must reach.
+const REQUIRED_EVENTS: &[&str] = &[
+    "NoLiar with 3 coordinators",
+    "NoLiar with 4 coordinators",
+    "NoLiar with 5 coordinators",
+    "NoLiar with 6 coordinators",
+    "LyingFollower with 4 coordinators",
+    "LyingFollower with 6 coordinators",
+    "LyingLeader with 4 coordinators",
+    "LyingLeader with 6 coordinators",
+    "published",
+    "aborted by the operator",
+    "aborted by the service",
+    "audit failed",
+    "release",
+    "consent",
+    "objection",
+    "committee changed",
+    "data disk lost",
+    "log replayed",
+    "forged proposal",
+    "eviction between rounds",
+    "eviction completes a model",
+    "eviction completes a successor",
+    "eviction aborts",
+];
+
+/// The names with which the messages of violated invariants start.
+const INVARIANTS: &[&str] = &[
+    "one_announcement",
+    "one_seal",
+    "one_model",
+    "one_successor",
+    "one_committee",
+    "strict_order",
+    "secret_keys",
+    "only_proven",
+    "exactly_once",
+    "min_participants",
+    "receipts_survive",
+    "sealed_release",
+    "sealed_rounds_end",
+    "exact_model",
+    "eviction_ends_round",
+    "liveness",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scenario {
+    NoLiar,
+    LyingFollower,
+    LyingLeader,
+}
+
+/// A defect in every honest signer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mutation {
+    IgnoreRule(Rule),
+    /// The signer's outputs leave before its record is durable.
+    SkipSync,
+}
+
+fn run_seed(seed: u64, mutation: Option<Mutation>) -> BTreeSet<String> {
+    let scenario = match seed % 8 {
+        0 | 1 => Scenario::NoLiar,
+        2 => Scenario::LyingFollower,
+        _ => Scenario::LyingLeader,
+    };
+    let (world, cluster) = World::new(seed, scenario, mutation);
+    let world = match scenario {
+        Scenario::LyingLeader => LyingLeader::run(world, cluster),
+        _ => HonestLeader::run(world, cluster),
+    };
+    world.oracle.events
+}
+
+#[test]
+fn invariants_hold_for_every_seed() {
+    check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
+        run_seed(seed, None)
+    });
+}
+
+#[test]
+fn seed_determines_the_run() {
+    for seed in 0..8 {
+        assert_eq!(run_seed(seed, None), run_seed(seed, None));
+    }
+}
+
+#[test]
+fn removing_any_rule_violates_an_invariant() {
+    let rules = Rule::VARIANTS.iter().copied().map(Mutation::IgnoreRule);
+    let mut survivors = Vec::new();
+    for mutation in rules.chain([Mutation::SkipSync]) {
+        let failure = find_failing_seed(DEFAULT_SEED_COUNT, |seed| {
+            drop(run_seed(seed, Some(mutation)))
+        });
+        // A panic of the simulation itself is no detection.
+        let find_invariant =
+            |message: &str| INVARIANTS.iter().find(|name| message.contains(**name));
+        match failure.map(|(seed, message)| (seed, find_invariant(&message))) {
+            Some((seed, Some(invariant))) => {
+                println!("{mutation:?}: seed {seed} violates {invariant}")
+            }
+            _ => survivors.push(mutation),
+        }
+    }
+    assert!(survivors.is_empty(), "no seed detects {survivors:?}");
+}

@@ -1,0 +1,208 @@
+//! One honest coordinator: the real signer, its record on a disk, and the soft state of its tasks.
+
+use std::{convert::Infallible, sync::Arc};
+
+use proofgate_core::{signer::*, state::*, *};
+use proofgate_proof::{MaskSum, MaskedSum};
+
+use super::{Mutation, oracle::Oracle};
+use crate::support::*;
+
+pub struct Node {
+    pub id: CoordinatorId,
+    signer: Signer,
+    mutation: Option<Mutation>,
+    consortium: Arc<Consortium>,
+    /// All that survives a crash.
+    record: Vec<u8>,
+    /// The sums of a complete accepted set.
+    sums: Option<Arc<RunningSums>>,
+    audited: Option<(Audit, Certificate)>,
+    pub seal: Option<Signed<Seal>>,
+    pub certificate: Option<Signed<Certificate>>,
+}
+
+impl Node {
+    pub fn new(id: CoordinatorId, consortium: Arc<Consortium>, mutation: Option<Mutation>) -> Self {
+        Self::start(id, consortium, mutation, Record::default().encode())
+    }
+
+    fn start(
+        id: CoordinatorId,
+        consortium: Arc<Consortium>,
+        mutation: Option<Mutation>,
+        record: Vec<u8>,
+    ) -> Self {
+        let mut signer = create_signer(id, &consortium, Record::decode(&record).unwrap());
+        if let Some(Mutation::IgnoreRule(rule)) = mutation {
+            signer.ignore_rule(rule);
+        }
+        Self {
+            id,
+            signer,
+            mutation,
+            consortium,
+            record,
+            sums: None,
+            audited: None,
+            seal: None,
+            certificate: None,
+        }
+    }
+
+    pub fn crash(&mut self) {
+        let record = std::mem::take(&mut self.record);
+        *self = Self::start(self.id, self.consortium.clone(), self.mutation, record);
+    }
+
+    fn sync_output<T>(&mut self, unsynced: Unsynced<T>) -> T {
+        let store = |record: &Record| {
+            if self.mutation != Some(Mutation::SkipSync) {
+                self.record = record.encode();
+            }
+            Ok::<_, Infallible>(())
+        };
+        let Ok(output) = unsynced.sync(store);
+        output
+    }
+
+    pub fn sign_logged(&mut self, state: &ClusterState, oracle: &mut Oracle) -> Command {
+        oracle.observe_state(state);
+        let unsynced = self.signer.sign_logged(state);
+        let LogSignatures { signatures, denial } = self.sync_output(unsynced);
+        oracle.filter_denial(denial.map_or(Ok(()), Err));
+        for (subject, _) in &signatures {
+            oracle.record_logged(self.id, state, *subject);
+        }
+        Command::Endorse {
+            coordinator: self.id,
+            signatures,
+        }
+    }
+
+    /// Sums the accepted set of `state` once it is complete.
+    pub fn sum_masks(&mut self, state: &ClusterState, oracle: &mut Oracle) -> Option<()> {
+        oracle.observe_state(state);
+        state.round.as_ref().filter(|round| round.is_complete())?;
+        let keys = oracle.filter_denial(self.signer.get_round_keys(state))?;
+        let announcement = RunningSums::new(keys.clone()).to_seal().announcement;
+        if self
+            .sums
+            .as_ref()
+            .is_some_and(|sums| sums.to_seal().announcement == announcement)
+        {
+            return Some(());
+        }
+        let sums = RunningSums::new(keys);
+        let additions = oracle.filter_denial(self.signer.list_additions(state, &sums))?;
+        self.sums = Some(Arc::new(sums.add_participants(additions).ok()?));
+        Some(())
+    }
+
+    pub fn sign_seal(&mut self, state: &ClusterState, oracle: &mut Oracle) -> Option<()> {
+        oracle.observe_state(state);
+        let unsynced = oracle.filter_denial(self.signer.sign_seal(state))?;
+        let signed = self.sync_output(unsynced);
+        oracle.record_seal(self.id, signed.statement);
+        self.seal = Some(signed);
+        Some(())
+    }
+
+    fn open_sums(
+        &mut self,
+        state: &ClusterState,
+        seal: &Endorsed<Seal>,
+        oracle: &mut Oracle,
+    ) -> Option<SealedSums> {
+        let sums = self.sums.clone();
+        let sums = sums.filter(|sums| sums.to_seal().round == seal.statement.round)?;
+        let unsynced = oracle.filter_denial(self.signer.open_sums(state, seal, sums))?;
+        Some(self.sync_output(unsynced))
+    }
+
+    pub fn release_sum(
+        &mut self,
+        state: &ClusterState,
+        (seal, subsets): (&Endorsed<Seal>, &[u32]),
+        oracle: &mut Oracle,
+    ) -> Option<Vec<u8>> {
+        let release = self
+            .open_sums(state, seal, oracle)?
+            .encode_release(subsets)?;
+        oracle.record_release(seal.statement.round, subsets, &release);
+        Some(release)
+    }
+
+    /// Returns the subsets whose sums the node needs for `seal`, unless it has audited that round.
+    pub fn list_needed_subsets(
+        &mut self,
+        state: &ClusterState,
+        seal: &Endorsed<Seal>,
+        oracle: &mut Oracle,
+    ) -> Option<Vec<u32>> {
+        let audited_round = self
+            .audited
+            .as_ref()
+            .map(|(_, certificate)| certificate.round);
+        (audited_round != Some(seal.statement.round)).then_some(())?;
+        Some(self.open_sums(state, seal, oracle)?.list_foreign_subsets())
+    }
+
+    /// Unmasks, audits and takes the server step.
+    pub fn audit_result(
+        &mut self,
+        state: &ClusterState,
+        seal: &Endorsed<Seal>,
+        (masked_sum, releases): (&MaskedSum, &[MaskSum]),
+        oracle: &mut Oracle,
+    ) -> Option<()> {
+        let unmasked = self
+            .open_sums(state, seal, oracle)?
+            .unmask(masked_sum, releases)
+            .ok()?;
+        let Ok(audit) = unmasked.audit() else {
+            oracle.count_event("audit failed");
+            return None;
+        };
+        let certificate = create_publication(
+            &state.round.as_ref()?.announcement.statement,
+            &self.sums.as_ref()?.to_participants(),
+            unmasked.get_aggregate().get_values(),
+        );
+        self.audited = Some((audit, certificate));
+        Some(())
+    }
+
+    pub fn sign_publication(&mut self, state: &ClusterState, oracle: &mut Oracle) -> Option<()> {
+        let (audit, certificate) = self.audited.clone()?;
+        let unsynced = self.signer.sign_publication(state, audit, certificate);
+        let signed = self.sync_output(oracle.filter_denial(unsynced)?);
+        oracle.record_certificate(self.id, &signed.statement);
+        self.certificate = Some(signed);
+        Some(())
+    }
+
+    pub fn freeze(&mut self, eviction: &Eviction) -> Report {
+        let unsynced = self.signer.freeze(eviction).unwrap();
+        self.sync_output(unsynced)
+    }
+
+    pub fn resolve(
+        &mut self,
+        resolution: &Resolution,
+        oracle: &mut Oracle,
+    ) -> Option<SignedSettlement> {
+        let unsynced = self
+            .signer
+            .resolve(resolution, Some(create_model_state(0, &0)));
+        let settlement = self.sync_output(oracle.filter_denial(unsynced)?);
+        match &settlement {
+            Settlement::Nothing => {}
+            Settlement::Certificate(signed) => {
+                oracle.record_certificate(self.id, &signed.statement)
+            }
+            Settlement::Successor(signed) => oracle.record_successor(self.id, &signed.statement),
+        }
+        Some(settlement)
+    }
+}
