@@ -11,10 +11,9 @@ use proofgate_core::{
     Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
     Submission, state::Phase,
 };
-use proofgate_model::{ClipReport, Model, quantize};
+use proofgate_model::{ClipReport, Model};
 use proofgate_proof::{prepare_prover, prove};
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
-use zeroize::Zeroizing;
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
@@ -449,17 +448,7 @@ impl Bank {
         let context = announcement
             .to_context()
             .map_err(|error| Error::Inconsistent(error.to_string()))?;
-        let (values, clipping) = match update {
-            Update::Floats(values) => {
-                let quantized = quantize(
-                    &announcement.plan,
-                    &Zeroizing::new(values),
-                    &mut rand::rng(),
-                )?;
-                (Zeroizing::new(quantized.values), Some(quantized.clipping))
-            }
-            Update::Quantized(values) => (Zeroizing::new(values), None),
-        };
+        let (values, clipping) = update.encode(announcement)?;
         let bank = self.get_id();
         let proven = prove(&context, bank.0, &values)
             .map_err(|error| Error::Unprovable(error.to_string()))?;

@@ -103,6 +103,7 @@ impl ModelHolder {
         let ModelState {
             model,
             optimizer_state: blob,
+            ..
         } = announcement.statement.base;
         if self.delivery == ModelDelivery::Download || model.length <= MAX_INLINE_MODEL_BYTES as u64
         {

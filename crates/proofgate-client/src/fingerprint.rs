@@ -1,7 +1,7 @@
 //! Tells a repeated update from a different one, without keeping either.
 
-use proofgate_core::Digest;
-use proofgate_model::ClipReport;
+use proofgate_core::{Digest, encoding};
+use proofgate_model::{ClipReport, ModelUpdate};
 
 use crate::Update;
 
@@ -19,9 +19,18 @@ impl UpdateFingerprint {
     pub fn compute(update: &Update) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("proofgate/update-fingerprint/v1");
         let l2_norm = match update {
-            Update::Floats(values) => {
-                hasher.update(b"f32").update(bytemuck::cast_slice(values));
-                let squares = values.iter().map(|&value| f64::from(value).powi(2));
+            Update::Floats(ModelUpdate {
+                weights,
+                statistics,
+                metrics,
+            }) => {
+                let moments =
+                    Vec::from_iter(statistics.iter().map(|[_, own]| (own.mean, own.variance)));
+                hasher
+                    .update(b"f32")
+                    .update(&encoding::encode(&(moments, metrics)));
+                hasher.update(bytemuck::cast_slice(weights));
+                let squares = weights.iter().map(|&value| f64::from(value).powi(2));
                 Some(squares.sum::<f64>().sqrt())
             }
             Update::Quantized(values) => {

@@ -33,6 +33,7 @@ mod round;
 mod session;
 mod storage;
 mod submission;
+mod update;
 mod upload;
 
 pub use bank::Bank;
@@ -41,10 +42,11 @@ pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::Operator;
 pub use reads::CertifiedRound;
-pub use round::{Accepted, EndedRound, PreparedSubmission, Round, Update};
+pub use round::{Accepted, EndedRound, PreparedSubmission, Round};
 pub use session::Session;
 pub use storage::read_receipt;
 pub use submission::SendOptions;
+pub use update::Update;
 
 /// Runs `work` on a thread that may block, and propagates its panic.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use proofgate_core::{
     AbortReason, Announcement, Certificate, Endorsed, Header, Receipt, RoundResult, Submission,
 };
-use proofgate_model::{ClipReport, Model};
+use proofgate_model::{ClipReport, Model, RoundReport};
 
 use crate::{Error, submission::Outgoing};
 
@@ -27,37 +27,11 @@ impl Round {
     }
 }
 
-/// A bank's change to the model, in canonical coordinate order.
-pub enum Update {
-    /// In model units, as from [`Model::compute_update`]. It is clipped to the bounds and quantized.
-    Floats(Vec<f32>),
-    /// In steps of the round's scale. Values outside the bounds are [`Error::Unprovable`].
-    Quantized(Vec<i16>),
-}
-
-impl From<Vec<f32>> for Update {
-    fn from(values: Vec<f32>) -> Self {
-        Self::Floats(values)
-    }
-}
-
-impl From<proofgate_model::ModelUpdate> for Update {
-    fn from(update: proofgate_model::ModelUpdate) -> Self {
-        Self::Floats(update.weights)
-    }
-}
-
-impl From<Vec<i16>> for Update {
-    fn from(values: Vec<i16>) -> Self {
-        Self::Quantized(values)
-    }
-}
-
 /// A proven submission that is durable in the state directory.
 #[derive(Clone, Debug)]
 pub struct PreparedSubmission {
     pub(crate) outgoing: Outgoing,
-    /// How the update was clipped; `None` for [`Update::Quantized`].
+    /// How the update was clipped; `None` for [`Update::Quantized`](crate::Update::Quantized).
     pub clipping: Option<ClipReport>,
     /// Whether the round already had this submission.
     pub is_resumed: bool,
@@ -91,7 +65,7 @@ impl PreparedSubmission {
 pub struct Accepted {
     /// The receipt.
     pub receipt: Receipt,
-    /// How the update was clipped; `None` for [`Update::Quantized`].
+    /// How the update was clipped; `None` for [`Update::Quantized`](crate::Update::Quantized).
     pub clipping: Option<ClipReport>,
 }
 
@@ -105,6 +79,11 @@ pub struct EndedRound {
 }
 
 impl EndedRound {
+    /// Returns the certified norms and metrics, unless the round was aborted or had no report.
+    pub fn get_report(&self) -> Option<&RoundReport> {
+        self.certificate.statement.get_report()
+    }
+
     /// Returns the reason if the round was aborted, which voids its receipts.
     pub fn get_abort_reason(&self) -> Option<&AbortReason> {
         match &self.certificate.statement.result {

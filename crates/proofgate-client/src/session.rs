@@ -10,9 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{
-    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Endorsed, Role,
-};
+use proofgate_core::{CommitteeChain, Consortium, CoordinatorId, Role};
 use proofgate_proto::{FileError, get_endpoint, load_consortium};
 use proofgate_transport::{Client, Endpoint, Identity, Status};
 
@@ -23,8 +21,6 @@ use crate::{
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const CHAIN_FILE: &str = "chain.bin";
-
-type SavedChain = (Vec<Endorsed<Committee>>, Option<Arc<Endorsed<Certificate>>>);
 
 /// The calls of one bank or operator, with failover and verification. Clones share their state.
 ///
@@ -79,7 +75,7 @@ impl Session {
             head: None,
         };
         let chain_file = directory.join(CHAIN_FILE);
-        if let Some((changes, head)) = storage::read_record::<SavedChain>(&chain_file)? {
+        if let Some((changes, head)) = storage::read_chain(&chain_file)? {
             chain
                 .extend_committees(&changes)
                 .map_err(|cause| FileError::new(&chain_file, cause))?;
@@ -182,7 +178,7 @@ impl Session {
         }
         let path = self.0.directory.join(CHAIN_FILE);
         run_blocking(move || {
-            storage::replace_record::<SavedChain>(&path, &record)?;
+            storage::save_chain(&path, &record)?;
             *saved_position = position;
             Ok(())
         })

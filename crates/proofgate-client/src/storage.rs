@@ -7,10 +7,15 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::Bytes;
-use proofgate_core::{Digest, Receipt, Submission, encoding};
+use proofgate_core::{
+    Certificate, Committee, Digest, Endorsed, Receipt, Submission,
+    encoding::{self, DecodeError},
+    v1::{self, Upgrade},
+};
 use proofgate_model::ClipReport;
 use proofgate_proto::FileError;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -19,7 +24,11 @@ use tempfile::NamedTempFile;
 use crate::Accepted;
 
 const FORMAT_VERSION: u8 = 1;
+const CHAIN_FORMAT_VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = 32;
+
+/// The committee changes and the newest certificate.
+pub(crate) type SavedChain = (Vec<Endorsed<Committee>>, Option<Arc<Endorsed<Certificate>>>);
 
 /// A submission, as saved before anything of it is sent.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +76,7 @@ impl Store {
     /// update, so it is not part of the receipt, which banks hand to auditors.
     pub fn save_update_digest(&self, submission: Digest, update: Digest) -> Result<(), FileError> {
         let path = self.get_fingerprint_path(submission);
-        replace_record(&path, &update)?;
+        replace_record(&path, FORMAT_VERSION, &update)?;
         sync_parent(&path).map_err(|error| FileError::new(&path, error))
     }
 
@@ -101,7 +110,7 @@ impl Store {
         let save = || {
             // Creating a directory takes a sync, which must not delay the receipt.
             create_directory(get_parent(&self.get_receipt_path(0)))?;
-            let file = write_temporary_file(&path, &encode_record(&saved))?;
+            let file = write_temporary_file(&path, &encode_record(FORMAT_VERSION, &saved))?;
             file.as_file().sync_all()?;
             let is_new = match file.persist_noclobber(&path) {
                 Err(error) if error.error.kind() == ErrorKind::AlreadyExists => false,
@@ -177,16 +186,39 @@ fn read_existing_submission(path: &Path) -> Result<SavedSubmission, FileError> {
 }
 
 /// Reads a versioned record and checks its checksum. A missing file is `None`.
-pub(crate) fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+    read_checked(path, |record| {
+        encoding::decode_versioned(FORMAT_VERSION, record)
+    })
+}
+
+/// Reads the output of [`save_chain`]. A missing file is `None`.
+pub(crate) fn read_chain(path: &Path) -> Result<Option<SavedChain>, FileError> {
+    type ChainV1 = (
+        Vec<Endorsed<v1::Committee>>,
+        Option<Arc<Endorsed<v1::Certificate>>>,
+    );
+    let upgrade = |(changes, head): ChainV1| (changes.upgrade(), head.upgrade());
+    read_checked(path, |record| {
+        encoding::decode_upgraded(CHAIN_FORMAT_VERSION, record, upgrade)
+    })
+}
+
+pub(crate) fn save_chain(path: &Path, chain: &SavedChain) -> Result<(), FileError> {
+    replace_record(path, CHAIN_FORMAT_VERSION, chain)
+}
+
+fn read_checked<T>(
+    path: &Path,
+    decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+) -> Result<Option<T>, FileError> {
     let Some(bytes) = skip_missing(path, fs::read(path))? else {
         return Ok(None);
     };
     match bytes.split_last_chunk::<CHECKSUM_BYTES>() {
-        Some((record, checksum)) if Digest::compute(record).0 == *checksum => {
-            encoding::decode_versioned(FORMAT_VERSION, record)
-                .map(Some)
-                .map_err(|error| FileError::new(path, error))
-        }
+        Some((record, checksum)) if Digest::compute(record).0 == *checksum => decode(record)
+            .map(Some)
+            .map_err(|error| FileError::new(path, error)),
         _ => Err(FileError::new(
             path,
             "the file is corrupt: its checksum does not match",
@@ -195,9 +227,9 @@ pub(crate) fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>,
 }
 
 /// Replaces the record at `path` atomically.
-pub(crate) fn replace_record<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
+fn replace_record<T: Serialize>(path: &Path, version: u8, value: &T) -> Result<(), FileError> {
     let replace = || {
-        let file = write_temporary_file(path, &encode_record(value))?;
+        let file = write_temporary_file(path, &encode_record(version, value))?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         Ok(())
@@ -205,8 +237,8 @@ pub(crate) fn replace_record<T: Serialize>(path: &Path, value: &T) -> Result<(),
     replace().map_err(|error: io::Error| FileError::new(path, error))
 }
 
-fn encode_record(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = encoding::encode_versioned(FORMAT_VERSION, value);
+fn encode_record(version: u8, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encoding::encode_versioned(version, value);
     bytes.extend(Digest::compute(&bytes).0);
     bytes
 }

@@ -53,3 +53,15 @@ pub fn decode_versioned<T: DeserializeOwned>(
         (found, _) => Err(DecodeError::UnsupportedVersion { found, supported }),
     }
 }
+
+/// Does the same as [`decode_versioned`], and converts a record of version 1 with `upgrade`.
+pub fn decode_upgraded<V1: DeserializeOwned, T: DeserializeOwned>(
+    supported: u8,
+    bytes: &[u8],
+    upgrade: impl FnOnce(V1) -> T,
+) -> Result<T, DecodeError> {
+    match bytes {
+        [1, payload @ ..] => decode(payload).map(upgrade),
+        _ => decode_versioned(supported, bytes),
+    }
+}

@@ -1,11 +1,13 @@
 //! What a majority of coordinators signs when a round opens and when it ends.
 
-use proofgate_model::TrainingPlan;
-use proofgate_proof::{ParameterError, Parameters, RoundContext};
+use proofgate_model::{RoundReport, TrainingPlan, UpdateProfile};
+use proofgate_proof::{ParameterError, Parameters, RoundContext, SegmentBounds};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{CommitteeChain, Digest, Endorsed, Principal, PublicKey, SignatureError, Statement};
+use crate::{
+    CommitteeChain, Digest, Endorsed, Principal, PublicKey, SignatureError, Statement, encoding, v1,
+};
 
 /// Names immutable bytes, such as a model, by their SHA-256 hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,13 +28,16 @@ impl BlobRef {
     }
 }
 
-/// A model and the optimizer state that goes with it.
+/// A model, and what else one round passes on to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelState {
     /// The model in its canonical encoding.
     pub model: BlobRef,
     /// The optimizer state in its canonical encoding.
     pub optimizer_state: BlobRef,
+    /// With the settings and the dimension, it determines the next plan.
+    #[serde(default)]
+    pub profile: UpdateProfile,
 }
 
 impl ModelState {
@@ -66,7 +71,53 @@ pub struct Announcement {
 }
 
 impl Statement for Announcement {
-    const DOMAIN: &'static str = "proofgate/announcement/v1";
+    const DOMAIN: &'static str = "proofgate/announcement/v2";
+
+    /// An announcement that version 1 can express has its version-1 digest.
+    fn compute_digest(&self) -> Digest {
+        let Self {
+            cluster_id,
+            round,
+            previous_certificate,
+            base,
+            plan,
+            duration_ms,
+            bank_count,
+            min_participants,
+            subset_keys,
+        } = self;
+        let TrainingPlan {
+            dimension,
+            coordinate_bound,
+            squared_norm_bound,
+            scale,
+            optimizer,
+            statistics,
+            report,
+        } = plan;
+        if base.profile != UpdateProfile::EMPTY || statistics.is_some() || report.is_some() {
+            return hash_fields(Self::DOMAIN, self);
+        }
+        let plan = (
+            dimension,
+            coordinate_bound,
+            squared_norm_bound,
+            scale,
+            optimizer,
+        );
+        let fields = (
+            cluster_id,
+            round,
+            previous_certificate,
+            base.list_blobs(),
+            plan,
+            duration_ms,
+            bank_count,
+            min_participants,
+            subset_keys,
+        );
+        hash_fields(v1::Announcement::DOMAIN, &fields)
+    }
 }
 
 impl Announcement {
@@ -82,18 +133,18 @@ impl Announcement {
     }
 }
 
-pub(crate) fn derive_parameters(
+/// Returns the sizes and bounds of the proofs of a round with `plan`.
+pub fn derive_parameters(
     plan: &TrainingPlan,
     bank_count: u32,
     subset_count: usize,
 ) -> Result<Parameters, ParameterError> {
-    Parameters::new(
-        plan.dimension,
-        plan.coordinate_bound,
-        plan.squared_norm_bound,
-        bank_count,
-        subset_count,
-    )
+    let segments = Vec::from_iter(plan.list_segments().map(|segment| SegmentBounds {
+        dimension: segment.dimension,
+        coordinate_bound: segment.coordinate_bound,
+        squared_norm_bound: segment.squared_norm_bound,
+    }));
+    Parameters::from_segments(&segments, bank_count, subset_count)
 }
 
 /// How a round ended. Certificates form a hash chain in round order.
@@ -114,7 +165,54 @@ pub struct Certificate {
 }
 
 impl Statement for Certificate {
-    const DOMAIN: &'static str = "proofgate/certificate/v1";
+    const DOMAIN: &'static str = "proofgate/certificate/v2";
+
+    /// A certificate that version 1 can express has its version-1 digest.
+    fn compute_digest(&self) -> Digest {
+        let Self {
+            cluster_id,
+            round,
+            previous_certificate,
+            announcement,
+            state,
+            result,
+        } = self;
+        if state.profile != UpdateProfile::EMPTY || self.get_report().is_some() {
+            return hash_fields(Self::DOMAIN, self);
+        }
+        let fields = (
+            cluster_id,
+            round,
+            previous_certificate,
+            announcement,
+            state.list_blobs(),
+        );
+        match result {
+            RoundResult::Published(Publication {
+                participant_count,
+                accepted_root,
+                participants,
+                aggregate,
+                report: _,
+            }) => {
+                const VARIANT_INDEX: u32 = 0;
+                let result = (
+                    VARIANT_INDEX,
+                    participant_count,
+                    accepted_root,
+                    participants,
+                    aggregate,
+                );
+                hash_fields(v1::Certificate::DOMAIN, &(fields, result))
+            }
+            RoundResult::Aborted(_) => hash_fields(v1::Certificate::DOMAIN, &(fields, result)),
+        }
+    }
+}
+
+/// A tuple, an array and a struct of the same fields have the same encoding.
+fn hash_fields(domain: &str, fields: &impl Serialize) -> Digest {
+    Digest::compute(&encoding::encode(&(domain, fields)))
 }
 
 impl Certificate {
@@ -124,6 +222,11 @@ impl Certificate {
             RoundResult::Published(publication) => Some(publication),
             RoundResult::Aborted(_) => None,
         }
+    }
+
+    /// Returns the norms and the metrics, if the round was published and had a report segment.
+    pub fn get_report(&self) -> Option<&RoundReport> {
+        self.get_publication()?.report.as_deref()
     }
 }
 
@@ -138,7 +241,7 @@ pub enum RoundResult {
 }
 
 /// What went into a published model.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publication {
     /// The number of accepted updates.
     pub participant_count: u32,
@@ -148,6 +251,9 @@ pub struct Publication {
     pub participants: BlobRef,
     /// The encoded sum of the accepted updates, with its blinders.
     pub aggregate: BlobRef,
+    /// The norms and the metrics in that sum, if the plan has a report segment.
+    #[serde(default)]
+    pub report: Option<Box<RoundReport>>,
 }
 
 /// Why a round was aborted.

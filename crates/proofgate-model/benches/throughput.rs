@@ -74,7 +74,7 @@ fn main() -> Result<(), ModelError> {
     ] {
         let plan = TrainingSettings {
             optimizer,
-            ..Default::default()
+            ..TrainingSettings::from_integer_bounds(32767, 1 << 20)
         }
         .resolve(DIMENSION)?;
         let (_, state) = apply_aggregate(&model, &OptimizerState::default(), &plan, &sum, 3000)?;

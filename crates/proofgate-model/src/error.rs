@@ -67,6 +67,18 @@ pub enum ModelError {
         expected: usize,
         actual: usize,
     },
+    #[error(
+        "statistic {index} has the mean {mean} and the variance {variance}, expected finite values and a variance of at least 0"
+    )]
+    InvalidStatistic {
+        index: usize,
+        mean: f32,
+        variance: f32,
+    },
+    #[error("metric {name:?} is not declared in training.metrics, which has {declared:?}")]
+    UndeclaredMetric { name: String, declared: Vec<String> },
+    #[error("metric {name:?} is {value}, expected a finite value")]
+    NonFiniteMetric { name: String, value: f64 },
     #[error("participant_count is 0, expected at least 1")]
     NoParticipants,
     #[error(
@@ -93,6 +105,24 @@ pub enum SettingsError {
     },
     #[error("the model has {0} trained coordinates, expected 1 to {max}; excluded tensors do not count", max = crate::MAX_DIMENSION)]
     InvalidDimension(usize),
+    #[error("metrics has {0} entries, expected at most {max}", max = crate::MAX_METRIC_COUNT)]
+    TooManyMetrics(usize),
+    #[error(
+        "the metric name {0:?} is invalid, expected 1 to 64 ASCII letters, digits and characters of _-./@"
+    )]
+    InvalidMetricName(String),
+    #[error(
+        "metric {name:?} has the range [{minimum:?}, {maximum:?}], expected [minimum, maximum] with minimum < maximum, within -1e30 to 1e30"
+    )]
+    InvalidMetricRange {
+        name: String,
+        minimum: f64,
+        maximum: f64,
+    },
+    #[error("{0} is set, but it applies only while l2_bound is not set")]
+    UnusedWithFixedBound(&'static str),
+    #[error("report is false, expected true while {0}")]
+    ReportRequired(&'static str),
     #[error("bits and scale are both set, expected at most one of them")]
     BitsAndScale,
     #[error("{parameter} is set, but it applies only to optimizer = \"{optimizer}\"")]

@@ -1,36 +1,49 @@
 //! Model files, quantization and the server step. No I/O and no clock.
 //!
-//! A bank calls [`Model::compute_update`] and [`quantize`]. The integer updates of a round are
-//! summed, and [`apply_aggregate`] derives the next model from the sum, with the same bytes on
-//! every machine. `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
+//! A bank calls [`Model::compute_update`] and [`encode_update`]. The integer updates of a round are
+//! summed. From the sum, [`apply_aggregate`] derives the next model and [`evaluate_aggregate`] the
+//! report, with the same bytes on every machine.
+//! `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
 mod annotations;
 mod error;
 mod float_environment;
 mod foreign_format;
 mod hashed_bytes;
+mod histogram;
 mod import;
 mod layout;
+mod log_scale;
+mod metric;
 mod model;
 mod model_update;
 mod normalization;
 mod optimizer_state;
 mod plan;
+mod profile;
 mod quantization;
+mod report;
+mod segments;
 mod server_step;
 mod settings;
+mod statistics;
 mod tensor;
 
 pub use error::{ModelError, SettingsError};
 pub use float_environment::with_default_float_environment;
+pub use histogram::NormBin;
 pub use import::ImportOptions;
+pub use metric::{MAX_METRIC_COUNT, Metric, MetricMean};
 pub use model::{Model, TensorRole};
 pub use model_update::ModelUpdate;
 pub use normalization::{Moments, Normalization, Spread};
 pub use optimizer_state::OptimizerState;
-pub use plan::{MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, TrainingPlan};
+pub use plan::{MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, SegmentPlan, TrainingPlan};
+pub use profile::{NormSummary, UpdateProfile};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};
+pub use report::{Evaluation, ReportPlan, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;
+pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
 pub use server_step::apply_aggregate;
 pub use settings::{OptimizerKind, TrainingSettings};
 pub use tensor::{TensorView, read_safetensors};

@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ModelError, SettingsError};
+use crate::{Metric, ModelError, ReportPlan, SettingsError};
 
 /// The largest number of trained coordinates.
 pub const MAX_DIMENSION: usize = 1 << 23;
@@ -12,7 +12,7 @@ pub const MAX_DIMENSION: usize = 1 << 23;
 /// The largest integer coordinate bound.
 pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;
 
-/// The training parameters in a round's signed announcement.
+/// The training parameters in a round's signed announcement. The first four describe the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TrainingPlan {
@@ -26,6 +26,26 @@ pub struct TrainingPlan {
     pub scale: f64,
     /// The server step.
     pub optimizer: Optimizer,
+    /// The codes of the running statistics, two per channel.
+    #[serde(default)]
+    pub statistics: Option<SegmentPlan>,
+    /// The norms and the metrics.
+    #[serde(default)]
+    pub report: Option<ReportPlan>,
+}
+
+/// The size, the proven bounds and the scale of one segment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SegmentPlan {
+    /// Number of coordinates.
+    pub dimension: usize,
+    /// Inclusive bound on the absolute value of each integer coordinate.
+    pub coordinate_bound: u16,
+    /// Inclusive bound on the sum of the squared integer coordinates.
+    pub squared_norm_bound: u64,
+    /// The segment's units per integer step.
+    pub scale: f64,
 }
 
 /// The rule that derives the next model from the mean update.
@@ -58,11 +78,34 @@ pub enum Optimizer {
 }
 
 impl TrainingPlan {
+    /// Returns the L2 bound on the weights, in model units.
+    pub fn get_l2_bound(&self) -> f64 {
+        self.get_weights().get_l2_bound()
+    }
+
+    /// Returns the bound on each coordinate of the weights, in model units.
+    pub fn get_coordinate_bound(&self) -> f64 {
+        f64::from(self.coordinate_bound) * self.scale
+    }
+
+    /// Returns the metrics that banks may report.
+    pub fn list_metrics(&self) -> &[Metric] {
+        self.report.as_ref().map_or(&[], |report| &report.metrics)
+    }
+
+    /// Lists the segments of an update, in order: weights, statistics, report.
+    pub fn list_segments(&self) -> impl Iterator<Item = SegmentPlan> + use<> {
+        self.list_optional_segments().into_iter().flatten()
+    }
+
     /// Checks the ranges within which quantization and the server step cannot overflow.
     pub fn validate(&self) -> Result<(), SettingsError> {
-        check_dimension(self.dimension)?;
-        check_coordinate_steps(self.coordinate_bound.into())?;
-        check_positive("scale", self.scale)?;
+        self.report.as_ref().map_or(Ok(()), ReportPlan::validate)?;
+        for segment in self.list_segments() {
+            check_dimension(segment.dimension)?;
+            check_coordinate_steps(segment.coordinate_bound.into())?;
+            check_positive("scale", segment.scale)?;
+        }
         match self.optimizer {
             Optimizer::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),
             Optimizer::FedAvgM {
@@ -86,7 +129,70 @@ impl TrainingPlan {
         }
     }
 
-    /// Checks that `subject`, which has `actual` coordinates, has the dimension of the plan.
+    pub(crate) fn get_weights(&self) -> SegmentPlan {
+        SegmentPlan {
+            dimension: self.dimension,
+            coordinate_bound: self.coordinate_bound,
+            squared_norm_bound: self.squared_norm_bound,
+            scale: self.scale,
+        }
+    }
+
+    /// Splits `sum` into the weights, the statistics and the report, of which the last two can be
+    /// empty. Refuses an invalid plan, and a sum that `participant_count` updates cannot produce.
+    pub(crate) fn split_sum<'a>(
+        &self,
+        sum: &'a [i32],
+        participant_count: u32,
+    ) -> Result<[&'a [i32]; 3], ModelError> {
+        self.validate()?;
+        let expected = self.list_segments().map(|segment| segment.dimension).sum();
+        if sum.len() != expected {
+            return Err(ModelError::DimensionMismatch {
+                subject: "sum",
+                expected,
+                actual: sum.len(),
+            });
+        }
+        if participant_count == 0 {
+            return Err(ModelError::NoParticipants);
+        }
+        let (mut parts, mut start) = ([&sum[..0]; 3], 0);
+        for (part, segment) in parts.iter_mut().zip(self.list_optional_segments()) {
+            let Some(segment) = segment else { continue };
+            *part = &sum[start..start + segment.dimension];
+            let limit = u64::from(participant_count) * u64::from(segment.coordinate_bound);
+            if let Some(offset) = part
+                .iter()
+                .position(|value| u64::from(value.unsigned_abs()) > limit)
+            {
+                return Err(ModelError::SumOutOfRange {
+                    index: start + offset,
+                    value: part[offset],
+                    limit,
+                });
+            }
+            start += segment.dimension;
+        }
+        Ok(parts)
+    }
+
+    fn list_optional_segments(&self) -> [Option<SegmentPlan>; 3] {
+        [
+            Some(self.get_weights()),
+            self.statistics,
+            self.report.as_ref().map(ReportPlan::to_segment),
+        ]
+    }
+}
+
+impl SegmentPlan {
+    /// Returns the L2 bound, in the segment's units.
+    pub fn get_l2_bound(&self) -> f64 {
+        (self.squared_norm_bound as f64).sqrt() * self.scale
+    }
+
+    /// Checks that `subject`, which has `actual` coordinates, has the dimension of the segment.
     pub(crate) fn check_length(
         &self,
         subject: &'static str,

@@ -7,7 +7,7 @@
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{ModelError, TrainingPlan};
+use crate::{ModelError, SegmentPlan, TrainingPlan};
 
 /// Headroom, in standard deviations of the rounded squared norm.
 const HEADROOM_DEVIATIONS: f64 = 5.0;
@@ -56,7 +56,7 @@ impl ClipReport {
     }
 }
 
-/// Scales `update` to the L2 bound, clamps each coordinate, and rounds stochastically.
+/// Scales the weights in `update` to the L2 bound, clamps each coordinate, and rounds stochastically.
 ///
 /// The result always satisfies both integer bounds. Multiples of a power-of-two scale that already
 /// satisfy them are converted exactly.
@@ -65,21 +65,23 @@ pub fn quantize(
     update: &[f32],
     rng: &mut impl Rng,
 ) -> Result<QuantizedUpdate, ModelError> {
-    quantize_with_bytes(plan, update, &mut |bytes| rng.fill_bytes(bytes))
+    plan.validate()?;
+    quantize_segment(&plan.get_weights(), update, &mut |bytes| {
+        rng.fill_bytes(bytes)
+    })
 }
 
 /// Not generic, so that the loops are compiled once, with this crate's optimization level.
-fn quantize_with_bytes(
-    plan: &TrainingPlan,
+pub(crate) fn quantize_segment(
+    plan: &SegmentPlan,
     update: &[f32],
     fill_random: &mut dyn FnMut(&mut [u8]),
 ) -> Result<QuantizedUpdate, ModelError> {
-    plan.validate()?;
     plan.check_length("update", update.len())?;
     let original_l2_norm = compute_l2_norm(update)?;
     let coordinate_bound = f64::from(plan.coordinate_bound);
     let squared_norm_bound = plan.squared_norm_bound as f64;
-    let l2_bound = squared_norm_bound.sqrt() * plan.scale;
+    let l2_bound = plan.get_l2_bound();
 
     let mut factor = if original_l2_norm > l2_bound {
         l2_bound / original_l2_norm

@@ -3,10 +3,12 @@
 //! The operation order is part of the protocol (`docs/models.md`). Only correctly rounded IEEE 754
 //! operations are allowed here: `+`, `-`, `*`, `/`, `sqrt` and conversions. Rust does not fuse them.
 
+use crate::statistics::apply_change;
 use crate::tensor::saturate_to_f32;
-use crate::{Model, ModelError, Optimizer, OptimizerState, TrainingPlan};
+use crate::{Model, ModelError, Moments, Optimizer, OptimizerState, TrainingPlan};
 
 /// Applies the mean of `participant_count` equally weighted updates, whose integer sum is `sum`.
+/// The weights take the step of the optimizer, and the statistics the plain mean.
 ///
 /// The result has the same bytes on every machine, and is always finite. `state` is ignored if a
 /// different kind of optimizer produced it.
@@ -17,16 +19,23 @@ pub fn apply_aggregate(
     sum: &[i32],
     participant_count: u32,
 ) -> Result<(Model, OptimizerState), ModelError> {
-    plan.validate()?;
-    plan.check_length("model", model.get_dimension())?;
-    plan.check_length("sum", sum.len())?;
-    check_sum(sum, participant_count, plan.coordinate_bound)?;
+    let [sum, statistics_sum, _] = plan.split_sum(sum, participant_count)?;
+    plan.get_weights()
+        .check_length("model", model.get_dimension())?;
+    let mut statistics = model.get_statistics();
+    if let Some(segment) = &plan.statistics {
+        segment.check_length("the model's statistics", 2 * statistics.len())?;
+        let unit = segment.scale / f64::from(participant_count);
+        for (moments, sums) in statistics.iter_mut().zip(statistics_sum.as_chunks().0) {
+            *moments = apply_change(*moments, sums.map(|sum| f64::from(sum) * unit));
+        }
+    }
 
     let unit = plan.scale / f64::from(participant_count);
     let means = sum.iter().map(|&value| f64::from(value) * unit);
     match plan.optimizer {
         Optimizer::FedAvg { learning_rate } => Ok((
-            add_steps(model, means.map(|mean| learning_rate * mean)),
+            add_steps(model, &statistics, means.map(|mean| learning_rate * mean)),
             OptimizerState::default(),
         )),
         Optimizer::FedAvgM {
@@ -36,7 +45,7 @@ pub fn apply_aggregate(
             let steps = means.zip(velocities).map(|(mean, velocity)| {
                 learning_rate * update_value(velocity, |previous| momentum * previous + mean)
             });
-            add_steps(model, steps)
+            add_steps(model, &statistics, steps)
         }),
         Optimizer::FedAdam {
             learning_rate,
@@ -57,35 +66,17 @@ pub fn apply_aggregate(
                         });
                         (learning_rate * first) / (second.sqrt() + epsilon)
                     });
-            add_steps(model, steps)
+            add_steps(model, &statistics, steps)
         }),
     }
 }
 
-/// Refuses a sum that `participant_count` bounded updates cannot produce.
-fn check_sum(sum: &[i32], participant_count: u32, coordinate_bound: u16) -> Result<(), ModelError> {
-    if participant_count == 0 {
-        return Err(ModelError::NoParticipants);
-    }
-    let limit = u64::from(participant_count) * u64::from(coordinate_bound);
-    match sum
-        .iter()
-        .position(|value| u64::from(value.unsigned_abs()) > limit)
-    {
-        Some(index) => Err(ModelError::SumOutOfRange {
-            index,
-            value: sum[index],
-            limit,
-        }),
-        None => Ok(()),
-    }
-}
-
-fn add_steps(model: &Model, steps: impl Iterator<Item = f64>) -> Model {
-    model.modify_values(|weights, _| {
+fn add_steps(model: &Model, statistics: &[Moments], steps: impl Iterator<Item = f64>) -> Model {
+    model.modify_values(|weights, stored_statistics| {
         for (weight, step) in weights.iter_mut().zip(steps) {
             update_value(weight, |previous| previous + step);
         }
+        stored_statistics.copy_from_slice(statistics);
     })
 }
 

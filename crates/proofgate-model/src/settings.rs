@@ -1,11 +1,19 @@
 //! The operator's training settings, and their resolution to integer bounds.
 //!
-//! The defaults are compared with alternatives in `journal/quantization.md`.
+//! The defaults are compared with alternatives in `journal/quantization.md` and
+//! `journal/adaptive-bound.md`.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
-use crate::{MAX_COORDINATE_BOUND, Optimizer, SettingsError, TrainingPlan};
+use crate::profile::{AdaptiveBound, clamp_bound};
+use crate::statistics::CODE_BOUND;
+use crate::{
+    MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, SegmentPlan, SettingsError, TrainingPlan,
+    UpdateProfile,
+};
 
 /// `floor(sqrt(2^63))`: the proof requires a squared norm bound below `2^63`.
 const MAX_L2_STEPS: f64 = 3_037_000_499.0;
@@ -13,13 +21,29 @@ const MAX_L2_STEPS: f64 = 3_037_000_499.0;
 /// A power of two, so that every `i16` times the scale is exact in `f32`.
 const INTEGER_BOUNDS_SCALE: f64 = 1.0 / 32768.0;
 
+const DEFAULT_MIN_L2_BOUND: f64 = 1e-4;
+const DEFAULT_MAX_L2_BOUND: f64 = 1e4;
+const DEFAULT_L2_MULTIPLE: f64 = 1.5;
+
+/// The floor of the adaptive bound on the statistics. It admits a feature that one bank in 32 has.
+const MIN_STATISTICS_BOUND: f64 = 32.0;
+
+/// Metrics keep a resolution of 1/8190 of their range when the weights have few bits.
+const MIN_REPORT_BOUND: u16 = 4095;
+
 /// What the operator writes. Bounds apply to one bank's update, in the model's own units.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TrainingSettings {
-    /// Bound on the L2 norm. Default: `max(1, sqrt(dimension) / 256)`.
+    /// A fixed bound on the L2 norm. By default, the bound follows the median norm.
     pub l2_bound: Option<f64>,
-    /// Bound on each coordinate. Default: up to 32 times `l2_bound / sqrt(dimension)`.
+    /// The multiple of the median norm that the bound follows, 1 to 1000. Default: 1.5.
+    pub l2_multiple: Option<f64>,
+    /// The floor of that bound. Default: 0.0001.
+    pub min_l2_bound: Option<f64>,
+    /// The ceiling of that bound. Default: 10,000.
+    pub max_l2_bound: Option<f64>,
+    /// Bound on each coordinate. Default: the L2 bound, or less with fewer than 16 `bits`.
     pub coordinate_bound: Option<f64>,
     /// Bits per signed integer coordinate, 2 to 16. Default: 16. Conflicts with `scale`.
     pub bits: Option<u8>,
@@ -37,6 +61,15 @@ pub struct TrainingSettings {
     pub beta2: Option<f64>,
     /// FedAdam only. Default: 0.001.
     pub epsilon: Option<f64>,
+    /// A fixed bound on the L2 norm of the codes of the running statistics. By default, it follows
+    /// their median norm.
+    pub statistics_bound: Option<f64>,
+    /// Whether submissions carry a report. Default: true. `false` saves its proof, needs a fixed
+    /// `l2_bound` and no `metrics`, and hides the share of clipped banks. A model with running
+    /// statistics keeps the report unless `statistics_bound` is fixed too.
+    pub report: Option<bool>,
+    /// The minimum and the maximum of each metric that banks may report, by name.
+    pub metrics: BTreeMap<String, [f64; 2]>,
 }
 
 /// Selects a variant of [`Optimizer`].
@@ -54,18 +87,31 @@ pub enum OptimizerKind {
 
 impl TrainingSettings {
     /// Returns FedAvg settings that resolve to exactly `coordinate_bound` and `l2_bound^2`, at any
-    /// dimension, with scale `2^-15`.
+    /// dimension, with scale `2^-15` and no report.
     pub fn from_integer_bounds(coordinate_bound: u16, l2_bound: u64) -> Self {
         Self {
             l2_bound: Some(l2_bound as f64 * INTEGER_BOUNDS_SCALE),
             coordinate_bound: Some(f64::from(coordinate_bound) * INTEGER_BOUNDS_SCALE),
             scale: Some(INTEGER_BOUNDS_SCALE),
+            report: Some(false),
             ..Self::default()
         }
     }
 
-    /// Applies the defaults and converts the bounds to integers, with the same result on every machine.
+    /// Returns the plan of the first round of a model without running statistics.
     pub fn resolve(&self, dimension: usize) -> Result<TrainingPlan, SettingsError> {
+        self.resolve_round(dimension, &UpdateProfile::EMPTY)
+    }
+
+    /// Applies the defaults and converts the bounds to integers, with the same result on every machine.
+    ///
+    /// The norms in `profile` change only scales and norm bounds, and never cause an error. Settings
+    /// with which one round can open therefore let every later round open.
+    pub fn resolve_round(
+        &self,
+        dimension: usize,
+        profile: &UpdateProfile,
+    ) -> Result<TrainingPlan, SettingsError> {
         check_dimension(dimension)?;
         for (parameter, value) in [
             ("l2_bound", self.l2_bound),
@@ -75,33 +121,123 @@ impl TrainingSettings {
             value.map_or(Ok(()), |value| check_positive(parameter, value))?;
         }
         let sqrt_dimension = (dimension as f64).sqrt();
-        let l2_bound = self.l2_bound.unwrap_or((sqrt_dimension / 256.0).max(1.0));
+        let l2_bound = self.resolve_l2_bound(sqrt_dimension, profile)?;
         let (coordinate_bound, scale) = self.resolve_grid(l2_bound, sqrt_dimension)?;
-
-        let l2_steps = count_steps(l2_bound, scale);
-        check_range(
-            "l2_bound / scale",
-            l2_steps,
-            1.0..=MAX_L2_STEPS,
-            "1 to 3037000499 integer steps",
-        )?;
-        // The square of an integer above 2^26 can be inexact in f64.
-        let squared_norm_bound = if l2_steps.fract() == 0.0 {
-            (l2_steps as u64).pow(2)
-        } else {
-            (l2_steps * l2_steps) as u64
-        };
-
-        let optimizer = self.resolve_optimizer()?;
         let plan = TrainingPlan {
             dimension,
             coordinate_bound,
-            squared_norm_bound,
+            squared_norm_bound: compute_squared_norm_bound(l2_bound, scale)?,
             scale,
-            optimizer,
+            optimizer: self.resolve_optimizer()?,
+            statistics: self.resolve_statistics(profile)?,
+            report: self.resolve_report(coordinate_bound, profile)?,
         };
         plan.validate()?;
         Ok(plan)
+    }
+
+    fn resolve_l2_bound(
+        &self,
+        sqrt_dimension: f64,
+        profile: &UpdateProfile,
+    ) -> Result<f64, SettingsError> {
+        for (parameter, value, range, expected) in [
+            ("l2_multiple", self.l2_multiple, 1.0..=1e3, "1 to 1000"),
+            ("min_l2_bound", self.min_l2_bound, 1e-9..=1e9, "1e-9 to 1e9"),
+            (
+                "max_l2_bound",
+                self.max_l2_bound,
+                self.min_l2_bound.unwrap_or(1e-9)..=1e9,
+                "1e-9 to 1e9, and at least min_l2_bound",
+            ),
+        ] {
+            if value.is_some() && self.l2_bound.is_some() {
+                return Err(SettingsError::UnusedWithFixedBound(parameter));
+            }
+            value.map_or(Ok(()), |value| {
+                check_range(parameter, value, range, expected)
+            })?;
+        }
+        if let Some(bound) = self.l2_bound {
+            return Ok(bound);
+        }
+        let rule = AdaptiveBound {
+            initial: (sqrt_dimension / 256.0).max(1.0),
+            median_multiple: self.l2_multiple.unwrap_or(DEFAULT_L2_MULTIPLE),
+            decay: 0.8,
+        };
+        let mut bound = rule.compute_next(profile.weights);
+        if self.scale.is_some() || self.coordinate_bound.is_some() {
+            // The scale does not follow the bound, which must remain a valid number of steps.
+            let (_, scale) = self.resolve_grid(bound, sqrt_dimension)?;
+            bound = clamp_bound(bound, scale..=scale * MAX_L2_STEPS);
+        }
+        let ceiling = (self.max_l2_bound)
+            .unwrap_or(DEFAULT_MAX_L2_BOUND.max(self.min_l2_bound.unwrap_or(0.0)));
+        Ok(clamp_bound(
+            bound,
+            self.min_l2_bound.unwrap_or(DEFAULT_MIN_L2_BOUND)..=ceiling,
+        ))
+    }
+
+    fn resolve_statistics(
+        &self,
+        profile: &UpdateProfile,
+    ) -> Result<Option<SegmentPlan>, SettingsError> {
+        if let Some(bound) = self.statistics_bound {
+            check_range("statistics_bound", bound, 1e-3..=1e6, "0.001 to 1e6")?;
+        }
+        if profile.statistic_count == 0 {
+            return Ok(None);
+        }
+        let dimension = profile.statistic_count.saturating_mul(2);
+        check_dimension(dimension)?;
+        // The first round moves the statistics of raw features by many orders of magnitude.
+        let ceiling = CODE_BOUND * (dimension as f64).sqrt();
+        let rule = AdaptiveBound {
+            initial: ceiling,
+            median_multiple: 4.0,
+            decay: 0.5,
+        };
+        let adaptive_bound = clamp_bound(
+            rule.compute_next(profile.statistics),
+            MIN_STATISTICS_BOUND..=ceiling,
+        );
+        let bound = self.statistics_bound.unwrap_or(adaptive_bound);
+        let scale = bound.min(CODE_BOUND) / f64::from(MAX_COORDINATE_BOUND);
+        Ok(Some(SegmentPlan {
+            dimension,
+            coordinate_bound: MAX_COORDINATE_BOUND,
+            squared_norm_bound: compute_squared_norm_bound(bound, scale)?,
+            scale,
+        }))
+    }
+
+    fn resolve_report(
+        &self,
+        weights_bound: u16,
+        profile: &UpdateProfile,
+    ) -> Result<Option<ReportPlan>, SettingsError> {
+        if self.report == Some(false) {
+            if self.l2_bound.is_none() {
+                return Err(SettingsError::ReportRequired("l2_bound is not set"));
+            }
+            if !self.metrics.is_empty() {
+                return Err(SettingsError::ReportRequired("metrics is not empty"));
+            }
+            if profile.statistic_count == 0 || self.statistics_bound.is_some() {
+                return Ok(None);
+            }
+        }
+        let metrics = (self.metrics.iter()).map(|(name, &[minimum, maximum])| Metric {
+            name: name.clone(),
+            minimum,
+            maximum,
+        });
+        Ok(Some(ReportPlan {
+            coordinate_bound: weights_bound.max(MIN_REPORT_BOUND),
+            metrics: metrics.collect(),
+        }))
     }
 
     /// Returns the integer coordinate bound and the scale.
@@ -118,9 +254,9 @@ impl TrainingSettings {
             }
             (None, _) => MAX_COORDINATE_BOUND,
         };
-        // A coordinate can reach `peak_ratio` times the RMS coordinate of an update at the L2 bound.
-        // Below 8 bits the ratio decreases, so that the RMS coordinate remains about 4 steps.
-        let peak_ratio = (f64::from(max_steps + 1) / 4.0).clamp(1.0, 32.0);
+        // A sparse update can have its whole norm in one coordinate. The default admits that, unless
+        // the RMS coordinate of a dense update at the L2 bound would be less than 4 steps.
+        let peak_ratio = (f64::from(max_steps + 1) / 4.0).max(1.0);
         let default_bound = l2_bound * (peak_ratio / sqrt_dimension).min(1.0);
         let Some(scale) = self.scale else {
             return Ok((
@@ -130,6 +266,8 @@ impl TrainingSettings {
         };
         let step_count = match self.coordinate_bound {
             Some(bound) => count_steps(bound, scale).floor(),
+            // The bound on the sum of all banks must not change with an adaptive L2 bound.
+            None if self.l2_bound.is_none() => max_steps.into(),
             None => count_steps(default_bound, scale)
                 .floor()
                 .clamp(1.0, max_steps.into()),
@@ -169,6 +307,22 @@ impl TrainingSettings {
             },
         })
     }
+}
+
+fn compute_squared_norm_bound(l2_bound: f64, scale: f64) -> Result<u64, SettingsError> {
+    let step_count = count_steps(l2_bound, scale);
+    check_range(
+        "l2_bound / scale",
+        step_count,
+        1.0..=MAX_L2_STEPS,
+        "1 to 3037000499 integer steps",
+    )?;
+    // The square of an integer above 2^26 can be inexact in f64.
+    Ok(if step_count.fract() == 0.0 {
+        (step_count as u64).pow(2)
+    } else {
+        (step_count * step_count) as u64
+    })
 }
 
 /// Returns `bound / scale`. A quotient within rounding error of an integer is that integer, so

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use proofgate_core::{
     AbortReason, CoordinatorId, Digest, Principal, closing::RoundWait, state::Phase,
 };
+use proofgate_model::{RoundReport, TrainingPlan};
 use serde::{Deserialize, Serialize};
 
 /// One coordinator's view of the cluster.
@@ -30,6 +31,8 @@ pub struct ClusterStatus {
     pub bank_count: u32,
     /// The hash of the latest certified model.
     pub model_hash: Option<Digest>,
+    /// The bounds of the round in progress, or else of the next one. `None` without a model.
+    pub bounds: Option<Bounds>,
     /// The current round and the retained ones, newest first.
     pub rounds: Vec<RoundStatus>,
     /// What the current round waits for once it is closed; 16 entries at most.
@@ -38,6 +41,24 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The conditions that need an operator's attention.
     pub alarms: Vec<Alarm>,
+}
+
+/// The bounds on one bank's weights, in model units.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The bound on the L2 norm.
+    pub l2_bound: f64,
+    /// The bound on each coordinate.
+    pub coordinate_bound: f64,
+}
+
+impl From<&TrainingPlan> for Bounds {
+    fn from(plan: &TrainingPlan) -> Self {
+        Self {
+            l2_bound: plan.get_l2_bound(),
+            coordinate_bound: plan.get_coordinate_bound(),
+        }
+    }
 }
 
 /// The progress of one round.
@@ -63,6 +84,8 @@ pub struct RoundStatus {
     pub model_hash: Option<Digest>,
     /// The reason, if the round was aborted.
     pub abort_reason: Option<AbortReason>,
+    /// The certified norms and metrics, if the round was published with a report.
+    pub report: Option<RoundReport>,
 }
 
 /// The health of one node.

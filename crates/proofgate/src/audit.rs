@@ -15,6 +15,7 @@ use crate::{
     client_options::ClientOptions,
     files::{read_bytes, write_file},
     output::{print_json, print_line},
+    report::format_report,
 };
 
 #[derive(Subcommand)]
@@ -122,8 +123,8 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
     print_line(format_args!(
         "verified: the chain of certificates up to round {round}"
     ))?;
-    let participant_count = match &report.result {
-        RoundResult::Published(publication) => publication.participant_count,
+    let (participant_count, round_report) = match &report.result {
+        RoundResult::Published(publication) => (publication.participant_count, &publication.report),
         RoundResult::Aborted(reason) => {
             return print_line(format_args!(
                 "verified: the round left model {model_hash} unchanged, because {reason}"
@@ -136,6 +137,12 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
     print_line(format_args!(
         "verified: model {model_hash} follows from the aggregate"
     ))?;
+    if let Some(round_report) = round_report {
+        print_line(format_args!(
+            "verified: the report follows from the aggregate: {}",
+            format_report(round_report, participant_count)
+        ))?;
+    }
     match report.included_bank {
         Some(bank) => print_line(format_args!(
             "verified: the receipted update of bank {bank} is included exactly once"

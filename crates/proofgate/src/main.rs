@@ -13,6 +13,7 @@ mod model;
 mod node;
 mod operator;
 mod output;
+mod report;
 mod runtime;
 mod status;
 mod submit;

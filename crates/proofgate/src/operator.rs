@@ -23,6 +23,7 @@ use crate::{
     files::{expand_directories, read_bytes},
     identity::read_subject,
     output::{print_json, print_line},
+    report::format_comments,
 };
 
 #[derive(Args)]
@@ -47,7 +48,7 @@ enum OperatorCommand {
         #[arg(long = "site", value_name = "SITE=FILE", value_parser = parse_site_nodes)]
         sites: Vec<(SiteId, PathBuf)>,
     },
-    /// Print the next round's settings, as a file for `configure`
+    /// Print the next round's settings, as a file for `configure`, with the bounds in force and the latest report as comments
     Settings,
     /// Print the enrolled banks, the revocations and the drained nodes
     Roster {
@@ -90,7 +91,7 @@ struct LoadModelOptions {
 /// The commands that map to one [`Operation`].
 #[derive(Subcommand)]
 enum Action {
-    /// Change settings, from the next round on. A missing key keeps its value; a [training] table replaces the whole table
+    /// Change settings, from the next round on. A missing key keeps its value; a [training] table replaces the whole table, and [training.metrics] alone only the metrics
     Configure {
         /// A TOML file, such as the output of `settings`
         settings: PathBuf,
@@ -191,9 +192,11 @@ impl OperatorOptions {
                     "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
                 )
             }
-            OperatorCommand::Settings => print_line(
-                toml::to_string(&operator.get_administration().await?.settings)?.trim_end(),
-            ),
+            OperatorCommand::Settings => {
+                let settings = toml::to_string(&operator.get_administration().await?.settings)?;
+                let comments = format_comments(&operator.get_status().await?);
+                print_line(format_args!("{comments}{}", settings.trim_end()))
+            }
             OperatorCommand::Roster { json } => {
                 let roster = operator.get_administration().await?.roster;
                 if json {
@@ -302,9 +305,16 @@ impl Action {
 async fn merge_settings(operator: &Operator, path: &Path) -> anyhow::Result<RoundSettings> {
     // Only parsing the file itself gives errors with line numbers.
     read_toml::<RoundSettings>(path)?;
-    let changes: toml::Table = read_toml(path)?;
+    let mut changes: toml::Table = read_toml(path)?;
     ensure!(!changes.is_empty(), "{} has no setting", path.display());
     let mut settings = toml::Table::try_from(operator.get_administration().await?.settings)?;
+    if let Some(toml::Value::Table(training)) = changes.get_mut("training")
+        && training.keys().eq(["metrics"])
+        && let Some(toml::Value::Table(mut merged)) = settings.remove("training")
+    {
+        merged.extend(std::mem::take(training));
+        *training = merged;
+    }
     settings.extend(changes);
     Ok(settings.try_into()?)
 }

@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::{
     client_options::ClientOptions,
     output::{print_json, print_line},
+    report::{format_bounds, format_certified_report, format_report},
 };
 
 const MAX_PRINTED_ROUND_COUNT: usize = 6;
@@ -57,19 +58,23 @@ impl StatusOptions {
             });
             return print_json(&json!({"current": current, "latest_certificate": latest}));
         }
+        let report = latest
+            .and_then(format_certified_report)
+            .map_or(String::new(), |line| format!("\n{line}"));
         let Some(current) = &info.current else {
             return print_line(format_args!(
-                "no round is in progress; {} have ended",
+                "no round is in progress; {} have ended{report}",
                 latest.map_or(0, |latest| latest.round)
             ));
         };
         let announcement = &current.announcement.statement;
         print_line(format_args!(
-            "round {}: {}\nmodel {}\nthis bank is {} the round's roster",
+            "round {}: {}\nmodel {}\nthis bank is {} the round's roster\nbounds: {}{report}",
             announcement.round,
             format_phase(current.phase, current.remaining_ms),
             announcement.base.model.hash,
-            if current.is_on_roster { "on" } else { "not on" }
+            if current.is_on_roster { "on" } else { "not on" },
+            format_bounds((&announcement.plan).into()),
         ))
     }
 }
@@ -128,6 +133,9 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
             .map_or("not loaded".into(), |hash| hash.to_string())
     )?;
     writeln!(text, "banks   {}", status.bank_count)?;
+    if let Some(bounds) = status.bounds {
+        writeln!(text, "bounds  {}", format_bounds(bounds))?;
+    }
     writeln!(
         text,
         "rounds  {}",
@@ -139,6 +147,13 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     )?;
     for round in status.rounds.iter().take(MAX_PRINTED_ROUND_COUNT) {
         writeln!(text, "  {:>5}  {}", round.round, format_round(round))?;
+        if let Some(report) = &round.report {
+            writeln!(
+                text,
+                "         {}",
+                format_report(report, round.accepted_count)
+            )?;
+        }
     }
     for wait in &status.waits {
         writeln!(text, "waits   for {wait}")?;

@@ -22,6 +22,9 @@ pub struct SubmitOptions {
     /// The file from `model get` with which training started. It must be the open round's model
     #[arg(long, value_name = "FILE")]
     base: PathBuf,
+    /// This bank's value of a metric that the operator declared, such as auc=0.75; repeatable. Only the mean over the banks is published
+    #[arg(long = "metric", value_name = "NAME=VALUE", value_parser = parse_metric)]
+    metrics: Vec<(String, f64)>,
     /// Copy the receipt to this file. It is stored in the state directory in any case
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -61,9 +64,14 @@ impl SubmitOptions {
             )
         })?;
         let trained = read_bytes(&self.trained)?;
-        let update = read_safetensors(&trained)
+        let mut update = read_safetensors(&trained)
             .and_then(|tensors| base.compute_update(&tensors))
             .with_context(|| self.trained.display().to_string())?;
+        for (name, value) in &self.metrics {
+            if update.metrics.insert(name.clone(), *value).is_some() {
+                bail!("--metric {name:?} is given more than once");
+            }
+        }
 
         let bank = Bank::open(&self.client.load_config()?)?;
         tracing::info!("waiting for an open round");
@@ -141,4 +149,9 @@ impl SubmitOptions {
         }
         Ok(())
     }
+}
+
+fn parse_metric(text: &str) -> anyhow::Result<(String, f64)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.into(), value.parse()?))
 }

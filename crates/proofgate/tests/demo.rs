@@ -106,9 +106,12 @@ fn demo_trains_the_classifier_and_refuses_cheaters() {
     let rows: Vec<Vec<_>> = rows.map(|row| row.split_whitespace().collect()).collect();
     let pr_aucs: Vec<f64> = rows.iter().map(|row| row[2].parse().unwrap()).collect();
     assert!(pr_aucs[0] < 0.1 && pr_aucs[3] > 0.3, "{output}");
+    // The banks report on the model from which they start, so their mean lags by one round.
+    let reported = [1, 3].map(|round| rows[round][3].parse::<f64>().unwrap());
+    assert!(reported[0] < 0.1 && reported[1] > 0.2, "{output}");
     assert_eq!(rows[3][1], "38", "{output}");
     assert_eq!(
-        rows[3][4..].join(" "),
+        rows[3][6..].join(" "),
         "40 banks 1 invalid_proof, 1 update_mismatch"
     );
     wait_for_process_count(directory.path(), 0);

@@ -73,6 +73,12 @@ pub enum AuditError {
     AggregateMismatch,
     #[error("the certified model does not follow from the aggregate: {0}")]
     ModelMismatch(String),
+    #[error("the certified metrics and norms do not follow from the aggregate")]
+    ReportMismatch,
+    #[error(
+        "the certified profile, which sets the next round's bounds, does not follow from the aggregate"
+    )]
+    ProfileMismatch,
     #[error("the bundle has {found} proofs for {expected} participants")]
     ProofCountMismatch { expected: usize, found: usize },
     #[error("the proof of bank {bank} is not the one that its header names")]

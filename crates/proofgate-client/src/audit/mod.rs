@@ -8,12 +8,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use error::AuditError;
-use proofgate_core::{Announcement, Certificate, Committee, Endorsed, encoding};
+use proofgate_core::{
+    Announcement, Certificate, Committee, Endorsed, encoding,
+    v1::{self, Upgrade},
+};
 use serde::{Deserialize, Serialize};
 pub use verify::{AuditReport, verify};
 
 const MAGIC: &[u8] = b"PGAUDIT";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+
+/// The fields of an [`AuditBundle`] in version 1.
+type BundleV1 = (
+    Vec<Endorsed<v1::Committee>>,
+    Vec<Arc<Endorsed<v1::Certificate>>>,
+    Arc<Endorsed<v1::Announcement>>,
+    Option<PublishedData>,
+);
 
 /// Everything that an audit of one round needs, besides `consortium.toml`. It holds no masked update.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,7 +63,13 @@ impl AuditBundle {
     /// Decodes the output of [`Self::encode`], without verifying it.
     pub fn decode(bytes: &[u8]) -> Result<Self, AuditError> {
         let payload = bytes.strip_prefix(MAGIC).ok_or(AuditError::NotABundle)?;
-        encoding::decode_versioned(FORMAT_VERSION, payload)
+        let upgrade = |(changes, certificates, announcement, publication): BundleV1| Self {
+            committee_changes: changes.upgrade(),
+            certificates: certificates.upgrade(),
+            announcement: announcement.upgrade(),
+            publication,
+        };
+        encoding::decode_upgraded(FORMAT_VERSION, payload, upgrade)
             .map_err(|error| AuditError::from_malformed("bundle", error))
     }
 }

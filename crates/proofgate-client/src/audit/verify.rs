@@ -7,7 +7,7 @@ use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, CommitteeChain, Consortium, Digest, Participant,
     Participants, Publication, Receipt, RoundResult, Statement,
 };
-use proofgate_model::{Model, OptimizerState};
+use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
 use proofgate_proof::{Aggregate, CommitmentSum, RoundContext, verify_bounds};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -211,6 +211,22 @@ fn verify_publication(
         certificate.state,
     )
     .map_err(AuditError::ModelMismatch)?;
+    let evaluation = evaluate_aggregate(
+        &announcement.plan,
+        &announcement.base.profile,
+        model.get_statistic_count(),
+        aggregate.get_values(),
+        publication.participant_count,
+    )
+    .map_err(|error| AuditError::from_malformed("aggregate", error))?;
+    check_condition(
+        evaluation.report.as_ref() == certificate.get_report(),
+        AuditError::ReportMismatch,
+    )?;
+    check_condition(
+        evaluation.profile == certificate.state.profile,
+        AuditError::ProfileMismatch,
+    )?;
     data.proofs.as_ref().map_or(Ok(()), |proofs| {
         verify_proofs(&context, &participants, proofs)
     })

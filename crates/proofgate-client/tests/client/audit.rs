@@ -9,11 +9,12 @@ use proofgate_client::{
     audit::{AuditBundle, AuditError, AuditReport, PublishedData, verify},
 };
 use proofgate_core::*;
+use proofgate_model::{RoundReport, TrainingSettings};
 use proofgate_proof::{VerifyError, dishonest::prove_unchecked};
 
 use crate::{
     mock_cluster::{Cluster, flip_last_bit},
-    mock_service::COORDINATE_BOUND,
+    mock_service::{COORDINATE_BOUND, L2_BOUND},
 };
 
 const BANK: BankId = BankId(1);
@@ -27,7 +28,17 @@ struct Fixture {
 
 impl Fixture {
     async fn create() -> Self {
+        Self::create_with(TrainingSettings::from_integer_bounds(
+            COORDINATE_BOUND,
+            L2_BOUND,
+        ))
+        .await
+    }
+
+    /// `training` applies from round 2 on.
+    async fn create_with(training: TrainingSettings) -> Self {
         let cluster = Cluster::start(8).await;
+        cluster.lock_service().training = training;
         let banks = [0, 1, 2].map(|id| cluster.open_bank(id));
         for round_number in 1..=3 {
             for bank in &banks {
@@ -474,4 +485,33 @@ async fn only_the_proofs_reveal_an_accepted_update_over_the_norm_bound() {
             .unwrap_err(),
         Error::NotFound(_)
     );
+}
+
+#[tokio::test]
+async fn a_report_or_a_profile_that_does_not_follow_from_the_aggregate_fails() {
+    let fixture = Fixture::create_with(TrainingSettings {
+        metrics: [("auc".into(), [0.0, 1.0])].into(),
+        ..TrainingSettings::default()
+    })
+    .await;
+    fixture.verify(&fixture.bundle).unwrap();
+    let alterations: [fn(&mut RoundReport); 6] = [
+        |report| report.l2_bound *= 2.0,
+        |report| report.median_l2_norm *= 2.0,
+        |report| report.clipped_count += 1,
+        |report| report.norm_histogram[0].count += 1,
+        |report| report.metrics[0].mean = Some(0.9),
+        |report| report.metrics[0].reporter_count += 1,
+    ];
+    for alter in alterations {
+        let error =
+            fixture.alter_publication(|publication, _| alter(publication.report.as_mut().unwrap()));
+        assert_eq!(error, AuditError::ReportMismatch);
+    }
+    let error = fixture.alter_publication(|publication, _| publication.report = None);
+    assert_eq!(error, AuditError::ReportMismatch);
+    let error = fixture.alter_certificate(|certificate, _| {
+        certificate.state.profile.weights.as_mut().unwrap().median *= 2.0
+    });
+    assert_eq!(error, AuditError::ProfileMismatch);
 }

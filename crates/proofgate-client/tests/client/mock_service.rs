@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use ed25519_dalek::{Signer, SigningKey};
 use proofgate_core::{state::Phase, *};
-use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate};
+use proofgate_model::{
+    Model, OptimizerKind, OptimizerState, TrainingSettings, UpdateProfile, apply_aggregate,
+    evaluate_aggregate,
+};
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum, RoundContext, SecretKey, unmask};
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
 use proofgate_transport::Endpoint;
@@ -28,6 +31,8 @@ pub struct Service {
     pub model: Model,
     pub optimizer_state: OptimizerState,
     pub optimizer: OptimizerKind,
+    pub training: TrainingSettings,
+    profile: UpdateProfile,
     pub operation_ids: Vec<Digest>,
     subset_keys: Vec<SecretKey>,
 }
@@ -48,6 +53,8 @@ impl Service {
             model: Model::from_flat(&vec![0.0; dimension]).unwrap(),
             optimizer_state: OptimizerState::default(),
             optimizer: OptimizerKind::FedAvg,
+            training: TrainingSettings::from_integer_bounds(COORDINATE_BOUND, L2_BOUND),
+            profile: UpdateProfile::EMPTY,
             operation_ids: Vec::new(),
             subset_keys: (0..3).map(|_| SecretKey::generate()).collect(),
         }
@@ -81,13 +88,14 @@ impl Service {
         ModelState {
             model: self.store_blob(model),
             optimizer_state: self.store_blob(optimizer_state),
+            profile: self.profile,
         }
     }
 
     pub fn open_round(&mut self) {
         let settings = TrainingSettings {
             optimizer: self.optimizer,
-            ..TrainingSettings::from_integer_bounds(COORDINATE_BOUND, L2_BOUND)
+            ..self.training.clone()
         };
         let announcement = Announcement {
             cluster_id: self.committees.get_latest().cluster_id,
@@ -98,7 +106,9 @@ impl Service {
                 .map(|last| last.statement.compute_digest())
                 .unwrap_or_default(),
             base: self.store_state(),
-            plan: settings.resolve(self.model.get_dimension()).unwrap(),
+            plan: settings
+                .resolve_round(self.model.get_dimension(), &self.profile)
+                .unwrap(),
             duration_ms: 1_000,
             bank_count: 10,
             min_participants: 1,
@@ -167,11 +177,21 @@ impl Service {
             participant_count,
         )
         .unwrap();
+        let evaluation = evaluate_aggregate(
+            plan,
+            &self.profile,
+            0,
+            aggregate.get_values(),
+            participant_count,
+        )
+        .unwrap();
+        self.profile = evaluation.profile;
         let publication = Publication {
             participant_count,
             accepted_root: participants.compute_root(),
             participants: self.store_blob(participants.encode()),
             aggregate: self.store_blob(aggregate.encode()),
+            report: evaluation.report.map(Box::new),
         };
         self.certify(RoundResult::Published(publication));
     }

@@ -33,6 +33,7 @@ pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use operation::Operation;
 pub use operation_error::OperationError;
 pub use order::{OperationRecord, OperatorChain, Order};
+use proofgate_model::TrainingPlan;
 pub use registration::Upgrade;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
@@ -174,6 +175,18 @@ impl ClusterState {
         self.certificates.len() as u64 + 1 + u64::from(self.round.is_some())
     }
 
+    /// Returns the plan of the round in progress, or else of the next one, if a model is loaded.
+    pub fn resolve_current_plan(&self) -> Option<TrainingPlan> {
+        if let Some(round) = &self.round {
+            return Some(round.announcement.statement.plan.clone());
+        }
+        let (state, dimension) = self.model?;
+        self.settings
+            .training
+            .resolve_round(dimension as usize, &state.profile)
+            .ok()
+    }
+
     /// Lists the current round and the retained ones, newest first.
     pub fn list_rounds(&self) -> impl Iterator<Item = &Round> {
         self.round
@@ -272,7 +285,11 @@ impl ClusterState {
             return;
         };
         // Every operation checks the plan and the parameters, so only an empty roster fails here.
-        let Ok(plan) = self.settings.training.resolve(dimension as usize) else {
+        let Ok(plan) = self
+            .settings
+            .training
+            .resolve_round(dimension as usize, &base.profile)
+        else {
             return;
         };
         let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use proofgate_model::{Model, ModelError, OptimizerState};
+use proofgate_model::{Model, ModelError, OptimizerState, UpdateProfile};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -75,6 +75,7 @@ impl Operation {
             state: ModelState {
                 model: BlobRef::compute(model.as_bytes()),
                 optimizer_state: BlobRef::compute(optimizer_state.as_bytes()),
+                profile: UpdateProfile::new(model),
             },
             dimension: model.get_dimension() as u64,
         })
@@ -151,7 +152,7 @@ impl ClusterState {
                 return Err(OperationError::ModelAfterFirstRound);
             }
             Operation::LoadModel { state, dimension } => {
-                self.check_feasible(&self.settings, Some(dimension), &self.roster)?;
+                self.check_feasible(&self.settings, Some((state, dimension)), &self.roster)?;
                 self.model = Some((state, dimension));
             }
             Operation::Configure(settings) => {
@@ -159,7 +160,7 @@ impl ClusterState {
                 if let Some(found) = settings.min_participants.filter(|&found| found < floor) {
                     return Err(OperationError::BelowFloor { found, floor });
                 }
-                self.check_feasible(&settings, self.get_dimension(), &self.roster)?;
+                self.check_feasible(&settings, self.model, &self.roster)?;
                 self.settings = settings;
             }
             Operation::Enroll(banks) => self.enroll(banks)?,
@@ -212,22 +213,23 @@ impl ClusterState {
         &mut Arc::make_mut(&mut self.roster).exclusions
     }
 
-    fn get_dimension(&self) -> Option<u64> {
-        self.model.map(|(_, dimension)| dimension)
-    }
-
     /// Checks that a round could open, which includes that the sum of all banks cannot overflow.
     fn check_feasible(
         &self,
         settings: &RoundSettings,
-        dimension: Option<u64>,
+        model: Option<(ModelState, u64)>,
         roster: &Roster,
     ) -> Result<(), OperationError> {
         settings
             .validate()
             .map_err(OperationError::InvalidSettings)?;
-        let plan = settings.training.resolve(dimension.unwrap_or(1) as usize)?;
-        if dimension.is_some() {
+        let (profile, dimension) = model.map_or((UpdateProfile::EMPTY, 1), |(state, dimension)| {
+            (state.profile, dimension)
+        });
+        let plan = settings
+            .training
+            .resolve_round(dimension as usize, &profile)?;
+        if model.is_some() {
             let subset_count = self.committees.get_latest().count_subsets();
             derive_parameters(&plan, roster.banks.len().max(1) as u32, subset_count)?;
         }
@@ -253,7 +255,7 @@ impl ClusterState {
                 },
             );
         }
-        self.check_feasible(&self.settings, self.get_dimension(), &roster)?;
+        self.check_feasible(&self.settings, self.model, &roster)?;
         self.roster = Arc::new(roster);
         Ok(())
     }

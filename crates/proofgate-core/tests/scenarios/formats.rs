@@ -3,13 +3,17 @@
 
 use ed25519_dalek::SigningKey;
 use proofgate_core::{encoding::*, *};
-use proofgate_model::{Optimizer, TrainingPlan};
+use proofgate_model::{
+    MetricMean, NormBin, NormSummary, Optimizer, ReportPlan, RoundReport, SegmentPlan,
+    TrainingPlan, UpdateProfile,
+};
 
 use crate::{assert_matches, support::OPERATOR};
 
 const STATE: ModelState = ModelState {
     model: create_blob(4, 5),
     optimizer_state: create_blob(6, 7),
+    profile: UpdateProfile::EMPTY,
 };
 
 const fn create_digest(byte: u8) -> Digest {
@@ -23,19 +27,35 @@ const fn create_blob(byte: u8, length: u64) -> BlobRef {
     }
 }
 
-/// `expected_bytes` is hexadecimal; `01*32` stands for 32 bytes of value 1.
+/// `text` is hexadecimal; `01*32` stands for 32 bytes of value 1.
+fn expand_hex(text: &str) -> String {
+    let expand_field = |field: &str| {
+        field
+            .strip_suffix("*32")
+            .map_or(field.to_owned(), |byte| byte.repeat(32))
+    };
+    text.split(' ').map(expand_field).collect()
+}
+
+/// Checks that the version-1 `bytes` upgrade to `statement`, and that both have `expected_digest`.
+#[track_caller]
+fn assert_upgraded<T>(statement: &T::Current, bytes: &str, expected_digest: &str)
+where
+    T: Statement + serde::de::DeserializeOwned + v1::Upgrade<Current: Statement>,
+{
+    let stored: T = decode(&hex::decode(expand_hex(bytes)).unwrap()).unwrap();
+    assert_frozen(&stored, bytes, expected_digest);
+    assert_eq!(encode(&stored.upgrade()), encode(statement));
+    assert_eq!(statement.compute_digest().to_string(), expected_digest);
+}
+
 #[track_caller]
 fn assert_frozen<T: Statement + serde::de::DeserializeOwned>(
     statement: &T,
     expected_bytes: &str,
     expected_digest: &str,
 ) {
-    let expand_field = |field: &str| {
-        field
-            .strip_suffix("*32")
-            .map_or(field.to_owned(), |byte| byte.repeat(32))
-    };
-    let expected_bytes: String = expected_bytes.split(' ').map(expand_field).collect();
+    let expected_bytes = expand_hex(expected_bytes);
     assert_eq!(hex::encode(encode(statement)), expected_bytes);
     assert_eq!(
         decode::<T>(&hex::decode(expected_bytes).unwrap())
@@ -145,16 +165,56 @@ fn announcement_is_frozen() {
             squared_norm_bound: 10_000,
             scale: 0.5,
             optimizer: Optimizer::FedAvg { learning_rate: 1.0 },
+            statistics: None,
+            report: None,
         },
         duration_ms: 600_000,
         bank_count: 3_000,
         min_participants: 10,
         subset_keys: vec![PublicKey([8; 32])],
     };
-    assert_frozen(
+    assert_upgraded::<v1::Announcement>(
         &announcement,
         "01*32 ac02 02*32 04*32 05 06*32 07 8020 7f 904e 000000000000e03f 00 000000000000f03f c0cf24 b817 0a 01 08*32",
         "606780909bf9838713bbb5bf550f7454cd07999a0f0a5e5d3e3b8ae1e57e6e85",
+    );
+
+    // Each field of version 2 changes the digest by itself.
+    let profile = UpdateProfile {
+        statistic_count: 2,
+        weights: Some(NormSummary {
+            median: 0.5,
+            bound: 1.0,
+        }),
+        statistics: None,
+    };
+    let statistics = SegmentPlan {
+        dimension: 4,
+        coordinate_bound: 127,
+        squared_norm_bound: 9,
+        scale: 0.5,
+    };
+    let extensions: [&dyn Fn(&mut Announcement); 3] = [
+        &|announcement| announcement.base.profile = profile,
+        &|announcement| announcement.plan.statistics = Some(statistics),
+        &|announcement| {
+            announcement.plan.report = Some(ReportPlan {
+                coordinate_bound: 4_095,
+                metrics: Vec::new(),
+            })
+        },
+    ];
+    let mut extended = announcement.clone();
+    for extend in extensions {
+        let mut altered = announcement.clone();
+        extend(&mut altered);
+        assert_ne!(altered.compute_digest(), announcement.compute_digest());
+        extend(&mut extended);
+    }
+    assert_frozen(
+        &extended,
+        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 c0cf24 b817 0a 01 08*32",
+        "14df8dea4ca804dce0f06c3d4752cbb14906007d7b2db38d4ea64738d4708820",
     );
 }
 
@@ -173,14 +233,43 @@ fn certificates_are_frozen() {
         accepted_root: create_digest(9),
         participants: create_blob(10, 11),
         aggregate: create_blob(12, 13),
+        report: None,
     };
-    assert_frozen(
-        &certify(RoundResult::Published(publication)),
+    assert_upgraded::<v1::Certificate>(
+        &certify(RoundResult::Published(publication.clone())),
         "01*32 ac02 02*32 03*32 04*32 05 06*32 07 00 08 09*32 0a*32 0b 0c*32 0d",
         "749a117506c9b7a05924304c2bd1615b058ee437566d508db37a8fbc007fa45b",
     );
-    let certify_abort = |reason| certify(RoundResult::Aborted(reason));
+    let report = RoundReport {
+        l2_bound: 1.0,
+        median_l2_norm: 0.5,
+        clipped_count: 3,
+        norm_histogram: vec![NormBin {
+            minimum: 0.5,
+            maximum: None,
+            count: 8,
+        }],
+        metrics: vec![MetricMean {
+            name: "ok".into(),
+            mean: Some(0.5),
+            reporter_count: 7,
+        }],
+    };
     assert_frozen(
+        &certify(RoundResult::Published(Publication {
+            report: Some(report.into()),
+            ..publication.clone()
+        })),
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 00 00 00 00 08 09*32 0a*32 0b 0c*32 0d 01 000000000000f03f 000000000000e03f 03 01 000000000000e03f 00 08 01 026f6b 01 000000000000e03f 07",
+        "6ae348542cb27bcf1b77482cb378f2a3473948fe7c57a239e004e0bca02c205d",
+    );
+    let mut certificate = certify(RoundResult::Published(publication));
+    let digest = certificate.compute_digest();
+    certificate.state.profile.statistic_count = 1;
+    assert_ne!(certificate.compute_digest(), digest);
+
+    let certify_abort = |reason| certify(RoundResult::Aborted(reason));
+    assert_upgraded::<v1::Certificate>(
         &certify_abort(AbortReason::TooFewParticipants {
             accepted: 1,
             required: 10,
@@ -188,12 +277,12 @@ fn certificates_are_frozen() {
         "01*32 ac02 02*32 03*32 04*32 05 06*32 07 01 00 01 0a",
         "4f3cd3b555188f84e178106b0e213cbe257c394b50da8de2b70953b69a468635",
     );
-    assert_frozen(
+    assert_upgraded::<v1::Certificate>(
         &certify_abort(AbortReason::DataLost { lost_count: 2 }),
         "01*32 ac02 02*32 03*32 04*32 05 06*32 07 01 01 02",
         "daa4cdc21fbf01ccde8700ac1a7df7e7a6e243a0843696b3fb171195684c27b9",
     );
-    assert_frozen(
+    assert_upgraded::<v1::Certificate>(
         &certify_abort(AbortReason::Operator {
             operator: OPERATOR,
             reason: "ok".into(),

@@ -117,6 +117,7 @@ pub fn create_model_state(round: u64, content: &impl serde::Serialize) -> ModelS
     ModelState {
         model: create_blob(&(round % 2)),
         optimizer_state: create_blob(content),
+        profile: Default::default(),
     }
 }
 
@@ -210,6 +211,7 @@ pub fn create_publication(
         accepted_root: participants.compute_root(),
         participants: BlobRef::compute(&participants.encode()),
         aggregate: create_blob(&aggregate),
+        report: None,
     };
     let state = create_model_state(announcement.round, &(announcement.base, aggregate));
     announcement.to_certificate(state, RoundResult::Published(publication))

@@ -2,8 +2,10 @@
 
 mod encoding;
 mod quantization;
+mod report;
 mod roles;
 mod server_step;
 mod settings;
+mod statistics;
 mod support;
 mod tensors;

@@ -159,10 +159,15 @@ fn rounding_is_unbiased_within_and_at_the_norm_bound() {
 
 #[test]
 fn defaults_preserve_an_update_at_the_norm_bound() {
-    for (dimension, l2_norm) in [(4096, 1.0), (2_000_000, 5.5)] {
+    // The default coordinate bound at 16 bits is the L2 bound, so rounding noise grows with `sqrt(d)`.
+    for (dimension, l2_norm, default_error) in [(4096, 1.0, 0.001), (2_000_000, 5.5, 0.018)] {
         let update = generate_update(dimension, l2_norm);
-        for (bits, max_relative_error) in [(16, 0.001), (8, 0.12)] {
-            let plan = resolve_toml(&format!("bits = {bits}"), dimension);
+        for (settings, max_relative_error) in [
+            ("", default_error),
+            ("coordinate_bound = 0.125", 0.001),
+            ("bits = 8", 0.12),
+        ] {
+            let plan = resolve_toml(settings, dimension);
             let quantized = quantize_checked(&plan, &update, &mut create_rng(3));
             let errors = quantized
                 .values
@@ -172,7 +177,7 @@ fn defaults_preserve_an_update_at_the_norm_bound() {
             let relative_error = errors.map(|error| error * error).sum::<f64>().sqrt() / l2_norm;
             assert!(
                 relative_error < max_relative_error,
-                "{relative_error} at {bits} bits"
+                "{relative_error} with {settings:?}"
             );
             assert_eq!(quantized.clipping.clipped_coordinate_count, 0);
         }

@@ -71,7 +71,7 @@ fn empty_round_and_inconsistent_aggregates_are_refused() {
         &other_model,
         &TrainingPlan {
             dimension: 1,
-            ..plan
+            ..plan.clone()
         },
         &[(&[1], 1)],
     );

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use proofgate_model::{MAX_DIMENSION, TrainingSettings};
+use proofgate_model::{MAX_DIMENSION, TrainingSettings, UpdateProfile};
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,8 +65,33 @@ fn inconsistent_settings_are_refused() {
             "coordinate_bound = 1\nscale = 2",
             "coordinate_bound / scale is 0",
         ),
-        ("scale = 2", "l2_bound / scale is 0.5"),
-        ("scale = 1e-10", "l2_bound / scale"),
+        ("l2_bound = 1\nscale = 2", "l2_bound / scale is 0.5"),
+        ("max_l2_bound = 1\nscale = 2", "l2_bound / scale is 0.5"),
+        ("l2_bound = 1\nscale = 1e-10", "l2_bound / scale"),
+        ("l2_bound = 1\nmin_l2_bound = 1", "min_l2_bound is set"),
+        (
+            "min_l2_bound = 2\nmax_l2_bound = 1",
+            "at least min_l2_bound",
+        ),
+        ("min_l2_bound = nan", "min_l2_bound is NaN"),
+        ("l2_multiple = 0.5", "l2_multiple is 0.5"),
+        ("statistics_bound = 0", "statistics_bound is 0"),
+        ("report = false", "while l2_bound is not set"),
+        (
+            "report = false\nl2_bound = 1\nmetrics.auc = [0, 1]",
+            "while metrics is not empty",
+        ),
+        (
+            "metrics.auc = [1, 1]",
+            r#"metric "auc" has the range [1.0, 1.0]"#,
+        ),
+        ("metrics.auc = [0, inf]", "has the range"),
+        ("metrics.auc = [nan, 1]", "has the range"),
+        (
+            "metrics.'<b>' = [0, 1]",
+            r#"the metric name "<b>" is invalid"#,
+        ),
+        ("metrics.'' = [0, 1]", "the metric name"),
         ("momentum = 0.5", r#"only to optimizer = "fedavgm""#),
         ("optimizer = 'fedavgm'\nmomentum = 1", "momentum is 1"),
         ("optimizer = 'fedadam'\nbeta1 = -0.1", "beta1 is -0.1"),
@@ -87,9 +112,9 @@ fn inconsistent_settings_are_refused() {
 #[test]
 fn settings_resolve_to_the_documented_integer_bounds() {
     for (text, dimension, expected) in [
-        ("", 4096, (32767, 4_294_705_156)),
+        ("", 4096, (32767, 32767 * 32767)),
         ("bits = 8", 4096, (127, 64_516)),
-        ("", 2_000_000, (32767, 2_097_024_001_953)),
+        ("", 2_000_000, (32767, 32767 * 32767)),
         ("bits = 8", 2_000_000, (127, 31_501_953)),
         ("bits = 2", 4096, (1, 4096)),
         ("", 1, (32767, 32767 * 32767)),
@@ -127,8 +152,9 @@ proptest! {
         optimizer in "fedavg|fedavgm|fedadam",
         dimension in 1..=MAX_DIMENSION,
     ) {
-        let text = format!("l2_bound = {l2_bound:?}\nbits = {bits}\noptimizer = '{optimizer}'");
+        let text = format!("l2_bound = {l2_bound:?}\nbits = {bits}\noptimizer = '{optimizer}'\nmetrics.auc = [0, {l2_bound:?}]");
         assert_round_trips(&toml::from_str::<TrainingSettings>(&text).unwrap());
-        assert_round_trips(&resolve_toml(&text, dimension));
+        let profile = UpdateProfile { statistic_count: 3, ..UpdateProfile::EMPTY };
+        assert_round_trips(&parse_settings(&text).resolve_round(dimension, &profile).unwrap());
     }
 }

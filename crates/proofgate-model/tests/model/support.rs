@@ -4,7 +4,8 @@ use std::fmt::{Debug, Display};
 
 use half::{bf16, f16};
 use proofgate_model::{
-    Dtype, Model, OptimizerState, TensorView, TrainingPlan, TrainingSettings, apply_aggregate,
+    Dtype, Model, ModelUpdate, OptimizerState, RoundReport, TensorView, TrainingPlan,
+    TrainingSettings, UpdateProfile, apply_aggregate, encode_update, evaluate_aggregate,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -61,11 +62,16 @@ pub fn write_safetensors(tensors: &[TensorView], metadata: &[(&str, &str)]) -> V
     safetensors::serialize(views, Some(metadata.collect())).unwrap()
 }
 
+pub fn parse_settings(text: &str) -> TrainingSettings {
+    toml::from_str(text).unwrap()
+}
+
+/// Returns the plan of the weights alone.
 pub fn resolve_toml(text: &str, dimension: usize) -> TrainingPlan {
-    toml::from_str::<TrainingSettings>(text)
-        .unwrap()
-        .resolve(dimension)
-        .unwrap()
+    TrainingPlan {
+        report: None,
+        ..parse_settings(text).resolve(dimension).unwrap()
+    }
 }
 
 /// Applies each `(sum, participant_count)` in turn, passing model and state through their encodings.
@@ -97,5 +103,86 @@ pub fn assert_error_contains<T: Debug, E: Display>(result: Result<T, E>, expecte
     assert!(
         message.contains(expected),
         "{message:?} does not contain {expected:?}"
+    );
+}
+
+/// The state that rounds pass on, without a cluster.
+pub struct Training {
+    pub settings: TrainingSettings,
+    pub model: Model,
+    pub profile: UpdateProfile,
+    optimizer_state: OptimizerState,
+    rng: StdRng,
+}
+
+impl Training {
+    pub fn new(settings: &str, model: Model) -> Self {
+        Self {
+            settings: parse_settings(settings),
+            profile: UpdateProfile::new(&model),
+            model,
+            optimizer_state: OptimizerState::default(),
+            rng: create_rng(0),
+        }
+    }
+
+    pub fn resolve_plan(&self) -> TrainingPlan {
+        self.settings
+            .resolve_round(self.model.get_dimension(), &self.profile)
+            .unwrap()
+    }
+
+    /// Encodes `update`, and checks the integer bounds of every segment.
+    pub fn encode(&mut self, update: &ModelUpdate) -> Vec<i16> {
+        let plan = self.resolve_plan();
+        let values = encode_update(&plan, update, &mut self.rng)
+            .unwrap()
+            .values
+            .to_vec();
+        let mut remainder = &values[..];
+        for segment in plan.list_segments() {
+            let part = remainder.split_off(..segment.dimension).unwrap();
+            assert!(
+                part.iter()
+                    .all(|value| value.unsigned_abs() <= segment.coordinate_bound)
+            );
+            let squares = part.iter().map(|&value| i64::from(value).pow(2) as u64);
+            assert!(squares.sum::<u64>() <= segment.squared_norm_bound);
+        }
+        assert!(remainder.is_empty());
+        values
+    }
+
+    pub fn run_round(&mut self, updates: &[ModelUpdate]) -> RoundReport {
+        let encoded = Vec::from_iter(updates.iter().map(|update| self.encode(update)));
+        self.publish_round(&encoded)
+    }
+
+    pub fn publish_round(&mut self, updates: &[Vec<i16>]) -> RoundReport {
+        let sum_coordinate =
+            |index: usize| updates.iter().map(|update| i32::from(update[index])).sum();
+        let sum: Vec<i32> = (0..updates[0].len()).map(sum_coordinate).collect();
+        let (plan, count) = (self.resolve_plan(), updates.len() as u32);
+        (self.model, self.optimizer_state) =
+            apply_aggregate(&self.model, &self.optimizer_state, &plan, &sum, count).unwrap();
+        Model::decode(self.model.as_bytes().clone()).unwrap();
+        let evaluation = evaluate_aggregate(
+            &plan,
+            &self.profile,
+            self.model.get_statistic_count(),
+            &sum,
+            count,
+        )
+        .unwrap();
+        self.profile = evaluation.profile;
+        evaluation.report.unwrap()
+    }
+}
+
+#[track_caller]
+pub fn assert_near(actual: f64, expected: f64, tolerance: f64) {
+    assert!(
+        (actual - expected).abs() <= tolerance,
+        "{actual} is not within {tolerance} of {expected}"
     );
 }

@@ -12,7 +12,7 @@ use proofgate_core::{
     signer::{Audit, Seal, Unmasked},
     state::{ClusterState, Command, Round, RoundCommand},
 };
-use proofgate_model::{Model, OptimizerState, apply_aggregate};
+use proofgate_model::{Model, OptimizerState, apply_aggregate, evaluate_aggregate};
 use proofgate_proof::{MaskSum, MaskedSum, Parameters};
 use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
@@ -255,11 +255,22 @@ impl Finalizer<'_> {
                 unmasked.clone(),
                 announcement.plan.clone(),
             );
+            let profile = announcement.base.profile;
             let take_step = move || {
                 let ((model, optimizer_state), values) =
                     (base?, summed.get_aggregate().get_values());
-                apply_aggregate(&model, &optimizer_state, &plan, values, participant_count)
-                    .context("cannot apply the aggregate")
+                let step =
+                    apply_aggregate(&model, &optimizer_state, &plan, values, participant_count)
+                        .context("cannot apply the aggregate")?;
+                let statistic_count = model.get_statistic_count();
+                let evaluation = evaluate_aggregate(
+                    &plan,
+                    &profile,
+                    statistic_count,
+                    values,
+                    participant_count,
+                )?;
+                Ok((step, evaluation))
             };
             let (audit, step, aggregate) = tokio::join!(
                 run_blocking(move || audited.audit()),
@@ -268,7 +279,7 @@ impl Finalizer<'_> {
             );
             let audit = audit.map_err(|error| Failure::Audit(masked_sum, error.into()))?;
             tracing::debug!(round = self.number, "the audit passed");
-            let (model, optimizer_state) =
+            let ((model, optimizer_state), evaluation) =
                 step.map_err(|error| Failure::Audit(masked_sum, error))?;
             let (model, optimizer_state, aggregate) = tokio::try_join!(
                 coordinator.store_blob(model.as_bytes().clone()),
@@ -278,16 +289,24 @@ impl Finalizer<'_> {
             let state = ModelState {
                 model,
                 optimizer_state,
+                profile: evaluation.profile,
             };
-            Ok((audit, state, participant_count, aggregate))
+            Ok((
+                audit,
+                state,
+                evaluation.report,
+                participant_count,
+                aggregate,
+            ))
         };
-        let ((participants, accepted_root), (audit, state, participant_count, aggregate)) =
+        let ((participants, accepted_root), (audit, state, report, participant_count, aggregate)) =
             tokio::try_join!(store_participants, store_step)?;
         let publication = Publication {
             participant_count,
             accepted_root,
             participants,
             aggregate,
+            report: report.map(Box::new),
         };
         Ok((
             audit,

@@ -60,6 +60,7 @@ impl Coordinator {
             is_paused: state.round_limit == Some(0),
             bank_count: state.roster.banks.len() as u32,
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),
+            bounds: state.resolve_current_plan().as_ref().map(Into::into),
             rounds: state
                 .list_rounds()
                 .map(|round| self.describe_round(round))
@@ -95,6 +96,7 @@ impl Coordinator {
             accepted_count: round.ledger.get_accepted_count(),
             refusals: round.ledger.get_refusal_counts().clone(),
             model_hash: certificate.map(|certificate| certificate.state.model.hash),
+            report: certificate.and_then(|certificate| certificate.get_report().cloned()),
             abort_reason: certificate.and_then(|certificate| match &certificate.result {
                 RoundResult::Aborted(reason) => Some(reason.clone()),
                 RoundResult::Published(_) => None,

@@ -2,12 +2,12 @@
 
 use proofgate_checker::Behavior;
 use proofgate_client::{Bank, Error, Round, SendOptions};
-use proofgate_core::{Digest, Outcome};
-use proofgate_model::quantize;
-use proofgate_proof::{Parameters, prepare_prover};
+use proofgate_core::{Digest, Outcome, derive_parameters};
+use proofgate_model::{ModelUpdate, encode_update};
+use proofgate_proof::prepare_prover;
 use serde::{Deserialize, Serialize};
 
-use super::{classifier, create_training_settings, transactions};
+use super::{METRIC_NAME, classifier, create_training_settings, transactions};
 use crate::load::forgery::{forge_proof, sign_proof};
 
 const TRANSACTION_COUNT: usize = 1_000;
@@ -54,14 +54,7 @@ impl DemoBank {
         let dimension = classifier::create_parameters().len();
         let plan = create_training_settings().resolve(dimension)?;
         // The tables depend on neither the number of banks nor that of subsets.
-        let parameters = Parameters::new(
-            dimension,
-            plan.coordinate_bound,
-            plan.squared_norm_bound,
-            1,
-            3,
-        )?;
-        prepare_prover(&parameters);
+        prepare_prover(&derive_parameters(&plan, 1, 3)?);
         Ok(Self {
             bank,
             transactions: transactions::generate_private(id, TRANSACTION_COUNT),
@@ -72,7 +65,15 @@ impl DemoBank {
     /// Takes part in the next round.
     pub async fn run_round(&self) -> anyhow::Result<BankResult> {
         let round = self.bank.await_next_round().await?;
-        let update = classifier::train_update(&round.model.to_flat(), &self.transactions);
+        let parameters = round.model.to_flat();
+        let mut update =
+            ModelUpdate::from(classifier::train_update(&parameters, &self.transactions));
+        // The PR-AUC of transactions without a fraud is undefined.
+        let pr_auc = Some(classifier::compute_pr_auc(&parameters, &self.transactions))
+            .filter(|value| value.is_finite());
+        update
+            .metrics
+            .extend(pr_auc.map(|value| (METRIC_NAME.into(), value)));
         let refusal = match self.cheat {
             Some(cheat) => match self.send_forgery(&round, cheat, &update).await? {
                 Outcome::Accepted(_) => None,
@@ -97,7 +98,7 @@ impl DemoBank {
         &self,
         round: &Round,
         cheat: Behavior,
-        update: &[f32],
+        update: &ModelUpdate,
     ) -> anyhow::Result<Outcome> {
         let announcement = &round.announcement.statement;
         let factor = if cheat == Behavior::OverNorm {
@@ -105,12 +106,11 @@ impl DemoBank {
         } else {
             1
         };
-        let quantized = quantize(&announcement.plan, update, &mut rand::rng())?;
-        let values: Vec<_> = quantized
-            .values
-            .iter()
-            .map(|&value| i32::from(value) * factor)
-            .collect();
+        let encoded = encode_update(&announcement.plan, update, &mut rand::rng())?;
+        let mut values = Vec::from_iter(encoded.values.iter().copied().map(i32::from));
+        for weight in &mut values[..announcement.plan.dimension] {
+            *weight *= factor;
+        }
         let mut context = announcement.to_context()?;
         if cheat == Behavior::StaleModel {
             context.model_hash = rand::random();

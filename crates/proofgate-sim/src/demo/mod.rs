@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, Digest, Principal, Role, RoundResult, RoundSettings, state::Operation,
+    BankId, Certificate, Digest, Principal, Role, RoundResult, RoundSettings, state::Operation,
 };
 use proofgate_model::{Model, OptimizerKind, TrainingSettings};
 
@@ -22,6 +22,8 @@ use crate::{
     workload::Topology,
 };
 
+/// The PR-AUC of a round's model on a bank's own transactions, before it trains on them.
+const METRIC_NAME: &str = "pr_auc";
 const HELD_OUT_COUNT: usize = 20_000;
 /// The time that banks get to report after a round has ended.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,7 +41,7 @@ pub struct DemoOptions {
 
 fn create_training_settings() -> TrainingSettings {
     TrainingSettings {
-        l2_bound: Some(1.0),
+        metrics: [(METRIC_NAME.into(), [0.0, 1.0])].into(),
         optimizer: OptimizerKind::FedAvgM,
         momentum: Some(0.5),
         ..TrainingSettings::default()
@@ -123,8 +125,9 @@ pub async fn run_demo(
     );
 
     print_line(format!(
-        "\nEach round lasts {round_duration:?}. PR-AUC is measured on held-out transactions; guessing scores {}.\n\n\
-         round  receipts  PR-AUC  model hash        same hash  refusals\n    0         -   {:.3}  {:.16}",
+        "\nEach round lasts {round_duration:?}. PR-AUC is measured on held-out transactions; guessing scores {}.\n\
+         \"reported\" is the certified mean of the banks' own PR-AUC for the previous model; no bank's value is revealed.\n\n\
+         round  receipts  PR-AUC  reported  L2 bound  model hash        same hash  refusals\n    0         -   {:.3}         -         -  {:.16}",
         transactions::FRAUD_RATE,
         classifier::compute_pr_auc(&parameters, &held_out),
         Digest(specification.model.get_hash()),
@@ -146,7 +149,9 @@ pub async fn run_demo(
         {
             round_results.extend(Some(result?).filter(|result| result.round == round));
         }
-        print_line(describe_round(&operator, round, &round_results, &held_out).await?)?;
+        print_line(
+            describe_round(&operator, &certificate.statement, &round_results, &held_out).await?,
+        )?;
         if let RoundResult::Aborted(reason) = &certificate.statement.result {
             print_line(format!("       the round was aborted: {reason}"))?;
         }
@@ -160,10 +165,11 @@ pub async fn run_demo(
 /// Returns one row of the table. Fails if a cheater got a receipt or a bank holds another model.
 async fn describe_round(
     operator: &Operator,
-    round: u64,
+    certificate: &Certificate,
     results: &[BankResult],
     held_out: &[Transaction],
 ) -> anyhow::Result<String> {
+    let round = certificate.round;
     let model = operator.get_session().get_model(Some(round)).await?;
     let (model_hash, mut refusals) = (Digest(model.get_hash()), BTreeMap::<_, usize>::new());
     for result in results {
@@ -186,8 +192,14 @@ async fn describe_round(
         .map(|(reason, count)| format!("{count} {reason}"))
         .collect();
     let pr_auc = classifier::compute_pr_auc(&model.to_flat(), held_out);
+    let report = certificate.get_report();
+    let [reported, l2_bound] = [
+        report.and_then(|report| report.metrics.first()?.mean),
+        report.map(|report| report.l2_bound),
+    ]
+    .map(|value| value.map_or("-".into(), |value| format!("{value:.3}")));
     Ok(format!(
-        "{round:5}  {receipt_count:8}   {pr_auc:.3}  {model_hash:.16}  {:3} banks  {}",
+        "{round:5}  {receipt_count:8}   {pr_auc:.3}  {reported:>8}  {l2_bound:>8}  {model_hash:.16}  {:3} banks  {}",
         results.len(),
         refusals.join(", ")
     ))

@@ -168,7 +168,7 @@ async fn invalid_models_and_settings_are_refused() {
     let shell = &cluster.operator_shell;
     let training = TrainingSettings {
         optimizer: OptimizerKind::FedAvgM,
-        ..TrainingSettings::default()
+        ..TrainingSettings::from_integer_bounds(100, 1_000)
     };
     let (model, plan) = (
         Model::from_flat(&[0.0; 3]).unwrap(),

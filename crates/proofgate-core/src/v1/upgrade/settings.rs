@@ -28,6 +28,7 @@ impl Upgrade for TrainingSettings {
 
     fn upgrade(self) -> Self::Current {
         Self::Current {
+            optimizer: self.optimizer.upgrade(),
             l2_bound: self.l2_bound,
             coordinate_bound: self.coordinate_bound,
             bits: self.bits,
@@ -37,7 +38,7 @@ impl Upgrade for TrainingSettings {
             beta1: self.beta1,
             beta2: self.beta2,
             epsilon: self.epsilon,
-            optimizer: self.optimizer.upgrade(),
+            ..Self::Current::default()
         }
     }
 }
@@ -65,6 +66,8 @@ impl Upgrade for TrainingPlan {
             squared_norm_bound: self.squared_norm_bound,
             scale: self.scale,
             optimizer: self.optimizer.upgrade(),
+            statistics: None,
+            report: None,
         }
     }
 }

@@ -34,6 +34,7 @@ impl Upgrade for ModelState {
         Self::Current {
             model: self.model,
             optimizer_state: self.optimizer_state,
+            profile: proofgate_model::UpdateProfile::EMPTY,
         }
     }
 }
@@ -74,6 +75,7 @@ impl Upgrade for Publication {
             accepted_root: self.accepted_root,
             participants: self.participants,
             aggregate: self.aggregate,
+            report: None,
         }
     }
 }

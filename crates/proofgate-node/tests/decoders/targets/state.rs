@@ -105,7 +105,7 @@ pub fn check_model(input: &[u8]) -> bool {
     };
     let plan = TrainingSettings {
         optimizer: OptimizerKind::FedAdam,
-        ..TrainingSettings::default()
+        ..TrainingSettings::from_integer_bounds(100, 1_000)
     }
     .resolve(4)
     .unwrap();

@@ -1,0 +1,163 @@
+//! The report segment, and what a round certifies of its sum.
+//!
+//! Its coordinates are: the flag of a clipped update; the flags of the norm of the weights; those of
+//! the norm of the statistics; and per metric, the flag of a reported value and that value.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::{STATISTICS_SCALE, WEIGHTS_SCALE, estimate_median};
+use crate::plan::check_coordinate_steps;
+use crate::{
+    ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary,
+    SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
+};
+
+/// The report segment of a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportPlan {
+    /// The integer that stands for a set flag, and for the maximum of a metric.
+    pub coordinate_bound: u16,
+    /// The declared metrics, sorted by name.
+    pub metrics: Vec<Metric>,
+}
+
+/// What the participants of a round reported, in sum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoundReport {
+    /// The L2 bound of the round, in model units.
+    pub l2_bound: f64,
+    /// The median L2 norm of the weights before clipping, estimated from `norm_histogram`.
+    pub median_l2_norm: f64,
+    /// The number of banks whose weights either bound changed.
+    pub clipped_count: u32,
+    /// The bins of those norms that hold a bank, in ascending order.
+    pub norm_histogram: Vec<NormBin>,
+    /// One entry per declared metric.
+    pub metrics: Vec<MetricMean>,
+}
+
+/// No field is NaN in a report that a round produced.
+impl Eq for RoundReport {}
+
+/// What a certificate states about the sum of a round, besides the next model.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evaluation {
+    /// The profile from which the next plan follows.
+    pub profile: UpdateProfile,
+    /// `None` if the plan has no report segment.
+    pub report: Option<RoundReport>,
+}
+
+/// Decodes the report segment of `sum`, with the same result on every machine.
+///
+/// A round without a report keeps `base`, the profile of its announcement. `statistic_count` is that
+/// of the model; `base` lacks it if version 1 of the signed statements named the model.
+pub fn evaluate_aggregate(
+    plan: &TrainingPlan,
+    base: &UpdateProfile,
+    statistic_count: usize,
+    sum: &[i32],
+    participant_count: u32,
+) -> Result<Evaluation, ModelError> {
+    let [_, _, sum] = plan.split_sum(sum, participant_count)?;
+    let Some(report) = &plan.report else {
+        return Ok(Evaluation {
+            profile: *base,
+            report: None,
+        });
+    };
+    let count_flags = |sum: &i32| report.count_flags(*sum, participant_count);
+    let (weights_sums, remainder) = sum[1..].split_at(WEIGHTS_SCALE.edge_count);
+    let (statistics_sums, metric_sums) = remainder.split_at(STATISTICS_SCALE.edge_count);
+
+    let norm_histogram =
+        WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
+    let weights = NormSummary {
+        median: estimate_median(&norm_histogram),
+        bound: plan.get_l2_bound(),
+    };
+    let statistics = plan.statistics.map(|segment| NormSummary {
+        median: estimate_median(
+            &STATISTICS_SCALE
+                .build_bins(statistics_sums.iter().map(count_flags), participant_count),
+        ),
+        bound: segment.get_l2_bound(),
+    });
+    let metrics = (report.metrics.iter().zip(metric_sums.as_chunks().0))
+        .map(|(metric, [flag_sum, value_sum])| {
+            let normalized_sum = f64::from(*value_sum) / f64::from(report.coordinate_bound);
+            metric.compute_mean(normalized_sum, count_flags(flag_sum), participant_count)
+        })
+        .collect();
+    Ok(Evaluation {
+        profile: UpdateProfile {
+            statistic_count,
+            weights: Some(weights),
+            statistics,
+        },
+        report: Some(RoundReport {
+            l2_bound: weights.bound,
+            median_l2_norm: weights.median,
+            clipped_count: count_flags(&sum[0]),
+            norm_histogram,
+            metrics,
+        }),
+    })
+}
+
+impl ReportPlan {
+    pub(crate) fn validate(&self) -> Result<(), SettingsError> {
+        check_coordinate_steps(self.coordinate_bound.into())?;
+        if self.metrics.len() > MAX_METRIC_COUNT {
+            return Err(SettingsError::TooManyMetrics(self.metrics.len()));
+        }
+        self.metrics.iter().try_for_each(Metric::validate)
+    }
+
+    /// The coordinate bound alone limits a bank, so the norm bound admits every vector within it.
+    pub(crate) fn to_segment(&self) -> SegmentPlan {
+        let dimension =
+            1 + WEIGHTS_SCALE.edge_count + STATISTICS_SCALE.edge_count + 2 * self.metrics.len();
+        SegmentPlan {
+            dimension,
+            coordinate_bound: self.coordinate_bound,
+            squared_norm_bound: dimension as u64 * u64::from(self.coordinate_bound).pow(2),
+            scale: 1.0 / f64::from(self.coordinate_bound),
+        }
+    }
+
+    /// Returns the coordinates of one bank.
+    pub(crate) fn encode(
+        &self,
+        weights: &ClipReport,
+        statistics_norm: f64,
+        values: &BTreeMap<String, f64>,
+    ) -> Vec<i16> {
+        let bound = self.coordinate_bound.cast_signed();
+        let encode_flag = |is_set| if is_set { bound } else { -bound };
+        let flags = [weights.is_clipped()]
+            .into_iter()
+            .chain(WEIGHTS_SCALE.list_flags(weights.original_l2_norm))
+            .chain(STATISTICS_SCALE.list_flags(statistics_norm));
+        let metrics = self.metrics.iter().flat_map(|metric| {
+            let value = values
+                .get(&metric.name)
+                .map(|&value| metric.normalize_value(value));
+            [
+                encode_flag(value.is_some()),
+                (value.unwrap_or(0.0) * f64::from(bound)).round() as i16,
+            ]
+        });
+        flags.map(encode_flag).chain(metrics).collect()
+    }
+
+    /// Returns the number of set flags in `sum`. A dishonest flag can be a fraction, so it rounds.
+    fn count_flags(&self, sum: i32, participant_count: u32) -> u32 {
+        let bound = i64::from(self.coordinate_bound);
+        ((i64::from(sum) + (i64::from(participant_count) + 1) * bound) / (2 * bound)) as u32
+    }
+}

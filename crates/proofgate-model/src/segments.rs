@@ -1,0 +1,129 @@
+//! A bank's update as the integers of all segments of a plan.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use zeroize::Zeroizing;
+
+use crate::quantization::quantize_segment;
+use crate::statistics::encode_change;
+use crate::{
+    ClipReport, ModelError, ModelUpdate, Moments, QuantizedUpdate, TrainingPlan, quantize,
+};
+
+/// The integers that a bank proves.
+#[derive(Clone, Debug, PartialEq)]
+pub struct EncodedUpdate {
+    /// The segments of the plan, concatenated.
+    pub values: Zeroizing<Vec<i16>>,
+    /// How the weights were changed before rounding.
+    pub clipping: ClipReport,
+    /// The same for the statistics, in the units of their codes, if the plan has that segment.
+    pub statistics_clipping: Option<ClipReport>,
+}
+
+/// Clips and quantizes the weights and the statistics, and appends the report.
+///
+/// A declared metric may be absent, and is clamped to its range. Any other metric is an error.
+pub fn encode_update(
+    plan: &TrainingPlan,
+    update: &ModelUpdate,
+    rng: &mut impl Rng,
+) -> Result<EncodedUpdate, ModelError> {
+    check_metrics(plan, &update.metrics)?;
+    let weights = quantize(plan, &update.weights, rng)?;
+    append_segments(plan, weights, &update.statistics, &update.metrics, rng)
+}
+
+/// Takes `weights` as they are, in steps of the plan's scale, with no statistics and no metrics.
+pub fn encode_integer_update(
+    plan: &TrainingPlan,
+    weights: Vec<i16>,
+    rng: &mut impl Rng,
+) -> Result<EncodedUpdate, ModelError> {
+    plan.validate()?;
+    plan.get_weights().check_length("update", weights.len())?;
+    let squared_norm: u64 = weights
+        .iter()
+        .map(|&value| i32::from(value).pow(2) as u64)
+        .sum();
+    let clipping = ClipReport {
+        original_l2_norm: (squared_norm as f64).sqrt() * plan.scale,
+        l2_scale_factor: 1.0,
+        clipped_coordinate_count: 0,
+    };
+    append_segments(
+        plan,
+        QuantizedUpdate {
+            values: weights,
+            clipping,
+        },
+        &[],
+        &BTreeMap::new(),
+        rng,
+    )
+}
+
+fn append_segments(
+    plan: &TrainingPlan,
+    QuantizedUpdate { values, clipping }: QuantizedUpdate,
+    statistics: &[[Moments; 2]],
+    metrics: &BTreeMap<String, f64>,
+    rng: &mut impl Rng,
+) -> Result<EncodedUpdate, ModelError> {
+    let mut parts = Zeroizing::new(vec![values]);
+    let mut statistics_clipping = None;
+    if let Some(segment) = &plan.statistics {
+        let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
+        if !statistics.is_empty() {
+            segment.check_length("statistics", 2 * statistics.len())?;
+        }
+        for (index, (pair, &[base, trained])) in codes
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(statistics)
+            .enumerate()
+        {
+            if !(trained.mean.is_finite() && (0.0..=f32::MAX).contains(&trained.variance)) {
+                return Err(ModelError::InvalidStatistic {
+                    index,
+                    mean: trained.mean,
+                    variance: trained.variance,
+                });
+            }
+            *pair = encode_change(base, trained);
+        }
+        let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
+        parts.push(quantized.values);
+        statistics_clipping = Some(quantized.clipping);
+    }
+    if let Some(report) = &plan.report {
+        let statistics_norm = statistics_clipping.map_or(0.0, |clipping| clipping.original_l2_norm);
+        parts.push(report.encode(&clipping, statistics_norm, metrics));
+    }
+    Ok(EncodedUpdate {
+        values: parts.concat().into(),
+        clipping,
+        statistics_clipping,
+    })
+}
+
+fn check_metrics(plan: &TrainingPlan, values: &BTreeMap<String, f64>) -> Result<(), ModelError> {
+    let declared = Vec::from_iter(plan.list_metrics().iter().map(|metric| metric.name.clone()));
+    for (name, value) in values {
+        if !declared.contains(name) {
+            return Err(ModelError::UndeclaredMetric {
+                name: name.clone(),
+                declared,
+            });
+        }
+        if !value.is_finite() {
+            return Err(ModelError::NonFiniteMetric {
+                name: name.clone(),
+                value: *value,
+            });
+        }
+    }
+    Ok(())
+}

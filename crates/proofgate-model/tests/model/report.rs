@@ -1,0 +1,219 @@
+//! The report segment: the histogram of norms, the adaptive bound and the metrics.
+
+use proofgate_model::{
+    MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, TrainingSettings,
+    UpdateProfile, encode_integer_update, encode_update,
+};
+use proptest::prelude::*;
+
+use crate::support::*;
+
+fn create_training(settings: &str) -> Training {
+    Training::new(settings, Model::from_flat(&[0.0; 4]).unwrap())
+}
+
+fn create_update(norm: f32, metrics: &[(&str, f64)]) -> ModelUpdate {
+    ModelUpdate {
+        metrics: metrics
+            .iter()
+            .map(|&(name, value)| (name.into(), value))
+            .collect(),
+        ..vec![norm / 2.0; 4].into()
+    }
+}
+
+/// Returns the bound of each round, in which three banks have the given norm.
+fn list_bounds(settings: &str, norms: &[f32]) -> Vec<f64> {
+    let mut training = create_training(settings);
+    let run_round = |&norm| {
+        training
+            .run_round(&vec![create_update(norm, &[]); 3])
+            .l2_bound
+    };
+    norms.iter().map(run_round).collect()
+}
+
+#[test]
+fn histogram_counts_the_norms_before_clipping() {
+    let updates = [0.0, 0.25, 0.3, 0.3, 2.0, 1e9].map(|norm| create_update(norm, &[]));
+    let report = create_training("").run_round(&updates);
+    let expected = [
+        (0.0, Some(1.0 / 65536.0), 1),
+        (0.25, Some(0.3125), 3),
+        (2.0, Some(2.5), 1),
+        (65536.0, None, 1),
+    ];
+    assert_eq!(
+        report.norm_histogram,
+        expected.map(|(minimum, maximum, count)| NormBin {
+            minimum,
+            maximum,
+            count
+        })
+    );
+    assert_eq!(report.clipped_count, 2);
+    assert_near(report.median_l2_norm, 0.3, 0.005);
+    let report = create_training("coordinate_bound = 0.14").run_round(&updates);
+    assert_eq!(report.clipped_count, 4);
+}
+
+#[test]
+fn default_bound_rises_at_once_and_falls_slowly() {
+    // 9 is the middle of its bin.
+    let bounds = list_bounds("", &[9.0, 9.0, 0.01, 0.01, 0.01, 900.0, 0.0]);
+    for (bound, expected) in bounds
+        .into_iter()
+        .zip([1.0, 13.5, 13.5, 10.8, 8.64, 6.912, 1440.0])
+    {
+        assert_near(bound, expected, 1e-9 * expected);
+    }
+}
+
+#[test]
+fn median_bank_is_not_clipped_from_the_second_round_on() {
+    for bank_count in [1, 2, 3, 20] {
+        for step in 0..150 {
+            let mut training = create_training("");
+            let updates = vec![create_update(1e-4 * 1.125f32.powi(step), &[]); bank_count];
+            // Without the bound of round 1, the next one follows from the median alone.
+            training.run_round(&updates);
+            training.profile.weights.as_mut().unwrap().bound = 0.0;
+            assert_eq!(training.run_round(&updates).clipped_count, 0, "step {step}");
+        }
+    }
+}
+
+#[test]
+fn operator_limits_or_fixes_the_bound() {
+    let norms = [9.0, 0.0, 0.0, 0.0];
+    for (settings, expected) in [
+        ("l2_bound = 2", [2.0; 4]),
+        ("min_l2_bound = 3\nmax_l2_bound = 4", [3.0, 4.0, 3.2, 3.0]),
+        ("max_l2_bound = 1e-5", [1e-5; 4]),
+        ("min_l2_bound = 1e5", [1e5; 4]),
+        ("l2_multiple = 10", [1.0, 90.0, 72.0, 57.6]),
+    ] {
+        for (bound, expected) in list_bounds(settings, &norms).into_iter().zip(expected) {
+            assert_near(bound, expected, 1e-9 * expected);
+        }
+    }
+}
+
+#[test]
+fn default_bounds_do_not_clip_a_sparse_update() {
+    for dimension in [4096, MAX_DIMENSION] {
+        let plan = TrainingSettings::default().resolve(dimension).unwrap();
+        let mut weights = vec![0.0; dimension];
+        weights[7] = 0.99 * plan.get_l2_bound() as f32;
+        let encoded = encode_update(&plan, &weights.into(), &mut create_rng(0)).unwrap();
+        assert!(!encoded.clipping.is_clipped());
+    }
+}
+
+#[test]
+fn integer_update_reports_its_norm() {
+    let mut training = create_training("l2_bound = 8\nscale = 0.5");
+    let encoded = encode_integer_update(
+        &training.resolve_plan(),
+        vec![3, -4, 0, 0],
+        &mut create_rng(0),
+    );
+    let report = training.publish_round(&[encoded.unwrap().values.to_vec()]);
+    assert_eq!(training.model.to_flat(), [1.5, -2.0, 0.0, 0.0]);
+    assert_eq!(
+        (report.norm_histogram[0].minimum, report.clipped_count),
+        (2.5, 0)
+    );
+}
+
+#[test]
+fn metrics_are_averaged_over_their_reporters() {
+    let mut training =
+        create_training("[metrics]\nauc = [0, 1]\nloss = [-2, 10]\nrare = [0, 1]\nunused = [0, 1]");
+    let report = training.run_round(&[
+        create_update(0.1, &[("auc", 0.7), ("loss", 1.0), ("rare", 0.5)]),
+        create_update(0.1, &[("auc", 0.8), ("loss", 1e9)]),
+        create_update(0.1, &[("auc", 0.93)]),
+        create_update(0.1, &[]),
+    ]);
+    let counts = report
+        .metrics
+        .iter()
+        .map(|metric| (&*metric.name, metric.reporter_count));
+    assert_eq!(
+        Vec::from_iter(counts),
+        [("auc", 3), ("loss", 2), ("rare", 1), ("unused", 0)]
+    );
+    assert_near(report.metrics[0].mean.unwrap(), 0.81, 1e-5);
+    assert_near(report.metrics[1].mean.unwrap(), 5.5, 1e-4);
+    assert_eq!([report.metrics[2].mean, report.metrics[3].mean], [None; 2]);
+}
+
+#[test]
+fn undeclared_non_finite_and_too_many_metrics_are_refused() {
+    let plan = create_training("metrics.auc = [0, 1]").resolve_plan();
+    for (metric, expected) in [
+        (
+            ("AUC", 0.5),
+            r#"metric "AUC" is not declared in training.metrics, which has ["auc"]"#,
+        ),
+        (("auc", f64::NAN), r#"metric "auc" is NaN"#),
+        (("auc", f64::INFINITY), r#"metric "auc" is inf"#),
+    ] {
+        assert_error_contains(
+            encode_update(&plan, &create_update(0.1, &[metric]), &mut create_rng(0)),
+            expected,
+        );
+    }
+    let resolve_metrics = |count| {
+        let metrics = (0..count)
+            .map(|index| (format!("metric_{index}"), [0.0, 1.0]))
+            .collect();
+        TrainingSettings {
+            metrics,
+            ..TrainingSettings::default()
+        }
+        .resolve(4)
+    };
+    assert!(resolve_metrics(MAX_METRIC_COUNT).is_ok());
+    assert_error_contains(
+        resolve_metrics(MAX_METRIC_COUNT + 1),
+        "metrics has 33 entries",
+    );
+}
+
+proptest! {
+    /// Two cheaters send any report within the proven bounds, among nine honest banks.
+    #[test]
+    fn cheater_counts_as_one_bank_whatever_it_reports(
+        forged in prop::collection::vec(prop_oneof![Just(-32767), Just(32767), -32767..=32767i16], 147),
+    ) {
+        let mut training = create_training("metrics.auc = [0, 1]");
+        let norms = [1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0, 128.0, 256.0];
+        let mut updates = norms.map(|norm| training.encode(&create_update(norm / 512.0, &[("auc", 0.5)]))).to_vec();
+        updates.resize(11, [&[0; 4], &forged[..]].concat());
+        let report = training.publish_round(&updates);
+        prop_assert!((8.0..40.0).contains(&(512.0 * report.median_l2_norm)));
+        prop_assert_eq!(report.norm_histogram.iter().map(|bin| bin.count).sum::<u32>(), 11);
+        prop_assert!(report.clipped_count <= 2);
+        assert_near(report.metrics[0].mean.unwrap(), 0.5, 0.5 * 2.0 / 9.0 + 1e-9);
+    }
+
+    /// An error would stop the rounds, and another integer bound could overflow the sum.
+    #[test]
+    fn norms_never_change_whether_settings_resolve(
+        settings in "(scale = 1e-?[0-9]{1,2}\n|bits = [289]\n)?(coordinate_bound = 1e-?[0-9]\n)?(min_l2_bound = 1e-?[0-9]\n)?(max_l2_bound = 1e-?[0-9]\n)?",
+        exponents in [-40..40, -40..40],
+        dimension in 1..=MAX_DIMENSION,
+        statistic_count in 0..=MAX_DIMENSION / 2,
+    ) {
+        let [median, bound] = exponents.map(|exponent| 1.7f64.powi(exponent));
+        let summary = Some(NormSummary { median, bound });
+        let [first, later] = [None, summary].map(|summary| {
+            let profile = UpdateProfile { statistic_count, weights: summary, statistics: summary };
+            let plan = parse_settings(&settings).resolve_round(dimension, &profile).ok()?;
+            Some(Vec::from_iter(plan.list_segments().map(|segment| (segment.dimension, segment.coordinate_bound))))
+        });
+        prop_assert_eq!(first, later);
+    }
+}

@@ -1,0 +1,240 @@
+//! The statistics segment, compared with the arithmetic mean of plain FedAvg.
+
+use proofgate_model::{Model, ModelUpdate, Moments, UpdateProfile, encode_update};
+use proptest::prelude::*;
+
+use crate::support::*;
+
+const BANK_COUNT: usize = 20;
+
+/// Returns a model with one weight, and one channel per pair of a mean and a variance.
+fn create_model(channels: &[[f64; 2]]) -> Model {
+    let [means, variances] =
+        [0, 1].map(|index| Vec::from_iter(channels.iter().map(|channel| channel[index])));
+    let tensors = [
+        create_vector("weight", &[0.0]),
+        create_vector("norm.running_mean", &means),
+        create_vector("norm.running_var", &variances),
+    ];
+    Model::from_tensors(&tensors, &[]).unwrap()
+}
+
+fn create_update(model: &Model, channels: &[[f64; 2]]) -> ModelUpdate {
+    model
+        .compute_update(&create_model(channels).get_tensors())
+        .unwrap()
+}
+
+fn read_channels(model: &Model) -> Vec<[f64; 2]> {
+    let statistics = model.get_statistics().into_iter();
+    statistics
+        .map(|moments| [moments.mean, moments.variance].map(f64::from))
+        .collect()
+}
+
+/// The mean and the variance of each feature at `bank`.
+fn list_features(bank: usize) -> [[f64; 2]; 8] {
+    let factor = 0.5 + bank as f64 / BANK_COUNT as f64;
+    [
+        [factor - 1.0, factor],
+        // An amount, with a heavy tail.
+        [1.7e5 * factor, 1.7e10 * factor.powi(4)],
+        [-3e9 * factor, 1e18 * factor],
+        // A year and a timestamp, whose means are thousands of deviations from 0.
+        [2020.0 + factor, 9.0],
+        [1.7e9, 1e10 * factor],
+        [0.01 * factor, 1e-4 * factor],
+        // A category that only one bank has, and a constant.
+        if bank == 0 { [0.5, 0.25] } else { [0.0, 0.0] },
+        [5.0, 0.0],
+    ]
+}
+
+/// Moves `channels` toward the features of `bank`, as a normalization layer does.
+fn train_channels(channels: &[[f64; 2]], bank: usize, retention: f64) -> Vec<[f64; 2]> {
+    (channels.iter().zip(list_features(bank)))
+        .map(|(old, new)| {
+            [0, 1].map(|index| retention * old[index] + (1.0 - retention) * new[index])
+        })
+        .collect()
+}
+
+#[test]
+fn statistics_follow_the_arithmetic_mean_under_every_optimizer() {
+    for (settings, retention) in [
+        ("", 0.0),
+        ("optimizer = 'fedadam'", 0.35),
+        ("optimizer = 'fedavgm'\nbits = 8", 0.9),
+    ] {
+        let mut plain = vec![[0.0, 1.0]; 8];
+        let mut training = Training::new(settings, create_model(&plain));
+        for round in 1..=12 {
+            let channels = read_channels(&training.model);
+            let train_bank =
+                |bank| create_update(&training.model, &train_channels(&channels, bank, retention));
+            training.run_round(&Vec::from_iter((0..BANK_COUNT).map(train_bank)));
+
+            let trained =
+                Vec::from_iter((0..BANK_COUNT).map(|bank| train_channels(&plain, bank, retention)));
+            for (channel, moments) in plain.iter_mut().enumerate() {
+                *moments = [0, 1].map(|index| {
+                    trained.iter().map(|bank| bank[channel][index]).sum::<f64>() / BANK_COUNT as f64
+                });
+            }
+            if round < 3 {
+                continue;
+            }
+            // A layer divides by the root of the variance plus an epsilon. While plain FedAvg is
+            // still far from a feature's mean, the error is a small fraction of that distance.
+            let channels = read_channels(&training.model).into_iter().zip(&plain);
+            for (([mean, variance], expected), [target, _]) in channels.zip(list_features(0)) {
+                let deviation = (expected[1] + 1e-5).sqrt();
+                assert_near((variance + 1e-5).sqrt(), deviation, 0.08 * deviation);
+                assert_near(
+                    mean,
+                    expected[0],
+                    0.05 * deviation + 0.05 * (target - expected[0]).abs(),
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn unchanged_and_omitted_statistics_leave_the_model_unchanged() {
+    let channels = [[1.7e9, 1e10], [0.1, 0.0], [-3.0, 1e-30]];
+    let model = create_model(&channels);
+    let mut training = Training::new("", model.clone());
+    training.run_round(&[create_update(&model, &channels), vec![0.0].into()]);
+    assert_eq!(training.model, model);
+}
+
+/// The expected values follow from the formulas in `docs/models.md`.
+#[test]
+fn server_step_matches_its_specification() {
+    let mut training = Training::new("", create_model(&[[1.0, 4.0]; 3]));
+    let mut values = training.encode(&vec![0.0].into());
+    values[1..7].copy_from_slice(&[32767, -32767, 128, 256, -16768, 17152]);
+    training.publish_round(&[values]);
+    let [code_1, code_2] = [16768.0, 17152.0].map(|steps| steps * (128.0 / 32767.0));
+    let (shift, growth): (f64, f64) = (-128.0 * (code_1 - 64.0), 512.0 * (code_2 - 66.0));
+    let expected = [
+        [1.0 + 2.0 * 2f64.powi(70), 4.0 / 256.0],
+        [
+            1.0 + 2.0 * 128.0 * 128.0 / 32767.0,
+            4.0 + 4.0 * 256.0 * 128.0 / 32767.0,
+        ],
+        [
+            1.0 + shift * (4.0 * growth / 64.0).sqrt(),
+            4.0 + 4.0 * growth,
+        ],
+    ];
+    assert_eq!(
+        read_channels(&training.model),
+        read_channels(&create_model(&expected))
+    );
+}
+
+#[test]
+fn bound_on_the_statistics_falls_to_its_floor_and_limits_one_bank() {
+    let mut training = Training::new("", create_model(&[[0.0, 1.0]; 2]));
+    let mut bounds = Vec::new();
+    for _ in 0..5 {
+        bounds.push(
+            training
+                .resolve_plan()
+                .statistics
+                .unwrap()
+                .get_l2_bound()
+                .round(),
+        );
+        training.run_round(&[vec![0.0].into()]);
+    }
+    assert_eq!(bounds, [256.0, 128.0, 64.0, 32.0, 32.0]);
+    let outlier = create_update(&training.model, &[[1e20, 1.0], [0.0, 1.0]]);
+    let encoded = encode_update(&training.resolve_plan(), &outlier, &mut create_rng(0)).unwrap();
+    assert!(encoded.statistics_clipping.unwrap().is_clipped());
+    let mut updates = vec![ModelUpdate::from(vec![0.0]); 99];
+    updates.push(outlier);
+    training.run_round(&updates);
+    assert_near(read_channels(&training.model)[0][0], 0.32, 0.001);
+
+    // When all banks move, the bound rises at once, and the next round reaches them.
+    for _ in 0..2 {
+        training.run_round(&[create_update(&training.model, &[[1e6, 1e12], [0.0, 1.0]])]);
+    }
+    assert_near(read_channels(&training.model)[0][1], 1e12, 1e10);
+}
+
+#[test]
+fn model_from_version_1_gains_its_statistics_segment_after_one_round() {
+    let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
+    training.profile = UpdateProfile::EMPTY;
+    for expected_mean in [0.0, 2.0] {
+        training.run_round(&[create_update(&training.model, &[[2.0, 1.0]])]);
+        assert_near(read_channels(&training.model)[0][0], expected_mean, 0.005);
+    }
+}
+
+#[test]
+fn adaptive_statistics_keep_the_report() {
+    for (settings, has_report) in [("", true), ("statistics_bound = 8", false)] {
+        let settings = format!("l2_bound = 1\nreport = false\n{settings}");
+        let plan = Training::new(&settings, create_model(&[[0.0, 1.0]])).resolve_plan();
+        assert_eq!(plan.report.is_some(), has_report);
+    }
+}
+
+#[test]
+fn invalid_statistics_are_refused() {
+    let plan = Training::new("", create_model(&[[0.0, 1.0]])).resolve_plan();
+    let base = Moments {
+        mean: 0.0,
+        variance: 1.0,
+    };
+    for (statistics, expected) in [
+        (
+            vec![[
+                base,
+                Moments {
+                    variance: -1.0,
+                    ..base
+                },
+            ]],
+            "the variance -1",
+        ),
+        (
+            vec![[
+                base,
+                Moments {
+                    mean: f32::NAN,
+                    ..base
+                },
+            ]],
+            "the mean NaN",
+        ),
+        (vec![[base; 2]; 2], "statistics has 4 coordinates"),
+    ] {
+        let update = ModelUpdate {
+            statistics,
+            ..vec![0.0].into()
+        };
+        assert_error_contains(encode_update(&plan, &update, &mut create_rng(0)), expected);
+    }
+}
+
+proptest! {
+    /// `publish_round` decodes each model, which refuses a non-finite value and a negative variance.
+    #[test]
+    fn any_proven_codes_give_a_valid_model(
+        rounds in prop::collection::vec([-32767..=32767i16, -32767..=32767i16], 1..12),
+    ) {
+        let mut training = Training::new("statistics_bound = 1000", create_model(&[[0.0, 1.0]]));
+        for codes in rounds {
+            let mut values = training.encode(&vec![0.0].into());
+            values[1..3].copy_from_slice(&codes);
+            training.publish_round(&[values]);
+            prop_assert!(training.model.get_statistics()[0].variance > 0.0);
+        }
+    }
+}

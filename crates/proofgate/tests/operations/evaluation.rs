@@ -1,0 +1,119 @@
+//! Running statistics, the adaptive bound and metrics, under the default training settings.
+
+use proofgate_core::{RoundSettings, state::Phase};
+use proofgate_model::{Dtype, Model, TensorView, TrainingSettings};
+
+use crate::support::{
+    assert_contains,
+    cluster::{TestCluster, create_settings},
+    read_model,
+};
+
+/// Returns a model with one weight and one channel of running statistics.
+fn create_model(values: [f32; 3]) -> Model {
+    let bytes = values.map(f32::to_le_bytes);
+    let names = ["weight", "norm.running_mean", "norm.running_var"];
+    let tensors =
+        [0, 1, 2].map(|index| TensorView::new(names[index], Dtype::F32, vec![1], &bytes[index]));
+    Model::from_tensors(&tensors, &[]).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics() {
+    let settings = RoundSettings {
+        duration: std::time::Duration::from_secs(10),
+        training: TrainingSettings {
+            max_l2_bound: Some(100.0),
+            ..TrainingSettings::default()
+        },
+        ..create_settings()
+    };
+    let cluster = TestCluster::start_minimal(settings).await;
+    let operator = &cluster.operator_shell;
+    operator.write_file(
+        "model.safetensors",
+        create_model([0.0, 0.0, 1.0]).as_bytes(),
+    );
+    cluster.run_operator("load-model model.safetensors");
+    operator.write_file("metrics.toml", "[training.metrics]\nauc = [0, 1]");
+    cluster.run_operator("configure metrics.toml");
+    let printed = cluster.run_operator("settings");
+    assert_contains(
+        &printed,
+        "# Bounds in force: L2 norm 1, each coordinate 1\n",
+    );
+    assert_contains(&printed, "max_l2_bound = 100");
+
+    let shells = [1, 2].map(|id| cluster.get_bank_shell(id));
+    let submit = "proofgate submit trained.safetensors --base base.safetensors";
+    let mut weight = 0.0;
+    for (round, expected_step, expected_report) in [
+        (
+            1,
+            1.0,
+            "2 of 2 clipped (100%) at L2 norm 1, median 9.5; auc 0.7 (2 reported)",
+        ),
+        (
+            2,
+            9.0,
+            "0 of 2 clipped (0%) at L2 norm 14.25, median 9.5; auc 0.7 (2 reported)",
+        ),
+    ] {
+        cluster.open_round().await;
+        for (shell, [mean, variance]) in shells.iter().zip([[1e5, 1e10], [3e5, 3e10]]) {
+            shell.run_script("proofgate model get --output base.safetensors");
+            shell.write_file(
+                "trained.safetensors",
+                create_model([weight + 9.0, mean, variance]).as_bytes(),
+            );
+        }
+        shells[0].expect_error(
+            &format!("{submit} --metric loss=1"),
+            r#"metric "loss" is not declared"#,
+        );
+        for (shell, auc) in shells.iter().zip([0.6, 0.8]) {
+            let output = shell.run_script(&format!("{submit} --metric auc={auc} 2>&1"));
+            assert_eq!(
+                output.contains("exceeds the round's bounds"),
+                round == 1,
+                "{output}"
+            );
+        }
+        cluster
+            .wait_for_status("the round has a report", |status| {
+                status.rounds[0].phase == Phase::Published && status.rounds[0].report.is_some()
+            })
+            .await;
+        shells[0].run_script(&format!(
+            "proofgate model get --round {round} --output next.safetensors"
+        ));
+        for text in [
+            operator.run_script("proofgate status"),
+            cluster.run_operator("settings"),
+            shells[0].run_script("proofgate status"),
+        ] {
+            assert_contains(&text, expected_report);
+        }
+        let next_weight = read_model(&shells[0].directory.join("next.safetensors")).to_flat()[0];
+        assert!(
+            (next_weight - weight - expected_step).abs() < 1e-3,
+            "{next_weight}"
+        );
+        weight = next_weight;
+    }
+    let moments = read_model(&shells[0].directory.join("next.safetensors")).get_statistics()[0];
+    assert!(
+        (moments.mean / 2e5 - 1.0).abs() < 0.01 && (moments.variance / 2e10 - 1.0).abs() < 0.01,
+        "{moments:?}"
+    );
+    shells[0].run_script("proofgate audit fetch --round 2 --output bundle");
+    let consortium = cluster.get_directory().get_consortium_path();
+    let audit = shells[0].read_json(&format!(
+        "proofgate audit verify bundle --json --consortium {}",
+        consortium.display()
+    ));
+    assert_eq!(
+        audit["result"]["published"]["report"]["metrics"][0]["reporter_count"],
+        2
+    );
+}
