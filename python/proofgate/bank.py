@@ -2,6 +2,8 @@
 
 import itertools
 import logging
+import math
+import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from os import PathLike
@@ -11,6 +13,8 @@ from proofgate import _native
 from proofgate._tensors import Weights
 from proofgate.errors import AlreadySubmittedError
 from proofgate.model import Model
+
+_EXPIRY_LOG_INTERVAL_SECONDS = 3600
 
 _logger = logging.getLogger("proofgate")
 
@@ -127,12 +131,21 @@ class Bank:
     def __init__(self, config_path: str | PathLike[str]) -> None:
         self._native = _native.Bank(config_path)
         self.id = self._native.get_id()
+        self._expiry_logged_at = -math.inf
+        self._log_approaching_expiry()
+
+    def _log_approaching_expiry(self) -> None:
+        is_due = time.monotonic() > self._expiry_logged_at + _EXPIRY_LOG_INTERVAL_SECONDS
+        if is_due and (warning := self._native.describe_expiry_warning()):
+            _logger.warning("bank-%d: %s", self.id, warning)
+            self._expiry_logged_at = time.monotonic()
 
     def await_next_round(self) -> Round:
         """Wait for an open round that this bank has not joined yet.
 
         A submission that is unfinished, even from a process that crashed, is completed first.
         """
+        self._log_approaching_expiry()
         return Round(self._native.await_next_round())
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:

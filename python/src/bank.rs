@@ -34,6 +34,11 @@ impl Bank {
         self.0.get_id().0
     }
 
+    fn describe_expiry_warning(&self) -> Option<String> {
+        let identity = self.0.get_session().get_identity();
+        identity.get_expiry().describe_warning()
+    }
+
     fn await_next_round(&self, py: Python<'_>) -> PyResult<Round> {
         let round = run_call(py, self.0.await_next_round())?;
         Ok(Round {

@@ -104,6 +104,18 @@ def test_proxy_credentials_are_sent_and_never_shown(create_cluster):
     assert any(header.endswith(b"Basic " + b64encode(b"user:secret")) for header in headers)
 
 
+def test_a_bank_is_warned_before_its_certificate_expires(create_cluster, caplog):
+    cluster = create_cluster(WEIGHTS)
+    cluster.open_bank(1)
+    assert not caplog.messages
+    script = """"$0" identity request bank-1 > bank-1.csr
+        "$0" ca sign --authority ../../ca --role bank --validity 9d --output . bank-1.csr
+        "$0" identity install bank-1.crt"""
+    subprocess.run(["sh", "-ec", script, BINARY], cwd=cluster.get_bank_config(1).parent, check=True)
+    cluster.open_bank(1)
+    assert caplog.messages[0].startswith("bank-1: the certificate expires at")
+
+
 def test_a_revoked_bank_gets_the_reason(create_cluster, join_round):
     cluster = create_cluster(WEIGHTS, bank_count=2, duration="1h")
     training_round = join_round(cluster)

@@ -25,7 +25,8 @@ impl FileError {
 
 /// Reads and parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    let text =
+        proofgate_transport::pki::read_text(path).map_err(|error| FileError::new(path, error))?;
     toml::from_str(&text).map_err(|error| FileError::new(path, describe_toml_error(&text, &error)))
 }
 

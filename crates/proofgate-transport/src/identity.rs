@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
 use ed25519_dalek::SigningKey;
@@ -16,8 +16,8 @@ use rustls::{
         CryptoProvider,
         aws_lc_rs::{self, kx_group},
     },
-    pki_types::UnixTime,
-    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    pki_types::{CertificateDer, UnixTime},
+    server::{NoServerSessionStorage, ResolvesServerCertUsingSni, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
@@ -25,9 +25,10 @@ use rustls::{
 use crate::{
     Peer,
     pki::{
-        CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, PkiError,
-        files::{decode_certificates, encode_key, read_key, read_text},
-        parse_certificate,
+        CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
+        decode_certificates,
+        files::{encode_key, read_key},
+        get_expiry, parse_certificate, parse_x509, read_pem,
     },
 };
 
@@ -39,10 +40,13 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
+const EXPIRY_LOG_INTERVAL: Duration = Duration::from_secs(3_600);
+
 /// A principal with its private key and certificates. Clones share their state.
 ///
 /// Each new connection uses the certificates that are on disk at that time. Files that are
-/// invalid, or that name another principal or key, are logged and ignored.
+/// invalid, or that name another principal or key, are logged and ignored. An expired authority is
+/// not trusted, and an approaching expiry is logged.
 #[derive(Clone)]
 pub struct Identity(Arc<Inner>);
 
@@ -52,6 +56,8 @@ struct Inner {
     signing_key: SigningKey,
     /// The credentials, and the contents of the files from which they were built.
     current: Mutex<(Credentials, CertificateFiles)>,
+    expiry_logged_at: Mutex<Option<Instant>>,
+    expiring_peers: ExpiringPeers,
 }
 
 #[derive(PartialEq)]
@@ -65,7 +71,9 @@ pub(crate) struct Credentials {
     pub client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
     peer: Peer,
-    expiry: SystemTime,
+    expiry: Expiry,
+    /// When the first of the trusted authorities expires.
+    next_authority_expiry: Option<SystemTime>,
 }
 
 impl Identity {
@@ -73,14 +81,19 @@ impl Identity {
     pub fn load(directory: &Path) -> Result<Self, PkiError> {
         let signing_key = read_key(&directory.join(KEY_FILE))?;
         let files = CertificateFiles::read(directory)?;
-        let credentials = (files.build_credentials(&signing_key))
+        let credentials = (files.build_verified_credentials(&signing_key))
             .map_err(|error| error.name_file(&directory.join(CERTIFICATE_FILE)))?;
-        Ok(Self(Arc::new(Inner {
+        let expiry = credentials.expiry;
+        let identity = Self(Arc::new(Inner {
             directory: directory.to_owned(),
             peer: credentials.peer,
             signing_key,
             current: Mutex::new((credentials, files)),
-        })))
+            expiry_logged_at: Mutex::default(),
+            expiring_peers: ExpiringPeers::default(),
+        }));
+        identity.log_approaching_expiry(expiry);
+        Ok(identity)
     }
 
     /// Returns the principal that the certificate names.
@@ -98,29 +111,65 @@ impl Identity {
         &self.0.signing_key
     }
 
-    /// Returns the expiry of the certificate that a new connection would use.
+    /// Returns when the certificates that a new connection would use stop working.
     pub fn get_certificate_expiry(&self) -> SystemTime {
+        self.get_expiry().get_earliest()
+    }
+
+    /// Returns the same for the identity's and the authority's certificate separately.
+    pub fn get_expiry(&self) -> Expiry {
         self.refresh_credentials().expiry
     }
 
-    /// Returns the credentials, rebuilt if the certificate files have changed.
+    /// Returns the banks and operators that this identity serves, if their certificates expire.
+    pub fn get_expiring_peers(&self) -> &ExpiringPeers {
+        &self.0.expiring_peers
+    }
+
+    /// Returns the credentials, rebuilt if the files have changed or an authority has expired.
     pub(crate) fn refresh_credentials(&self) -> Credentials {
-        if let Err(error) = self.reload_certificates() {
-            let directory = self.0.directory.display();
-            tracing::warn!(%directory, %error, "the previous certificates remain in use");
+        for result in [
+            self.reload_certificates(),
+            self.remove_expired_authorities(),
+        ] {
+            if let Err(error) = result {
+                let directory = self.0.directory.display();
+                tracing::warn!(%directory, %error, "the previous certificates remain in use");
+            }
         }
-        self.0.current.lock().0.clone()
+        let credentials = self.0.current.lock().0.clone();
+        self.log_approaching_expiry(credentials.expiry);
+        credentials
     }
 
     fn reload_certificates(&self) -> Result<(), PkiError> {
         let files = CertificateFiles::read(&self.0.directory)?;
         let mut current = self.0.current.lock();
         if files != current.1 {
-            let credentials = files.build_credentials(self.get_signing_key())?;
+            let credentials = files.build_verified_credentials(self.get_signing_key())?;
             PkiError::check_principal(self.get_principal(), credentials.peer.principal)?;
             *current = (credentials, files);
         }
         Ok(())
+    }
+
+    fn remove_expired_authorities(&self) -> Result<(), PkiError> {
+        let (credentials, files) = &mut *self.0.current.lock();
+        let next_expiry = credentials.next_authority_expiry;
+        if next_expiry.is_some_and(|expiry| expiry < SystemTime::now()) {
+            *credentials = files.build_credentials(self.get_signing_key())?.0;
+        }
+        Ok(())
+    }
+
+    fn log_approaching_expiry(&self, expiry: Expiry) {
+        let mut logged_at = self.0.expiry_logged_at.lock();
+        if logged_at.is_none_or(|time| time.elapsed() > EXPIRY_LOG_INTERVAL)
+            && let Some(warning) = expiry.describe_warning()
+        {
+            tracing::warn!("{}: {warning}", self.get_principal());
+            *logged_at = Some(Instant::now());
+        }
     }
 }
 
@@ -133,20 +182,44 @@ impl std::fmt::Debug for Identity {
 impl CertificateFiles {
     fn read(directory: &Path) -> Result<Self, PkiError> {
         Ok(Self {
-            certificate: read_text(&directory.join(CERTIFICATE_FILE))?,
-            ca_certificates: read_text(&directory.join(CA_CERTIFICATE_FILE))?,
+            certificate: read_pem(&directory.join(CERTIFICATE_FILE), PemKind::Certificate)?,
+            ca_certificates: read_pem(&directory.join(CA_CERTIFICATE_FILE), PemKind::Certificate)?,
         })
     }
 
-    fn build_credentials(&self, signing_key: &SigningKey) -> Result<Credentials, PkiError> {
+    /// Fails unless peers with the same `ca.crt` would accept the certificate now.
+    fn build_verified_credentials(
+        &self,
+        signing_key: &SigningKey,
+    ) -> Result<Credentials, PkiError> {
+        let (credentials, verifier) = self.build_credentials(signing_key)?;
+        let (now, expiry) = (SystemTime::now(), credentials.expiry);
+        let Some(verifier) = verifier.filter(|_| now <= expiry.authority) else {
+            return Err(PkiError::ExpiredAuthority(expiry.authority));
+        };
+        if expiry.certificate < now {
+            return Err(PkiError::Expired(expiry.certificate));
+        }
+        let chain = decode_certificates(&self.certificate)?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+        Ok(credentials)
+    }
+
+    /// There is no verifier if every authority has expired. The credentials then accept no peer.
+    fn build_credentials(
+        &self,
+        signing_key: &SigningKey,
+    ) -> Result<(Credentials, Option<Verifier>), PkiError> {
         let chain = decode_certificates(&self.certificate)?;
         let (peer, expiry) = parse_certificate(&chain[0])?;
         if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
             return Err(PkiError::KeyMismatch(KEY_FILE));
         }
-        let (roots, verifier) = build_verifier(&self.ca_certificates)
+        let trust = Trust::parse(&self.ca_certificates, &chain[chain.len() - 1])
             .map_err(|error| error.name_file(Path::new(CA_CERTIFICATE_FILE)))?;
-        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+        let roots = Arc::new(trust.roots);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
+        let verifier = verifier.build().ok();
         let key = CertifiedKey::from_der(chain, encode_key(signing_key).into(), &PROVIDER)?;
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
@@ -157,30 +230,65 @@ impl CertificateFiles {
             .with_client_cert_resolver(resolver.clone());
         client_config.alpn_protocols = vec![b"h2".to_vec()];
         client_config.resumption = Resumption::disabled();
-        let mut server_config = ServerConfig::builder_with_provider(PROVIDER.clone())
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(resolver);
+        let builder = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&TLS13])?;
+        let mut server_config = match verifier.clone() {
+            Some(verifier) => builder
+                .with_client_cert_verifier(verifier)
+                .with_cert_resolver(resolver),
+            // An empty resolver has no certificate, so every handshake fails.
+            None => builder
+                .with_no_client_auth()
+                .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new())),
+        };
         server_config.alpn_protocols = client_config.alpn_protocols.clone();
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
-        Ok(Credentials {
+        let credentials = Credentials {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
             peer,
-            expiry,
-        })
+            expiry: Expiry {
+                certificate: expiry,
+                authority: trust.issuer_expiry,
+            },
+            next_authority_expiry: trust.next_expiry,
+        };
+        Ok((credentials, verifier))
     }
 }
 
 type Verifier = Arc<dyn rustls::server::danger::ClientCertVerifier>;
 
-fn build_verifier(ca_certificates: &str) -> Result<(Arc<RootCertStore>, Verifier), PkiError> {
-    let mut roots = RootCertStore::empty();
-    for certificate in decode_certificates(ca_certificates)? {
-        roots.add(certificate)?;
+/// The contents of `ca.crt`. TLS libraries do not check the validity of a root themselves.
+struct Trust {
+    /// The authorities that have not expired.
+    roots: RootCertStore,
+    /// The earliest expiry among `roots`.
+    next_expiry: Option<SystemTime>,
+    /// The latest expiry among the issuers of the certificate, or among all if it has none.
+    issuer_expiry: SystemTime,
+}
+
+impl Trust {
+    fn parse(ca_certificates: &str, certificate: &CertificateDer) -> Result<Self, PkiError> {
+        let certificate = parse_x509(certificate)?;
+        let (mut roots, mut expiries) = (RootCertStore::empty(), Vec::new());
+        let now = SystemTime::now();
+        for der in decode_certificates(ca_certificates)? {
+            let authority = parse_x509(&der)?;
+            let expiry = get_expiry(&authority);
+            let is_issuer = authority.subject().as_raw() == certificate.issuer().as_raw();
+            expiries.push((is_issuer, expiry));
+            if now <= expiry {
+                roots.add(der)?;
+            }
+        }
+        let times = expiries.iter().map(|&(_, expiry)| expiry);
+        Ok(Self {
+            roots,
+            next_expiry: times.filter(|&expiry| now <= expiry).min(),
+            issuer_expiry: expiries.iter().max().expect("the file has a certificate").1,
+        })
     }
-    let roots = Arc::new(roots);
-    let builder = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
-    Ok((roots, builder.build().expect("roots is not empty")))
 }

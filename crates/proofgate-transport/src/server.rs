@@ -167,6 +167,10 @@ impl Server {
         let mut stream = acceptor.accept(stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let (peer, certificate_expiry) = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        if matches!(peer.principal.role, Role::Bank | Role::Operator) {
+            let expiring_peers = self.identity.get_expiring_peers();
+            expiring_peers.record_connection(peer.principal, certificate_expiry);
+        }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
 

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, ensure};
@@ -12,12 +12,11 @@ use clap::{
     builder::{PossibleValuesParser, TypedValueParser},
 };
 use proofgate_core::{Principal, Role};
-use proofgate_transport::pki::{Authority, CA_CERTIFICATE_FILE};
-
-use crate::{
-    files::{expand_directories, read_text, write_file},
-    output::print_line,
+use proofgate_transport::pki::{
+    Authority, CA_CERTIFICATE_FILE, EXPIRY_WARNING_PERIOD, PemKind, read_pem,
 };
+
+use crate::{files::write_file, identity::expand_directory, output::print_line};
 
 #[derive(Subcommand)]
 pub enum AuthorityCommand {
@@ -78,8 +77,12 @@ impl SignOptions {
     fn sign_requests(&self) -> anyhow::Result<()> {
         let authority = Authority::load(&self.authority)?;
         let mut certificates = BTreeMap::new();
-        for path in expand_directories(&self.requests, "csr")? {
-            let request = read_text(&path)?;
+        let paths = self
+            .requests
+            .iter()
+            .map(|path| expand_directory(path, PemKind::Request));
+        for path in paths.collect::<Result<Vec<_>, _>>()?.concat() {
+            let request = read_pem(&path, PemKind::Request)?;
             let mut sign = || {
                 let principal = self.parse_file_name(&path)?;
                 let certificate = authority.sign_request(&request, principal, self.validity)?;
@@ -90,6 +93,12 @@ impl SignOptions {
                 Ok(())
             };
             sign().with_context(|| format!("cannot sign {}", path.display()))?;
+        }
+        if authority.get_expiry() < SystemTime::now() + self.validity.max(EXPIRY_WARNING_PERIOD) {
+            tracing::warn!(
+                "the authority's certificate expires at {}, and no certificate lasts longer; rotate the authority",
+                humantime::format_rfc3339_seconds(authority.get_expiry())
+            );
         }
         for (principal, certificate) in &certificates {
             write_file(&self.output.join(format!("{principal}.crt")), certificate)?;

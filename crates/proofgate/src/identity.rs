@@ -1,19 +1,19 @@
 //! The commands with which a bank, a node or an operator manages its own keys.
 
+mod certificates;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_core::{CoordinatorId, Member, Principal, Role};
 use proofgate_transport::{
-    Identity, Peer,
-    pki::{self, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE},
+    Identity,
+    pki::{self, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind},
 };
 
-use crate::{
-    files::{read_text, write_file},
-    output::print_line,
-};
+pub use self::certificates::{expand_directory, read_subject};
+use crate::{files::write_file, output::print_line};
 
 #[derive(Args)]
 pub struct IdentityOption {
@@ -89,11 +89,6 @@ impl IdentityOptions {
     }
 }
 
-/// Returns the subject of the certificate at `path`, without checking its issuer.
-pub fn read_subject(path: &Path) -> anyhow::Result<Peer> {
-    pki::inspect_certificate(&read_text(path)?).with_context(|| path.display().to_string())
-}
-
 fn install_certificate(
     directory: &Path,
     certificate: &Path,
@@ -114,8 +109,14 @@ fn install_certificate(
     }
     // The files are loaded as a trial identity first, so that invalid ones never replace valid ones.
     let files = [
-        (CA_CERTIFICATE_FILE, read_text(ca_certificate)?),
-        (CERTIFICATE_FILE, read_text(certificate)?),
+        (
+            CA_CERTIFICATE_FILE,
+            pki::read_pem(ca_certificate, PemKind::Certificate)?,
+        ),
+        (
+            CERTIFICATE_FILE,
+            pki::read_pem(certificate, PemKind::Certificate)?,
+        ),
     ];
     let trial_directory = tempfile::tempdir()?;
     std::os::unix::fs::symlink(key_path, trial_directory.path().join(KEY_FILE))?;

@@ -11,7 +11,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -25,8 +25,8 @@ pub(crate) use self::server::serve;
 
 /// An alarm stays raised for this long after its latest occurrence.
 const ALARM_DURATION: Duration = Duration::from_secs(900);
-const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 86_400);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const EXPIRY_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
 
 type StatusSource = Box<dyn Fn() -> Option<ClusterStatus> + Send + Sync>;
 
@@ -85,17 +85,26 @@ impl Monitor {
         self.is_connected.store(is_connected, Ordering::Relaxed);
     }
 
-    /// Raises an alarm while the node's certificate is about to expire.
+    /// Raises an alarm while the node's certificate, its authority's or a client's is about to expire.
     pub async fn watch_certificate_expiry(self: Arc<Self>) -> Infallible {
         loop {
-            let expiry = self.identity.get_certificate_expiry();
-            let validity = expiry.duration_since(SystemTime::now()).unwrap_or_default();
-            if validity < EXPIRY_WARNING_PERIOD {
-                let message = format!(
-                    "the certificate expires in {} hours",
-                    validity.as_secs() / 3_600
-                );
-                self.raise_alarm("certificate_expiring", message);
+            let own_warning = self.identity.get_expiry().describe_warning();
+            let client_warning = self.identity.get_expiring_peers().describe_warning();
+            for (kind, warning) in [
+                ("certificate_expiring", own_warning),
+                ("client_certificate_expiring", client_warning),
+            ] {
+                let previous = self.alarms.lock().get(kind).cloned();
+                let is_current = |message: &String| {
+                    previous.as_ref().is_some_and(|(raised_at, previous)| {
+                        previous == message && raised_at.elapsed() < EXPIRY_REPEAT_INTERVAL
+                    })
+                };
+                match warning {
+                    Some(message) if !is_current(&message) => self.raise_alarm(kind, message),
+                    Some(_) => {}
+                    None => drop(self.alarms.lock().remove(kind)),
+                }
             }
             tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
         }

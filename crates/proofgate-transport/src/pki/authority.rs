@@ -1,6 +1,10 @@
 //! The certificate authority.
 
-use std::{io, path::Path, time::Duration};
+use std::{
+    io,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use proofgate_core::{Principal, PublicKey, Role};
 use rcgen::{
@@ -10,8 +14,10 @@ use rcgen::{
 use time::OffsetDateTime;
 
 use super::{
-    CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PkiError,
+    CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError,
+    decode_certificates,
     files::{self, Durability, access_file},
+    get_expiry, parse_x509, read_pem,
     subject::{build_params, verify_request},
 };
 
@@ -23,6 +29,7 @@ const BACKDATING: Duration = Duration::from_secs(60 * 60);
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate_pem: String,
+    expiry: SystemTime,
 }
 
 impl Authority {
@@ -54,20 +61,28 @@ impl Authority {
         let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
         let public_key_info = key_pair.subject_public_key_info();
         let path = directory.join(CA_CERTIFICATE_FILE);
-        let certificate_pem = files::read_text(&path)?;
-        let issuer = access_file(&path, || {
-            let certificates = files::decode_certificates(&certificate_pem)?;
-            let certificate = certificates.iter().find(|der| {
-                x509_parser::parse_x509_certificate(der)
-                    .is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key_info)
+        let certificate_pem = read_pem(&path, PemKind::Certificate)?;
+        let (issuer, expiry) = access_file(&path, || {
+            let certificates = decode_certificates(&certificate_pem)?;
+            let own_certificates = certificates.iter().filter_map(|der| {
+                let parsed = parse_x509(der).ok()?;
+                (parsed.public_key().raw == public_key_info).then(|| (der, get_expiry(&parsed)))
             });
-            let certificate = certificate.ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
-            Ok(Issuer::from_ca_cert_der(certificate, key_pair)?)
+            let (certificate, expiry) = own_certificates
+                .max_by_key(|&(_, expiry)| expiry)
+                .ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
+            Ok((Issuer::from_ca_cert_der(certificate, key_pair)?, expiry))
         })?;
         Ok(Self {
             issuer,
             certificate_pem,
+            expiry,
         })
+    }
+
+    /// Returns when the authority's certificate expires. No certificate that it signs lasts longer.
+    pub fn get_expiry(&self) -> SystemTime {
+        self.expiry
     }
 
     /// Returns the contents of `ca.crt`.
@@ -94,7 +109,11 @@ impl Authority {
         role: Role,
         validity: Duration,
     ) -> Result<String, PkiError> {
+        if self.expiry < SystemTime::now() {
+            return Err(PkiError::ExpiredAuthority(self.expiry));
+        }
         set_validity(&mut params, validity)?;
+        params.not_after = params.not_after.min(self.expiry.into());
         params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;

@@ -11,10 +11,10 @@ use ed25519_dalek::{
     SigningKey,
     pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes},
 };
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem::PemObject};
+use rustls::pki_types::PrivatePkcs8KeyDer;
 use zeroize::Zeroizing;
 
-use super::PkiError;
+use super::{PemKind, PkiError, encoding::decode_pem, read_pem};
 
 /// Whether a new key is synchronized to disk before it is used.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,29 +31,8 @@ pub(super) fn access_file<T>(
     operation().map_err(|error| error.name_file(path))
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String, PkiError> {
-    access_file(path, || Ok(fs::read_to_string(path)?))
-}
-
 pub(super) fn write_text(path: &Path, text: &str) -> Result<(), PkiError> {
     access_file(path, || Ok(fs::write(path, text)?))
-}
-
-/// Decodes every section of type `T` in `pem`. The result is not empty.
-pub(super) fn decode_pem<T: PemObject>(
-    pem: &str,
-    expected: &'static str,
-) -> Result<Vec<T>, PkiError> {
-    let pem = pem.replace('\u{feff}', "");
-    match T::pem_slice_iter(Zeroizing::new(pem).as_bytes()).collect::<Result<Vec<T>, _>>() {
-        Ok(sections) if !sections.is_empty() => Ok(sections),
-        Ok(_) => Err(PkiError::describe_malformed(expected, "none found")),
-        Err(error) => Err(PkiError::describe_malformed(expected, error)),
-    }
-}
-
-pub(crate) fn decode_certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, PkiError> {
-    decode_pem(pem, "a PEM certificate")
 }
 
 pub(crate) fn encode_key(key: &SigningKey) -> PrivatePkcs8KeyDer<'static> {
@@ -62,16 +41,14 @@ pub(crate) fn encode_key(key: &SigningKey) -> PrivatePkcs8KeyDer<'static> {
 }
 
 pub(crate) fn read_key(path: &Path) -> Result<SigningKey, PkiError> {
-    const EXPECTED: &str = "an Ed25519 private key in PKCS#8 PEM";
-    let pem = Zeroizing::new(read_text(path)?);
+    let pem = Zeroizing::new(read_pem(path, PemKind::Key)?);
     access_file(path, || {
         let mode = fs::metadata(path)?.mode() & 0o777;
         if mode & 0o007 != 0 {
             return Err(PkiError::ExposedKey(mode));
         }
-        let keys = Zeroizing::new(decode_pem::<PrivatePkcs8KeyDer>(&pem, EXPECTED)?);
-        SigningKey::from_pkcs8_der(keys[0].secret_pkcs8_der())
-            .map_err(|error| PkiError::describe_malformed(EXPECTED, error))
+        let keys = Zeroizing::new(decode_pem(&pem, PemKind::Key)?);
+        SigningKey::from_pkcs8_der(&keys[0]).map_err(|error| PemKind::Key.describe_malformed(error))
     })
 }
 

@@ -4,19 +4,25 @@
 //! `coordinator-1.proofgate.invalid`.
 
 mod authority;
+mod encoding;
+mod expiry;
 pub(crate) mod files;
 mod subject;
 
 use std::{
     io,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use proofgate_core::Principal;
 
 pub use authority::{Authority, issue_identity};
-pub use subject::{create_request, inspect_certificate, inspect_request};
-pub(crate) use subject::{format_dns_name, parse_certificate};
+pub(crate) use encoding::decode_certificates;
+pub use encoding::{PemKind, read_pem, read_text};
+pub use expiry::{EXPIRY_WARNING_PERIOD, ExpiringPeers, Expiry};
+pub use subject::{create_request, inspect_certificate, inspect_certificates, inspect_request};
+pub(crate) use subject::{format_dns_name, get_expiry, parse_certificate, parse_x509};
 
 /// The private key in the directory of an identity.
 pub const KEY_FILE: &str = "identity.key";
@@ -78,7 +84,13 @@ pub enum PkiError {
     /// The validity is zero or ends after the year 9999.
     #[error("the validity {0:?} is out of range")]
     InvalidValidity(std::time::Duration),
-    /// The certificate is expired or has an untrusted issuer.
+    /// The certificate of the authority has expired.
+    #[error("the authority's certificate expired at {}; rotate the authority", humantime::format_rfc3339_seconds(*.0))]
+    ExpiredAuthority(SystemTime),
+    /// The certificate has expired.
+    #[error("the certificate expired at {}; renew it", humantime::format_rfc3339_seconds(*.0))]
+    Expired(SystemTime),
+    /// The certificate is not yet valid or has an untrusted issuer.
     #[error("verification against ca.crt failed: {0}")]
     Untrusted(rustls::Error),
     /// A request or certificate cannot be generated.

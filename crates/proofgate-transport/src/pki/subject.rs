@@ -9,11 +9,12 @@ use rcgen::{
     SanType,
 };
 use rustls::pki_types::ServerName;
-use x509_parser::extensions::GeneralName;
+use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
 
 use super::{
-    KEY_FILE, PkiError,
-    files::{Durability, decode_certificates, decode_pem, encode_key, read_or_create_key},
+    KEY_FILE, PemKind, PkiError,
+    encoding::{decode_certificates, decode_pem},
+    files::{Durability, encode_key, read_or_create_key},
 };
 use crate::Peer;
 
@@ -53,25 +54,49 @@ fn parse_subject<'a>(
     Err(PkiError::AmbiguousPrincipal(names))
 }
 
+const EXPECTED_CERTIFICATE: &str = "an X.509 certificate";
+
+pub(crate) fn parse_x509(der: &[u8]) -> Result<X509Certificate<'_>, PkiError> {
+    match x509_parser::parse_x509_certificate(der) {
+        Ok(([], certificate)) => Ok(certificate),
+        Ok(_) => Err("more data follows it; only PEM files can be concatenated".to_owned()),
+        Err(error) => Err(format!("{error}; convert a .p7b or .pfx file to PEM")),
+    }
+    .map_err(|cause| PkiError::describe_malformed(EXPECTED_CERTIFICATE, cause))
+}
+
+pub(crate) fn get_expiry(certificate: &X509Certificate) -> SystemTime {
+    SystemTime::from(certificate.validity().not_after.to_datetime()).max(SystemTime::UNIX_EPOCH)
+}
+
 /// Returns the subject and the expiry of a DER certificate, without verifying its signature.
 pub(crate) fn parse_certificate(der: &[u8]) -> Result<(Peer, SystemTime), PkiError> {
-    const EXPECTED: &str = "an X.509 certificate";
-    let (_, certificate) = x509_parser::parse_x509_certificate(der)
-        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+    let certificate = parse_x509(der)?;
     let extension = (certificate.subject_alternative_name())
-        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+        .map_err(|error| PkiError::describe_malformed(EXPECTED_CERTIFICATE, error))?;
     let names = extension.iter().flat_map(|san| &san.value.general_names);
     let dns_names = names.filter_map(|name| match name {
         GeneralName::DNSName(name) => Some(*name),
         _ => None,
     });
     let peer = parse_subject(dns_names, certificate.public_key().raw)?;
-    Ok((peer, certificate.validity().not_after.to_datetime().into()))
+    Ok((peer, get_expiry(&certificate)))
 }
 
 /// Returns the subject of a PEM certificate, without verifying its issuer or validity.
 pub fn inspect_certificate(pem: &str) -> Result<Peer, PkiError> {
     Ok(parse_certificate(&decode_certificates(pem)?[0])?.0)
+}
+
+/// Does the same for every certificate in `pem` except those of authorities.
+pub fn inspect_certificates(pem: &str) -> Result<Vec<Peer>, PkiError> {
+    let mut peers = Vec::new();
+    for der in decode_certificates(pem)? {
+        if !parse_x509(&der)?.is_ca() {
+            peers.push(parse_certificate(&der)?.0);
+        }
+    }
+    Ok(peers)
 }
 
 /// Returns parameters that hold only the names of `principal` and `extra_names`.
@@ -112,9 +137,15 @@ pub(super) struct VerifiedRequest {
 }
 
 pub(super) fn verify_request(pem: &str) -> Result<VerifiedRequest, PkiError> {
-    const EXPECTED: &str = "a PEM certificate signing request";
-    let request = CertificateSigningRequestParams::from_der(&decode_pem(pem, EXPECTED)?[0])
-        .map_err(|error| PkiError::describe_malformed(EXPECTED, error))?;
+    let kind = PemKind::Request;
+    let [der] = <[_; 1]>::try_from(decode_pem(pem, kind)?).map_err(|sections| {
+        kind.describe_malformed(format_args!(
+            "found {}; put each in its own file",
+            sections.len()
+        ))
+    })?;
+    let request = CertificateSigningRequestParams::from_der(&der.into())
+        .map_err(|error| kind.describe_malformed(error))?;
     if matches!(request.params.is_ca, IsCa::Ca(_)) {
         return Err(PkiError::AuthorityRequested);
     }

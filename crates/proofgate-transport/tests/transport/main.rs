@@ -1,6 +1,7 @@
 //! Tests of clients and servers on loopback sockets.
 
 mod access;
+mod expiry;
 mod fixture;
 mod limits;
 mod messages;

@@ -1,0 +1,125 @@
+//! Finds and reads the certificates and signing requests that a command names.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use proofgate_transport::{
+    Peer,
+    pki::{self, PemKind},
+};
+
+/// A larger file in a directory is not searched for certificates.
+const MAX_SEARCHED_FILE_BYTES: u64 = 16 << 20;
+
+/// Returns the subject of every certificate in `paths`, which are files or directories, with its
+/// file. It leaves out authorities, and checks no issuer.
+pub fn read_subjects(paths: &[PathBuf]) -> anyhow::Result<Vec<(PathBuf, Peer)>> {
+    let mut subjects = Vec::new();
+    for path in paths {
+        let previous_count = subjects.len();
+        for file in expand_directory(path, PemKind::Certificate)? {
+            let pem = pki::read_pem(&file, PemKind::Certificate)?;
+            let peers = pki::inspect_certificates(&pem);
+            let peers = peers.with_context(|| file.display().to_string())?;
+            subjects.extend(peers.into_iter().map(|peer| (file.clone(), peer)));
+        }
+        ensure!(
+            subjects.len() > previous_count,
+            "{} has only the certificate of an authority",
+            path.display()
+        );
+    }
+    Ok(subjects)
+}
+
+/// Returns the subject of the only certificate at `path`, as [`read_subjects`] does.
+pub fn read_subject(path: &Path) -> anyhow::Result<Peer> {
+    match &read_subjects(&[path.to_owned()])?[..] {
+        [(_, subject)] => Ok(*subject),
+        subjects => bail!(
+            "{} has {} certificates; expected 1",
+            path.display(),
+            subjects.len()
+        ),
+    }
+}
+
+/// Returns `path` if it is a file, and otherwise its files with an extension of `kind`, in name
+/// order. Fails if any other file below it holds that kind, which would be skipped unnoticed.
+pub fn expand_directory(path: &Path, kind: PemKind) -> anyhow::Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let extensions: &[&str] = match kind {
+        PemKind::Request => &["csr", "req", "p10"],
+        _ => &["crt", "cer", "cert"],
+    };
+    let mut files = Vec::new();
+    for entry in list_visible_entries(path)? {
+        let extension = entry.extension().unwrap_or_default().to_ascii_lowercase();
+        let has_extension = |extensions: &[&str]| extensions.iter().any(|&one| extension == one);
+        // Keys, requests and certificates all use the extensions of the two encodings.
+        let is_encoding = has_extension(&["pem", "der"]) && !entry.is_dir();
+        if has_extension(extensions) || (is_encoding && !holds_another_kind(&entry, kind)) {
+            files.push(entry);
+        } else if let Some(skipped) = find_file_of_kind(&entry, kind)? {
+            bail!(
+                "{} would be skipped, because of its extension or its subdirectory; name it as an argument, or move it out of {}",
+                skipped.display(),
+                path.display()
+            );
+        }
+    }
+    ensure!(
+        !files.is_empty(),
+        "{} has no .{} file",
+        path.display(),
+        extensions[0]
+    );
+    Ok(files)
+}
+
+/// Leaves out hidden files, such as the `._` companions that macOS writes.
+fn list_visible_entries(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let mut paths: Vec<_> = entries
+        .with_context(|| format!("cannot list {}", directory.display()))?
+        .into_iter()
+        .filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."))
+        .map(|entry| entry.path())
+        .collect();
+    paths.sort();
+    Ok(paths)
+}
+
+fn find_file_of_kind(path: &Path, kind: PemKind) -> anyhow::Result<Option<PathBuf>> {
+    if !path.is_dir() || path.is_symlink() {
+        return Ok(holds_kind(path, kind).then(|| path.to_owned()));
+    }
+    let entries = list_visible_entries(path)?;
+    let mut results = entries.iter().map(|entry| find_file_of_kind(entry, kind));
+    results.find_map(Result::transpose).transpose()
+}
+
+fn holds_kind(path: &Path, kind: PemKind) -> bool {
+    let metadata = fs::metadata(path);
+    metadata.is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_SEARCHED_FILE_BYTES)
+        && pki::read_pem(path, kind).is_ok_and(|pem| match kind {
+            PemKind::Certificate => {
+                pki::inspect_certificates(&pem).is_ok_and(|peers| !peers.is_empty())
+            }
+            PemKind::Request => pki::inspect_request(&pem).is_ok(),
+            PemKind::Key => pem.contains("PRIVATE KEY") && !pem.contains("CERTIFICATE"),
+        })
+}
+
+fn holds_another_kind(path: &Path, kind: PemKind) -> bool {
+    let kinds = [PemKind::Certificate, PemKind::Request, PemKind::Key];
+    kinds
+        .into_iter()
+        .find(|&other| holds_kind(path, other))
+        .is_some_and(|other| other != kind)
+}
