@@ -270,6 +270,12 @@ impl CommitteeChain {
         }
     }
 
+    /// Lists the committees, oldest first.
+    pub fn list_committees(&self) -> impl Iterator<Item = &Committee> {
+        let successors = self.changes.iter().map(|change| &change.statement);
+        [&self.founding].into_iter().chain(successors)
+    }
+
     /// Returns the latest committee.
     pub fn get_latest(&self) -> &Committee {
         self.changes

@@ -25,6 +25,8 @@ pub struct ClusterStatus {
     pub is_ready: bool,
     /// The coordinators that vote.
     pub voters: Vec<CoordinatorId>,
+    /// The coordinator that the operator has ordered to join the committee, until it has.
+    pub newcomer: Option<NewcomerStatus>,
     /// Whether the opening of rounds is paused.
     pub is_paused: bool,
     /// The number of enrolled banks.
@@ -59,6 +61,15 @@ impl From<&TrainingPlan> for Bounds {
             coordinate_bound: plan.get_coordinate_bound(),
         }
     }
+}
+
+/// A coordinator that is about to join the committee.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewcomerStatus {
+    /// The coordinator.
+    pub coordinator: CoordinatorId,
+    /// Whether it holds the log and the model. It then joins when the current round has ended.
+    pub has_caught_up: bool,
 }
 
 /// The progress of one round.

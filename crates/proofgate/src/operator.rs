@@ -136,7 +136,12 @@ enum Action {
         /// Such as ingest-1 or verifier-2
         node: Principal,
     },
-    /// Replace a coordinator once the current round has ended
+    /// Add a coordinator between two rounds, once it has caught up. A committee has at most 7
+    AddCoordinator {
+        /// The new coordinator's output of `identity describe-coordinator`
+        description: PathBuf,
+    },
+    /// Replace a coordinator between two rounds, once the new one has caught up
     ReplaceCoordinator {
         /// The coordinator that leaves, such as coordinator-2
         old: Principal,
@@ -290,6 +295,9 @@ impl Action {
                     old: CoordinatorId(old.id),
                     new: read_toml(&description)?,
                 }
+            }
+            Self::AddCoordinator { description } => {
+                Operation::AddCoordinator(read_toml(&description)?)
             }
             Self::Pause => Operation::Pause,
             Self::Resume { round_limit } => Operation::Resume {

@@ -136,6 +136,17 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     if let Some(bounds) = status.bounds {
         writeln!(text, "bounds  {}", format_bounds(bounds))?;
     }
+    if let Some(newcomer) = status.newcomer {
+        let condition = match newcomer.has_caught_up {
+            true => "when the current round has ended",
+            false => "once it runs and has caught up",
+        };
+        writeln!(
+            text,
+            "joining coordinator-{}, {condition}",
+            newcomer.coordinator
+        )?;
+    }
     writeln!(
         text,
         "rounds  {}",

@@ -37,6 +37,8 @@ pub enum Command {
     },
     /// An input of the current round; it is ignored in any other.
     Round(u64, RoundCommand),
+    /// A newcomer to the committee has caught up.
+    ReportReady(Signed<super::Readiness>),
 }
 
 /// An input of one round.

@@ -29,6 +29,7 @@ impl ClusterState {
                 let verified = self.committees.verify_certificate(certificate);
                 verified.map_err(|_| Violation::UnsignedCertificate(*number))
             }
+            Command::ReportReady(report) => self.registry.verify(report).map(drop),
             _ => Ok(()),
         }
     }

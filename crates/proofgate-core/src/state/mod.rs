@@ -17,6 +17,8 @@ mod order;
 mod registration;
 mod roster;
 mod round;
+mod succession;
+pub mod voters;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -38,11 +40,12 @@ pub use registration::Upgrade;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 use serde::{Deserialize, Serialize};
+pub use succession::Readiness;
 
 use crate::{
-    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Endorsed,
-    Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement, Violation,
-    signer::SubsetKey,
+    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium,
+    CoordinatorId, Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement,
+    Violation, signer::SubsetKey,
 };
 
 /// What applying commands changed, for those who wait.
@@ -54,13 +57,15 @@ pub struct Changes {
     pub violations: Vec<Violation>,
 }
 
-/// The whole replicated state. Only [`ClusterState::apply`] and [`ClusterState::begin_term`] change it.
+/// The whole replicated state. Only log entries change it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
     /// The committees, past and present.
     pub committees: CommitteeChain,
-    /// The members that take over once the current round has ended.
+    /// The members that take over between two rounds, once no newcomer is awaited.
     pub next_members: Option<Vec<Member>>,
+    /// The one of `next_members` that has not reported yet that it holds the log and the model.
+    pub awaited_newcomer: Option<CoordinatorId>,
     /// The committee that awaits the signatures of the latest one. No round opens meanwhile.
     pub next_committee: Option<Endorsed<Committee>>,
     /// The banks and the exclusions.
@@ -93,6 +98,7 @@ impl ClusterState {
         Self {
             committees: CommitteeChain::new(consortium),
             next_members: None,
+            awaited_newcomer: None,
             next_committee: None,
             roster: Arc::default(),
             registry: Arc::new(consortium.coordinators.iter().collect()),
@@ -115,6 +121,7 @@ impl ClusterState {
         }
         match command {
             Command::Operate(order) => self.apply_order(order, changes),
+            Command::ReportReady(report) => self.record_readiness(&report),
             Command::OfferSubsetKey(offer) => {
                 let (key, committee) = (&offer.statement, self.committees.get_latest());
                 if key.is_for(committee, self.get_next_round_number()) {
@@ -240,39 +247,6 @@ impl ClusterState {
         self.archive.push_back(Arc::new(round));
         while self.archive.len() > self.settings.retained_rounds as usize {
             self.archive.pop_front();
-        }
-    }
-
-    fn change_committee(&mut self) {
-        let latest = self.committees.get_latest().clone();
-        if let Some(members) = self.next_members.take() {
-            let first_round = self.get_next_round_number();
-            self.next_committee = Some(Endorsed::new(Committee {
-                version: latest.version + 1,
-                first_round,
-                members,
-                ..latest
-            }));
-        }
-        let Some(next) = self
-            .next_committee
-            .take_if(|next| next.signatures.len() >= latest.get_majority())
-        else {
-            return;
-        };
-        // Banks run the same check, so a change that fails it is dropped rather than served to them.
-        if self.committees.extend(next).is_ok() {
-            let leavers = latest.members.iter().filter(|member| {
-                self.committees
-                    .get_latest()
-                    .find_member(member.id)
-                    .is_none()
-            });
-            Arc::make_mut(&mut self.roster)
-                .exclusions
-                .revoked_principals
-                .extend(leavers.map(|member| crate::Principal::from(member.id)));
-            self.next_subset_keys.clear();
         }
     }
 

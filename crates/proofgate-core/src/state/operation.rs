@@ -38,7 +38,7 @@ pub enum Operation {
     Drain(Principal),
     /// Ends a drain.
     Undrain(Principal),
-    /// Replaces a coordinator once the current round has ended.
+    /// Replaces a coordinator between two rounds, once the new one has caught up.
     ReplaceCoordinator {
         /// The coordinator that leaves.
         old: CoordinatorId,
@@ -65,6 +65,8 @@ pub enum Operation {
     AddOperator(OperatorKey),
     /// Pins the operators' keys, the sites and the floor of a cluster that was founded in version 1.
     Upgrade(Box<Upgrade>),
+    /// Adds a coordinator, with an id that was never used, between two rounds once it has caught up.
+    AddCoordinator(Member),
 }
 
 impl Operation {
@@ -109,6 +111,9 @@ impl fmt::Display for Operation {
                 "replace coordinator {old} with coordinator {} at {:?}",
                 new.id, new.address
             ),
+            Self::AddCoordinator(new) => {
+                write!(formatter, "add coordinator {} at {:?}", new.id, new.address)
+            }
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {
@@ -176,7 +181,8 @@ impl ClusterState {
             }
             Operation::Drain(node) => _ = self.get_exclusions_mut().drained_nodes.insert(node),
             Operation::Undrain(node) => _ = self.get_exclusions_mut().drained_nodes.remove(&node),
-            Operation::ReplaceCoordinator { old, new } => self.replace_coordinator(old, new)?,
+            Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new)?,
+            Operation::AddCoordinator(new) => self.order_succession(None, new)?,
             Operation::Register(nodes) => self.register_nodes(nodes)?,
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
@@ -279,7 +285,10 @@ impl ClusterState {
         principal: Principal,
         changes: &mut Changes,
     ) -> Result<(), OperationError> {
-        if principal.role == Role::Coordinator && !self.has_majority_without(principal) {
+        if !self.cancel_succession(principal)
+            && principal.role == Role::Coordinator
+            && !self.has_majority_without(principal)
+        {
             return Err(OperationError::NoMajorityLeft(principal));
         }
         let roster = Arc::make_mut(&mut self.roster);
@@ -324,30 +333,6 @@ impl ClusterState {
             member.id.0 != leaver.id && !self.roster.is_revoked(member.id.into())
         };
         committees.all(|members| members.iter().filter(is_remaining).count() > members.len() / 2)
-    }
-
-    fn replace_coordinator(
-        &mut self,
-        old: CoordinatorId,
-        new: Member,
-    ) -> Result<(), OperationError> {
-        if self.next_members.is_some() || self.next_committee.is_some() {
-            return Err(OperationError::CommitteeChanging);
-        }
-        let mut committee = self.committees.get_latest().clone();
-        if committee.find_member(new.id).is_some() || self.roster.is_revoked(new.id.into()) {
-            return Err(OperationError::CoordinatorIdUsed(new.id));
-        }
-        let replaced = committee
-            .members
-            .iter_mut()
-            .find(|member| member.id == old)
-            .ok_or(OperationError::NotAMember(old))?;
-        *replaced = new.clone();
-        committee.validate()?;
-        self.register_member(&new, Some(old))?;
-        self.next_members = Some(committee.members);
-        Ok(())
     }
 }
 

@@ -45,7 +45,9 @@ pub enum OperationError {
     SelfRevocation(Principal),
     #[error("revoking {0} would leave no majority of coordinators")]
     NoMajorityLeft(Principal),
-    #[error("another coordinator is being replaced")]
+    #[error(
+        "another coordinator is being replaced or added; to cancel that, revoke the new coordinator"
+    )]
     CommitteeChanging,
     #[error("coordinator id {0} was already used; choose a new one")]
     CoordinatorIdUsed(CoordinatorId),

@@ -348,6 +348,7 @@ fn replacement_takes_effect_after_the_round_with_new_subset_keys() {
     assert_refused(&mut cluster, create_replacement(1, 2), "already used");
     cluster.operate(create_replacement(1, 4)).unwrap();
     assert_refused(&mut cluster, create_replacement(2, 5), "being replaced");
+    cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
     let first = cluster.accept_banks(0..2).remove(0);
     cluster.publish();
     let second = cluster.accept_banks(0..2).remove(0);
@@ -382,10 +383,52 @@ fn revocations_leave_a_majority_of_the_current_and_of_the_next_committee() {
     cluster.operate(create_revocation(1)).unwrap();
     assert_refused(&mut cluster, create_revocation(2), "no majority");
     cluster.operate(create_replacement(2, 4)).unwrap();
-    assert_refused(&mut cluster, create_revocation(4), "no majority");
+    assert_refused(&mut cluster, create_revocation(3), "no majority");
+    cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
     cluster.close();
     cluster.endorse(2);
     cluster.endorse(3);
     assert!(cluster.state.next_committee.is_some());
     assert_refused(&mut cluster, create_revocation(4), "no majority");
+}
+
+#[test]
+fn committee_grows_to_7_and_each_newcomer_is_awaited() {
+    let mut cluster = Cluster::start();
+    for id in 4..=7 {
+        let count_members = |cluster: &Cluster| cluster.get_round().committee.members.len() as u32;
+        cluster
+            .operate(Operation::AddCoordinator(create_member(id)))
+            .unwrap();
+        for reporter in [1, id] {
+            assert_eq!(count_members(&cluster), id - 1);
+            cluster.apply(create_ready_report(&cluster.state, CoordinatorId(reporter)));
+            cluster.close();
+            cluster.advance();
+        }
+        assert_eq!(count_members(&cluster), id);
+    }
+    assert_refused(
+        &mut cluster,
+        Operation::AddCoordinator(create_member(8)),
+        "3 to 7",
+    );
+}
+
+#[test]
+fn leaver_is_revoked_only_once_it_has_no_vote() {
+    let mut cluster = Cluster::start();
+    cluster.operate(create_replacement(1, 4)).unwrap();
+    cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
+    cluster.close();
+    cluster.advance();
+    for (voters, is_revoked) in [(1..=4, false), (2..=4, true)] {
+        cluster
+            .state
+            .retire_leavers(&voters.map(CoordinatorId).collect());
+        assert_eq!(
+            cluster.state.roster.is_revoked(CoordinatorId(1).into()),
+            is_revoked
+        );
+    }
 }

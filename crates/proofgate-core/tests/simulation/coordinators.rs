@@ -92,6 +92,10 @@ impl World {
                     );
                 }
             }
+            let Replica { id, state, .. } = &self.replicas[index];
+            if state.awaited_newcomer == Some(*id) {
+                self.send(Message::Propose(create_ready_report(state, *id)));
+            }
             if self.is_voting(&self.replicas[index]) && self.rng.random_bool(RETRY_PROBABILITY) {
                 self.run_follower_tasks(index);
             }

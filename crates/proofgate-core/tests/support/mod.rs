@@ -279,3 +279,8 @@ pub fn alter_header(
 pub fn get_id(submission: &Submission) -> SubmissionId {
     submission.header.statement.compute_id()
 }
+
+pub fn create_ready_report(state: &ClusterState, newcomer: CoordinatorId) -> Command {
+    let cluster_id = state.committees.get_latest().cluster_id;
+    Command::ReportReady(sign_as(newcomer, Readiness { cluster_id }))
+}

@@ -162,7 +162,17 @@ impl Coordinator {
     pub(super) async fn get_blob(&self, blob: BlobRef) -> Result<Bytes, Status> {
         match self.blobs.cache.get(blob) {
             Some(bytes) => Ok(bytes),
-            None => self.get_blob_from(blob, self.list_peers()).await,
+            None => {
+                // A coordinator that is being replaced may be the last holder of the latest model.
+                let mut sources = self.list_peers();
+                sources.extend(
+                    self.applied
+                        .read()
+                        .list_leavers()
+                        .map(proofgate_proto::get_endpoint),
+                );
+                self.get_blob_from(blob, sources).await
+            }
         }
     }
 

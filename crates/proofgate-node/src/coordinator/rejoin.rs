@@ -1,16 +1,25 @@
 //! Gets a coordinator with a new disk its vote: first the log, then the model, then the promotion.
+//! Stops a coordinator that has lost its vote for good.
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, bail};
-use proofgate_core::{Committee, Endorsed};
-use proofgate_transport::{Peer, Status};
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use proofgate_core::{
+    Committee, Endorsed,
+    state::{Command, Readiness},
+};
+use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, check_own_keys};
-use crate::rpc::{GetCommitteeChanges, Join};
+use crate::{
+    failpoint,
+    rpc::{GetCommitteeChanges, Join},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn handle_committee_changes(
@@ -25,51 +34,97 @@ pub(super) async fn handle_committee_changes(
 impl Coordinator {
     /// Joins whenever the leader does not count this disk as a voter. Returns once the coordinator must stop.
     pub(super) async fn maintain_vote(self: Arc<Self>) -> anyhow::Result<()> {
-        let raft_id = self.replica.get_raft_id();
         loop {
             sleep(CHECK_INTERVAL).await;
-            if self.applied.read().roster.is_revoked(self.node.principal) {
+            let (is_revoked, is_leaving) = {
+                let state = self.applied.read();
+                let is_leaving = state.list_leavers().any(|member| member.id == self.id);
+                (state.roster.is_revoked(self.node.principal), is_leaving)
+            };
+            if is_revoked || is_leaving {
                 self.replica.hand_over().await;
-                bail!("coordinator {} was revoked or replaced", self.id);
-            }
-            let link_state = self.link.get_state();
-            let is_member = link_state
-                .view
-                .coordinators
-                .iter()
-                .any(|member| member.principal == self.node.principal);
-            if !link_state.is_fresh() || !is_member || link_state.view.voters.contains(&raft_id) {
+                ensure!(
+                    !is_revoked && !self.is_denied_by_committee().await,
+                    "coordinator {} was revoked or replaced",
+                    self.id
+                );
                 continue;
             }
-            let has_log = self.applied.get_index() > 0
-                && timeout(JOIN_TIMEOUT, self.replica.catch_up())
-                    .await
-                    .is_ok_and(|result| result.is_ok());
-            if has_log
-                && let Some(member) = self
-                    .applied
-                    .read()
-                    .committees
-                    .get_latest()
-                    .find_member(self.id)
+            let link_state = self.link.get_state();
+            if link_state.is_fresh()
+                && !link_state.view.voters.contains(&self.replica.get_raft_id())
             {
-                check_own_keys(&self.node, self.signer.get_wrapping_key(), member).with_context(
-                    || {
-                        format!(
-                            "coordinator {} differs from its entry in the committee",
-                            self.id
-                        )
-                    },
-                )?;
+                self.request_vote().await?;
             }
-            let has_caught_up = has_log && self.restore_blobs().await.is_ok();
+        }
+    }
+
+    /// Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
+    async fn is_denied_by_committee(&self) -> bool {
+        let (peers, request) = (self.list_peers(), GetCommitteeChanges(u32::MAX));
+        let call = |peer| self.node.client.call(peer, request.clone(), PROBE_TIMEOUT);
+        let mut errors = join_all(peers.iter().map(call))
+            .await
+            .into_iter()
+            .filter_map(Result::err);
+        errors.any(|status| status.code() == Code::PermissionDenied)
+    }
+
+    /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.
+    async fn request_vote(&self) -> anyhow::Result<()> {
+        let has_log = self.applied.get_index() > 0
+            && timeout(JOIN_TIMEOUT, self.replica.catch_up())
+                .await
+                .is_ok_and(|result| result.is_ok());
+        let (member, is_newcomer, is_awaited) = {
+            let state = self.applied.read();
+            let newcomer = state.list_newcomers().find(|member| member.id == self.id);
+            let member = newcomer.or(state.committees.get_latest().find_member(self.id));
+            (
+                member.cloned(),
+                newcomer.is_some(),
+                state.awaited_newcomer == Some(self.id),
+            )
+        };
+        if has_log && let Some(member) = member {
+            check_own_keys(&self.node, self.signer.get_wrapping_key(), &member).with_context(
+                || {
+                    format!(
+                        "coordinator {} differs from its entry in the committee",
+                        self.id
+                    )
+                },
+            )?;
+        }
+        if has_log && is_newcomer && !is_awaited {
+            return Ok(());
+        }
+        let has_caught_up = has_log && self.restore_blobs().await.is_ok();
+        let result = if has_caught_up && is_awaited {
+            failpoint::wait_while_armed("report_ready").await;
+            let cluster_id = self.node.consortium.cluster_id;
+            let command = Command::ReportReady(self.node.sign(Readiness { cluster_id }));
+            self.replica.propose([command]).await.map(drop)
+        } else {
+            failpoint::wait_while_armed(if has_caught_up {
+                "request_vote"
+            } else {
+                "request_log"
+            })
+            .await;
+            let raft_id = self.replica.get_raft_id();
             let join = Join {
                 raft_id,
                 has_caught_up,
             };
-            if let Err(status) = self.link.call_leader(join, JOIN_TIMEOUT).await {
-                tracing::warn!(cause = status.message(), "cannot join yet");
-            }
+            self.link.call_leader(join, JOIN_TIMEOUT).await
+        };
+        match result {
+            // The operator has not named this coordinator yet.
+            Err(status) if status.code() == Code::FailedPrecondition => sleep(PROBE_TIMEOUT).await,
+            Err(status) => tracing::warn!(cause = status.message(), "cannot join yet"),
+            Ok(()) => {}
         }
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Builds this coordinator's view of the cluster for operators.
 
 use proofgate_core::{Principal, RoundResult, state::Round};
-use proofgate_proto::status::{ClusterStatus, NodeStatus, RoundStatus};
+use proofgate_proto::status::{ClusterStatus, NewcomerStatus, NodeStatus, RoundStatus};
 
 use super::Coordinator;
 use crate::view::is_up;
@@ -57,6 +57,10 @@ impl Coordinator {
             applied_index: self.applied.get_index(),
             is_ready: is_connected && view.voters.contains(&self.replica.get_raft_id()),
             voters: voters.into_values().collect(),
+            newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
+                coordinator: member.id,
+                has_caught_up: state.awaited_newcomer.is_none(),
+            }),
             is_paused: state.round_limit == Some(0),
             bank_count: state.roster.banks.len() as u32,
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),

@@ -237,7 +237,7 @@ fn is_routine(command: &Command) -> bool {
         Command::Endorse { signatures, .. } => signatures
             .iter()
             .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
-        Command::Operate(_) | Command::OfferSubsetKey(_) => false,
+        Command::Operate(_) | Command::OfferSubsetKey(_) | Command::ReportReady(_) => false,
     }
 }
 

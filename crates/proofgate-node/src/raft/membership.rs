@@ -1,18 +1,18 @@
 //! The set of voting disks, and how a new disk joins it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use openraft::{
     ChangeMembers, async_runtime::WatchReceiver, type_config::alias::StoredMembershipOf,
 };
-use proofgate_core::CoordinatorId;
+use proofgate_core::{
+    CoordinatorId, Member,
+    state::voters::{Applicant, Disks, Step},
+};
 use proofgate_transport::Status;
 
 use super::{DiskOwner, RaftTypes, Replica, forwarder::describe_write_error};
-use crate::{node::to_retry, rpc::Join};
+use crate::rpc::Join;
 
 impl Replica {
     /// Returns the disks that vote in every configuration in force, with their coordinators.
@@ -27,8 +27,7 @@ impl Replica {
             .collect()
     }
 
-    /// Adds the disk of `coordinator` as a learner. Once it has caught up, it takes the vote of
-    /// the coordinator's previous disk, or of the coordinator that it replaced.
+    /// Takes the next step that makes the disk of `coordinator` a voter.
     pub(super) async fn admit_disk(
         &self,
         coordinator: CoordinatorId,
@@ -36,42 +35,36 @@ impl Replica {
     ) -> Result<(), Status> {
         let _exclusive = self.membership_change.lock().await;
         self.catch_up().await?;
-        let committee = self.applied.read().committees.get_latest().clone();
-        let member = committee.find_member(coordinator).ok_or_else(|| {
-            to_retry(format!("coordinator {coordinator} is not in the committee"))
+        let (members, newcomers) = {
+            let state = self.applied.read();
+            let newcomers: Vec<_> = state.list_newcomers().cloned().collect();
+            (state.committees.get_latest().members.clone(), newcomers)
+        };
+        let member = (members.iter().chain(&newcomers)).find(|member| member.id == coordinator);
+        let member = member.ok_or_else(|| {
+            Status::failed_precondition(format!(
+                "coordinator {coordinator} is not in the committee"
+            ))
         })?;
         let membership = self.get_membership();
-        let is_superseded = |raft_id: &u64| {
-            let owner = membership.get_node(raft_id).map(DiskOwner::get_id);
-            *raft_id != join.raft_id
-                && owner.is_none_or(|owner| {
-                    owner == coordinator || committee.find_member(owner).is_none()
-                })
+        let owners = membership.nodes().map(|(&id, owner)| (id, owner.get_id()));
+        let disks = Disks {
+            configurations: membership.get_joint_config().clone(),
+            owners: owners.collect(),
         };
-        let stale_learners: BTreeSet<_> = membership
-            .membership()
-            .non_write_voter_ids()
-            .filter(is_superseded)
-            .collect();
-        let change = if !stale_learners.is_empty() {
-            ChangeMembers::RemoveNodes(stale_learners)
-        } else if membership.get_node(&join.raft_id).is_none() {
-            ChangeMembers::AddNodes([(join.raft_id, DiskOwner::new(member))].into())
-        } else if join.has_caught_up {
-            let voters = membership
-                .get_joint_config()
-                .last()
-                .into_iter()
-                .flatten()
-                .copied();
-            ChangeMembers::ReplaceAllVoters(
-                voters
-                    .filter(|raft_id| !is_superseded(raft_id))
-                    .chain([join.raft_id])
-                    .collect(),
-            )
-        } else {
-            return Ok(());
+        let applicant = Applicant {
+            coordinator,
+            raft_id: join.raft_id,
+            has_caught_up: join.has_caught_up,
+        };
+        let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect();
+        let change = match disks.plan_step(&list_ids(&members), &list_ids(&newcomers), applicant) {
+            None => return Ok(()),
+            Some(Step::RemoveLearners(learners)) => ChangeMembers::RemoveNodes(learners),
+            Some(Step::AddLearner) => {
+                ChangeMembers::AddNodes([(join.raft_id, DiskOwner::new(member))].into())
+            }
+            Some(Step::SetVoters(voters)) => ChangeMembers::ReplaceAllVoters(voters),
         };
         tracing::info!(%coordinator, ?change, "changing the Raft membership");
         self.raft

@@ -20,7 +20,7 @@ use super::{
     AppliedState, CommandBatch, LogId, OpenError, RaftTypes, Snapshot, SnapshotMeta,
     snapshot::{SnapshotStore, StoredState, decode_snapshot, encode_snapshot},
 };
-use crate::node::run_blocking;
+use crate::{failpoint, node::run_blocking};
 
 pub(crate) struct StateMachine {
     pub(super) applied: Arc<AppliedState>,
@@ -145,10 +145,21 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
                 (EntryPayload::Blank, None) => self
                     .applied
                     .update(index, false, |state, _| state.begin_term()),
-                (EntryPayload::Membership(membership), _) => {
+                (EntryPayload::Membership(membership), v1_state) => {
+                    failpoint::trigger(match membership.get_joint_config().len() {
+                        1 => "apply_voters",
+                        _ => "apply_joint_voters",
+                    });
+                    let owners = membership
+                        .voter_ids()
+                        .filter_map(|id| membership.get_node(&id));
+                    let voters = owners.map(|disk| disk.get_id()).collect();
                     self.meta.last_membership =
                         StoredMembership::new(Some(entry.log_id), membership);
-                    self.skip_entry();
+                    if v1_state.is_none() {
+                        self.applied
+                            .update(index, false, |state, _| state.retire_leavers(&voters));
+                    }
                 }
             }
             if let Some(responder) = responder {

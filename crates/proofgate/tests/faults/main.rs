@@ -16,6 +16,7 @@ macro_rules! define_tests {
 mod attached_bodies;
 mod banks;
 mod clocks;
+mod committee_changes;
 mod corruption;
 mod crashes;
 mod failing_disks;

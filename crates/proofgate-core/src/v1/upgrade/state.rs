@@ -38,6 +38,7 @@ impl Upgrade for ClusterState {
             round_limit: self.round_limit,
             committees,
             next_members,
+            awaited_newcomer: None,
             next_committee,
             roster: self.roster.upgrade(),
             settings: self.settings.upgrade(),

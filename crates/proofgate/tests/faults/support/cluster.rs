@@ -19,7 +19,7 @@ use super::{run_with_timeout, wait_for, wait_until};
 pub(super) const DIMENSION: usize = 1_024;
 pub(super) const COORDINATE_BOUND: u16 = 1_000;
 const L2_BOUND: u64 = 8_000;
-const BANK_COUNT: u32 = 10;
+pub(super) const BANK_COUNT: u32 = 10;
 
 /// Limits the clusters that run at once. Each has at least six processes, which mostly wait.
 static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -169,6 +169,13 @@ impl Cluster {
         run_with_timeout("an operation", self.operator.operate(operation))
             .await
             .unwrap();
+    }
+
+    /// Creates the files of a further coordinator, without starting it.
+    pub fn add_coordinator(&self) -> (Principal, proofgate_core::Member) {
+        let (node, member) = self.nodes.add_node(Role::Coordinator).unwrap();
+        self.enable_failpoints(node);
+        (node, member.unwrap())
     }
 
     pub fn start_nodes(&self, nodes: &[Principal]) {

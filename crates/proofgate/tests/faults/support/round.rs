@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Cluster,
-    cluster::{COORDINATE_BOUND, DIMENSION},
+    cluster::{BANK_COUNT, COORDINATE_BOUND, DIMENSION},
     run_with_timeout, wait_until,
 };
 
@@ -60,6 +60,12 @@ impl Cluster {
         .await;
         let info =
             run_with_timeout("an announcement", self.get_session(1).await_round(number)).await;
+        // A bank learns of a new committee when it joins a round, and these banks skip that step.
+        let get_version = |bank| self.get_session(bank).get_committees().get_latest().version;
+        for bank in (2..=BANK_COUNT).filter(|&bank| get_version(bank) < get_version(1)) {
+            let join = self.get_session(bank).await_round(number);
+            run_with_timeout("the new committee", join).await.unwrap();
+        }
         let announcement = info
             .unwrap()
             .current

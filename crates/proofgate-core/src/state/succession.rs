@@ -1,0 +1,145 @@
+//! Changes of the committee.
+//!
+//! 1. The operator orders the change. Rounds go on under the latest committee, while the newcomer
+//!    copies the log and the model as a Raft learner.
+//! 2. The newcomer reports that it is ready.
+//! 3. Between two rounds, a majority of the latest committee signs its successor.
+//! 4. Raft's voters follow the committee. Only then is the leaver revoked.
+//!
+//! At every step, both the signers and the voters survive as many faults as before the change.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, OperationError};
+use crate::{Committee, CoordinatorId, Digest, Endorsed, Member, Principal, Signed, Statement};
+
+/// A newcomer's statement that it holds the log and the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readiness {
+    /// The cluster. A coordinator joins it at most once.
+    pub cluster_id: Digest,
+}
+
+impl Statement for Readiness {
+    const DOMAIN: &'static str = "proofgate/readiness/v1";
+}
+
+impl ClusterState {
+    /// Lists the coordinators that are about to join the committee.
+    pub fn list_newcomers(&self) -> impl Iterator<Item = &Member> {
+        let signed_next = self
+            .next_committee
+            .iter()
+            .map(|next| &next.statement.members);
+        let next = self.next_members.iter().chain(signed_next).flatten();
+        next.filter(|member| {
+            self.committees
+                .get_latest()
+                .find_member(member.id)
+                .is_none()
+        })
+    }
+
+    /// Lists the coordinators that have left the committee, and still vote in Raft and serve blobs.
+    pub fn list_leavers(&self) -> impl Iterator<Item = &Member> {
+        let latest = self.committees.get_latest();
+        let former = self
+            .committees
+            .list_committees()
+            .flat_map(|committee| &committee.members);
+        let mut listed = BTreeSet::new();
+        former.filter(move |member| {
+            latest.find_member(member.id).is_none()
+                && !self.roster.is_revoked(member.id.into())
+                && listed.insert(member.id)
+        })
+    }
+
+    /// Applies a Raft membership in which `voters` vote: every other leaver is revoked.
+    pub fn retire_leavers(&mut self, voters: &BTreeSet<CoordinatorId>) {
+        let retired: Vec<_> = (self.list_leavers().map(|member| member.id))
+            .filter(|id| !voters.contains(id))
+            .collect();
+        for id in retired {
+            let exclusions = &mut Arc::make_mut(&mut self.roster).exclusions;
+            exclusions.revoked_principals.insert(id.into());
+        }
+    }
+
+    /// Orders that `new` joins the committee, instead of `old` if that is given.
+    pub(super) fn order_succession(
+        &mut self,
+        old: Option<CoordinatorId>,
+        new: Member,
+    ) -> Result<(), OperationError> {
+        if self.next_members.is_some() || self.next_committee.is_some() {
+            return Err(OperationError::CommitteeChanging);
+        }
+        let mut committees = self.committees.list_committees();
+        if self.roster.is_revoked(new.id.into())
+            || committees.any(|committee| committee.find_member(new.id).is_some())
+        {
+            return Err(OperationError::CoordinatorIdUsed(new.id));
+        }
+        drop(committees);
+        let mut committee = self.committees.get_latest().clone();
+        match old {
+            Some(old) => {
+                let replaced = committee.members.iter_mut().find(|member| member.id == old);
+                *replaced.ok_or(OperationError::NotAMember(old))? = new.clone();
+            }
+            None => committee.members.push(new.clone()),
+        }
+        committee.validate()?;
+        self.register_member(&new, old)?;
+        self.next_members = Some(committee.members);
+        self.awaited_newcomer = Some(new.id);
+        Ok(())
+    }
+
+    /// Applies a report whose signature is valid.
+    pub(super) fn record_readiness(&mut self, report: &Signed<Readiness>) {
+        if report.statement.cluster_id == self.committees.get_latest().cluster_id {
+            self.awaited_newcomer
+                .take_if(|&mut id| report.signer == id.into());
+        }
+    }
+
+    /// Drops the pending change if `revoked` is its newcomer and the signers have not seen it.
+    /// Returns whether it did.
+    pub(super) fn cancel_succession(&mut self, revoked: Principal) -> bool {
+        let is_cancelled = self.next_members.is_some()
+            && self
+                .list_newcomers()
+                .any(|member| revoked == member.id.into());
+        if is_cancelled {
+            (self.next_members, self.awaited_newcomer) = (None, None);
+        }
+        is_cancelled
+    }
+
+    /// Proposes the next committee to the signers, and installs it once a majority has signed it.
+    /// No round is in progress.
+    pub(super) fn change_committee(&mut self) {
+        let is_ready = self.awaited_newcomer.is_none();
+        if let Some(members) = self.next_members.take_if(|_| is_ready) {
+            let latest = self.committees.get_latest();
+            self.next_committee = Some(Endorsed::new(Committee {
+                cluster_id: latest.cluster_id,
+                version: latest.version + 1,
+                first_round: self.get_next_round_number(),
+                members,
+            }));
+        }
+        let majority = self.committees.get_latest().get_majority();
+        let signed = self
+            .next_committee
+            .take_if(|next| next.signatures.len() >= majority);
+        // Banks run the same check, so a change that fails it is dropped rather than served to them.
+        if signed.is_some_and(|next| self.committees.extend(next).is_ok()) {
+            self.next_subset_keys.clear();
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! One coordinator crashes and loses its disk at each step of each change of the committee.
+
+use proofgate_core::{CoordinatorId, Principal, state::Operation};
+
+use self::{Change::*, Step::*};
+use crate::support::{Cluster, Setup, wait_until};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Change {
+    Replace,
+    Add,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    /// The operator has ordered the change, and the newcomer has no log.
+    Ordered,
+    /// The newcomer has caught up, and has not said so.
+    Learning,
+    /// The victim is about to sign the next committee.
+    Signing,
+    /// The committee has changed, and the newcomer does not vote.
+    CommitteeChanged,
+    /// The victim applies the entry with both sets of voters. An addition needs no such entry.
+    JointVoters,
+    /// The victim applies the entry with the new voters.
+    NewVoters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Victim {
+    /// A coordinator that stays, the leader if possible.
+    Stayer,
+    Newcomer,
+    Leaver,
+}
+
+define_tests! {
+    replacement_survives_a_fault_once_ordered: inject_faults(3, Replace, Ordered);
+    replacement_survives_a_fault_while_learning: inject_faults(3, Replace, Learning);
+    replacement_survives_a_fault_while_signing: inject_faults(3, Replace, Signing);
+    replacement_survives_a_fault_before_the_vote: inject_faults(3, Replace, CommitteeChanged);
+    replacement_survives_a_fault_with_joint_voters: inject_faults(3, Replace, JointVoters);
+    replacement_survives_a_fault_with_new_voters: inject_faults(3, Replace, NewVoters);
+    replacement_in_4_survives_a_fault_before_the_vote: inject_faults(4, Replace, CommitteeChanged);
+
+    addition_survives_a_fault_once_ordered: inject_faults(3, Add, Ordered);
+    addition_survives_a_fault_while_learning: inject_faults(3, Add, Learning);
+    addition_survives_a_fault_while_signing: inject_faults(3, Add, Signing);
+    addition_survives_a_fault_before_the_vote: inject_faults(3, Add, CommitteeChanged);
+    addition_survives_a_fault_with_new_voters: inject_faults(3, Add, NewVoters);
+    addition_up_to_7_survives_a_fault_before_the_vote: inject_faults(5, Add, CommitteeChanged);
+}
+
+/// Makes one change for each kind of victim.
+async fn inject_faults(coordinator_count: u32, change: Change, step: Step) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    let mut members = cluster.list_coordinators();
+    for victim in [Victim::Stayer, Victim::Newcomer, Victim::Leaver] {
+        // A newcomer does not sign the committee that it joins.
+        if (change, victim) != (Add, Victim::Leaver)
+            && (step, victim) != (Signing, Victim::Newcomer)
+        {
+            println!("the victim is the {victim:?}");
+            change_committee(&cluster, &mut members, change, step, victim).await;
+        }
+    }
+}
+
+async fn change_committee(
+    cluster: &Cluster,
+    members: &mut Vec<Principal>,
+    change: Change,
+    step: Step,
+    victim: Victim,
+) {
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let leader = cluster.wait_for_leader().await;
+    members.sort_by_key(|&member| member != leader);
+    let (newcomer, new) = cluster.add_coordinator();
+    let leaver = (change == Replace).then(|| members.pop().unwrap());
+    let target = match victim {
+        Victim::Stayer => members[0],
+        Victim::Newcomer => newcomer,
+        Victim::Leaver => leaver.unwrap(),
+    };
+    let (scope, failpoint, action) = match step {
+        Ordered => (newcomer, "request_log", "fail"),
+        Learning => (newcomer, "report_ready", "fail"),
+        Signing => (target, "sign_committee", "pause"),
+        CommitteeChanged => (newcomer, "request_vote", "fail"),
+        JointVoters => (target, "apply_joint_voters", "pause"),
+        NewVoters => (target, "apply_voters", "pause"),
+    };
+    let is_in_round = matches!(step, Ordered | Learning);
+    if is_in_round {
+        cluster.arm_failpoint(scope, failpoint, action);
+    }
+    cluster.start_nodes(&[newcomer]);
+    let operation = match leaver {
+        Some(old) => Operation::ReplaceCoordinator {
+            old: CoordinatorId(old.id),
+            new,
+        },
+        None => Operation::AddCoordinator(new),
+    };
+    cluster.operate(operation).await;
+
+    let crash_target = async {
+        if !is_in_round {
+            cluster.arm_failpoint(scope, failpoint, action);
+        }
+        // Raft stops replicating to a leaver at some time during the change of voters.
+        let has_missed = async || {
+            let status = cluster.nodes.get_status(members[0]).await;
+            Some(target) == leaver
+                && status.is_ok_and(|status| status.voters.contains(&CoordinatorId(newcomer.id)))
+        };
+        wait_until(failpoint, async || {
+            cluster.has_fired(scope, failpoint) || has_missed().await
+        })
+        .await;
+        cluster.nodes.kill_node(target);
+        cluster.disarm_failpoint(scope, failpoint);
+    };
+    if is_in_round {
+        crash_target.await;
+        round.finish().await;
+    } else {
+        cluster
+            .wait_for_status(newcomer, "readiness", |status| {
+                status
+                    .newcomer
+                    .is_some_and(|newcomer| newcomer.has_caught_up)
+            })
+            .await;
+        tokio::join!(biased; crash_target, round.finish());
+    }
+    // The crash alone is survived, and then the loss of the disk.
+    cluster.run_round().await;
+    if Some(target) != leaver {
+        cluster.nodes.wipe_node(target).unwrap();
+        cluster.start_nodes(&[target]);
+    }
+    members.push(newcomer);
+    for &member in members.iter() {
+        cluster
+            .wait_for_status(member, "the new voters", |status| {
+                status.is_ready && status.voters.len() == members.len()
+            })
+            .await;
+    }
+    if let Some(leaver) = leaver.filter(|&leaver| leaver != target) {
+        let has_exited = async || {
+            cluster
+                .nodes
+                .list_exits()
+                .iter()
+                .any(|exit| exit.node == leaver)
+        };
+        wait_until("the leaver to stop", has_exited).await;
+        cluster.nodes.kill_node(leaver);
+    }
+}
+
+#[tokio::test]
+async fn rounds_go_on_while_a_newcomer_is_absent_and_its_revocation_cancels_the_change() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let (absent, member) = cluster.add_coordinator();
+    cluster.operate(Operation::AddCoordinator(member)).await;
+    let crashed = cluster.wait_for_leader().await;
+    cluster.nodes.kill_node(crashed);
+    cluster.run_round().await;
+    cluster.run_round().await;
+
+    cluster.operate(Operation::Revoke(absent)).await;
+    let (newcomer, new) = cluster.add_coordinator();
+    cluster.start_nodes(&[newcomer]);
+    let old = CoordinatorId(crashed.id);
+    cluster
+        .operate(Operation::ReplaceCoordinator { old, new })
+        .await;
+    cluster
+        .wait_for_status(newcomer, "a vote", |status| status.is_ready)
+        .await;
+    cluster.run_round().await;
+}
