@@ -30,7 +30,7 @@ pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
     AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,
-    derive_parameters,
+    derive_parameters, list_segment_bounds,
 };
 pub use submission::{
     Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,

@@ -139,12 +139,16 @@ pub fn derive_parameters(
     bank_count: u32,
     subset_count: usize,
 ) -> Result<Parameters, ParameterError> {
-    let segments = Vec::from_iter(plan.list_segments().map(|segment| SegmentBounds {
+    Parameters::from_segments(&list_segment_bounds(plan), bank_count, subset_count)
+}
+
+/// Lists what a bank proves about each segment of `plan`.
+pub fn list_segment_bounds(plan: &TrainingPlan) -> Vec<SegmentBounds> {
+    Vec::from_iter(plan.list_segments().map(|segment| SegmentBounds {
         dimension: segment.dimension,
         coordinate_bound: segment.coordinate_bound,
         squared_norm_bound: segment.squared_norm_bound,
-    }));
-    Parameters::from_segments(&segments, bank_count, subset_count)
+    }))
 }
 
 /// How a round ended. Certificates form a hash chain in round order.

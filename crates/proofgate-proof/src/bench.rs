@@ -1,5 +1,6 @@
 //! Measures proving and verification on fresh random updates.
 
+use std::iter::repeat_n;
 use std::time::Instant;
 
 use rand::RngExt;
@@ -7,7 +8,7 @@ use serde::Serialize;
 
 use crate::{
     MaskClaim, ParameterError, Parameters, ProofInput, ProvenUpdate, RoundContext, SecretKey,
-    prepare_prover, project, prove, verify_batch,
+    SegmentBounds, prepare_prover, project, prove, verify_batch,
 };
 
 const BATCH_SIZE: usize = 64;
@@ -21,6 +22,8 @@ pub struct Report {
     pub dimension: usize,
     /// The updates are uniform within this bound.
     pub coordinate_bound: u16,
+    /// The number of coordinates of the report segment, or 0.
+    pub report_dimension: usize,
     /// The prover's threads. Verification always uses one.
     pub threads: usize,
     /// The one-time construction of generators and tables.
@@ -47,28 +50,24 @@ pub struct Report {
     pub prover_peak_rss_bytes: Option<u64>,
 }
 
-/// Runs the benchmark with `threads` prover threads. Panics if an honest proof is rejected.
+/// Runs the benchmark with `threads` prover threads, and with `report` as a second segment.
+///
+/// Panics if an honest proof is rejected.
 pub fn run(
     dimension: usize,
     coordinate_bound: u16,
+    report: Option<SegmentBounds>,
     threads: usize,
 ) -> Result<Report, ParameterError> {
-    if !(1..=1024).contains(&threads) {
-        return Err(ParameterError::OutOfRange {
-            name: "threads",
-            value: threads as u64,
-            minimum: 1,
-            maximum: 1024,
-        });
-    }
+    ParameterError::check_range("threads", threads as u64, 1..=1024)?;
     let squared_norm_bound = (dimension as u64).saturating_mul(u64::from(coordinate_bound).pow(2));
-    let parameters = Parameters::new(
+    let weights = SegmentBounds {
         dimension,
         coordinate_bound,
         squared_norm_bound,
-        MAX_PARTICIPANTS,
-        SUBSET_COUNT,
-    )?;
+    };
+    let segments = Vec::from_iter([weights].into_iter().chain(report));
+    let parameters = Parameters::from_segments(&segments, MAX_PARTICIPANTS, SUBSET_COUNT)?;
     let keys = [(); SUBSET_COUNT].map(|()| SecretKey::generate());
     let context = RoundContext {
         cluster_id: rand::random(),
@@ -86,15 +85,17 @@ pub fn run(
 
     let mut prover_peak_rss_bytes = None;
     let mut rng = rand::rng();
-    let bound = coordinate_bound.cast_signed();
     let updates = (0..distinct_proof_count as u32).map(|bank| {
         if bank == 1 {
             prover_peak_rss_bytes = read_peak_rss();
         }
         (
             bank,
-            (0..dimension)
-                .map(|_| rng.random_range(-bound..=bound))
+            (segments.iter())
+                .flat_map(|segment| {
+                    repeat_n(segment.coordinate_bound.cast_signed(), segment.dimension)
+                })
+                .map(|bound| rng.random_range(-bound..=bound))
                 .collect::<Vec<_>>(),
         )
     });
@@ -126,6 +127,7 @@ pub fn run(
     Ok(Report {
         dimension,
         coordinate_bound,
+        report_dimension: parameters.get_dimension() - dimension,
         threads,
         setup_s,
         prove_s,

@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use thiserror::Error;
 
+use crate::modulus::MAX_SUM;
+
 /// Round parameters outside the supported limits.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
 pub enum ParameterError {
@@ -20,12 +22,15 @@ pub enum ParameterError {
         maximum: u64,
     },
     /// The sum of all updates could overflow the masking modulus.
-    #[error("max_participants * coordinate_bound is {product}; the maximum is {maximum}")]
+    #[error(
+        "the roster has {max_participants} banks, but integer coordinates up to {coordinate_bound} can be summed for at most {}; lower training.bits, or coordinate_bound / scale",
+        MAX_SUM / u64::from(*coordinate_bound)
+    )]
     Headroom {
-        /// `max_participants * coordinate_bound`.
-        product: u64,
-        /// The largest valid product.
-        maximum: u64,
+        /// The number of banks.
+        max_participants: u32,
+        /// The coordinate bound of the segment.
+        coordinate_bound: u16,
     },
 }
 

@@ -3,13 +3,16 @@
 use bitpacking::{BitPacker, BitPacker8x};
 use multiversion::multiversion;
 
-use crate::error::{ParameterError, VerifyError};
+use crate::error::VerifyError;
 
 /// The number of values that are bit-packed together.
 pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
 
 /// The number of residues that a pass handles at once, so that they stay in the first-level cache.
 pub const CHUNK_LEN: usize = 1024;
+
+/// The largest absolute sum that the largest modulus holds.
+pub const MAX_SUM: u64 = (1 << 30) - 1;
 
 /// The link tests accept a wrong masked update with probability at most 2^-149.
 const LINK_SOUNDNESS_BITS: u32 = 149;
@@ -28,18 +31,12 @@ pub struct Modulus {
 
 impl Modulus {
     /// Selects the smallest modulus in which every sum up to `largest_sum` in absolute value is unique.
-    pub fn select(largest_sum: u64) -> Result<Self, ParameterError> {
+    pub fn select(largest_sum: u64) -> Option<Self> {
         let mut primes = (MIN_BIT_LEN..)
             .zip(PRIME_OFFSETS)
             .map(|(bit_len, offset)| (1 << bit_len) - offset);
-        let value = primes.find(|prime: &u32| u64::from(prime / 2) >= largest_sum);
-        let error = ParameterError::Headroom {
-            product: largest_sum,
-            maximum: (1 << 30) - 1,
-        };
-        Ok(Self {
-            value: value.ok_or(error)?,
-        })
+        let value = primes.find(|prime: &u32| u64::from(prime / 2) >= largest_sum)?;
+        Some(Self { value })
     }
 
     pub fn get_bit_len(self) -> u32 {

@@ -82,7 +82,11 @@ impl SegmentParameters {
             subset_count,
             column_count,
             digits,
-            modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))?,
+            modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))
+                .ok_or(ParameterError::Headroom {
+                    max_participants,
+                    coordinate_bound,
+                })?,
         };
         let end = Offsets {
             coordinate: start.coordinate + dimension,

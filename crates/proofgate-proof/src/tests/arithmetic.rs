@@ -178,10 +178,10 @@ fn every_modulus_is_a_minimal_prime_with_a_sound_link() {
         assert!(
             (f64::from(modulus.value) / 2.0).log2() * modulus.get_link_test_count() as f64 > 128.0
         );
-        assert_eq!(Modulus::select((modulus.value / 2).into()), Ok(modulus));
+        assert_eq!(Modulus::select((modulus.value / 2).into()), Some(modulus));
         largest_sum = u64::from(modulus.value / 2 + 1);
     }
-    assert!(Modulus::select(largest_sum).is_err());
+    assert!(Modulus::select(largest_sum).is_none());
 }
 
 #[test]

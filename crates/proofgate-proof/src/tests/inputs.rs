@@ -226,7 +226,7 @@ fn parameters_are_checked_at_their_limits() {
         (Parameters::new(1, 1, 1, 0, 1), "max_participants"),
         (
             Parameters::new(1, 32767, 1, 32770, 1),
-            "max_participants * coordinate_bound",
+            "the roster has 32770 banks, but integer coordinates up to 32767 can be summed for at most 32769",
         ),
         (Parameters::new(1, 1, 1, 1, 0), "subset_count"),
         (Parameters::new(1, 1, 1, 1, 129), "subset_count"),

@@ -160,13 +160,19 @@ fn dishonest_provers_fail_their_documented_checks() {
 
 #[test]
 fn benchmark_reports_the_sizes_of_its_parameters() {
-    let report = bench::run(300, 127, 1).unwrap();
+    let report = bench::run(300, 127, None, 1).unwrap();
     assert_eq!(
         report.proof_bytes,
         Parameters::new(300, 127, 300 * 127 * 127, 3000, 3)
             .unwrap()
             .get_proof_len()
     );
-    assert!(bench::run(0, 127, 1).is_err());
-    assert!(bench::run(300, 127, 0).is_err());
+    let segment = Parameters::new(9, 100, 90_000, 3000, 3).unwrap();
+    let with_report = bench::run(300, 127, Some(segment.get_first_bounds()), 1).unwrap();
+    assert_eq!(
+        with_report.proof_bytes,
+        report.proof_bytes + segment.get_proof_len()
+    );
+    assert!(bench::run(0, 127, None, 1).is_err());
+    assert!(bench::run(300, 127, None, 0).is_err());
 }

@@ -1,6 +1,8 @@
 //! `proofgate bench`.
 
 use clap::Subcommand;
+use proofgate_core::list_segment_bounds;
+use proofgate_model::TrainingSettings;
 
 use super::floor::FloorCommand;
 use crate::output::print_line;
@@ -15,6 +17,9 @@ pub enum BenchCommand {
         /// The bound on each coordinate, from 1 to 32767
         #[arg(long, default_value_t = 32_767)]
         coordinate_bound: u16,
+        /// Add the report segment of the default settings
+        #[arg(long)]
+        report: bool,
         /// The prover's threads
         #[arg(long, default_value_t = 1)]
         threads: usize,
@@ -29,16 +34,19 @@ pub enum BenchCommand {
 
 impl BenchCommand {
     pub fn run(self) -> anyhow::Result<()> {
-        let (dimension, coordinate_bound, threads, json) = match self {
+        let (dimension, coordinate_bound, has_report, threads, json) = match self {
             Self::Floor(command) => return command.run(),
             Self::Proof {
                 dimension,
                 coordinate_bound,
+                report,
                 threads,
                 json,
-            } => (dimension, coordinate_bound, threads, json),
+            } => (dimension, coordinate_bound, report, threads, json),
         };
-        let report = proofgate_proof::bench::run(dimension, coordinate_bound, threads)?;
+        let plan = TrainingSettings::default().resolve(1)?;
+        let segment = list_segment_bounds(&plan).pop().filter(|_| has_report);
+        let report = proofgate_proof::bench::run(dimension, coordinate_bound, segment, threads)?;
         print_line(if json {
             serde_json::to_string_pretty(&report)?
         } else {
