@@ -23,4 +23,6 @@ pub enum Violation {
     UnsignedCertificate(u64),
     #[error("the evidence does not support the decision on submission {} of bank {}", .0.digest, .0.bank)]
     UnsupportedDecision(SubmissionId),
+    #[error("round {0} has not opened")]
+    UnopenedRound(u64),
 }

@@ -9,6 +9,11 @@ use std::{io, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Returns whether this process looks for failpoints.
+pub(crate) fn is_enabled() -> bool {
+    cfg!(feature = "failpoints") && std::env::var_os("PROOFGATE_FAILPOINTS").is_some()
+}
+
 /// Does nothing, and returns false.
 #[cfg(not(feature = "failpoints"))]
 #[inline(always)]

@@ -12,7 +12,7 @@ use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, Refusal, Signed,
     SubmissionId,
     closing::UploadProgress,
-    decision::Verdict,
+    decision::{ClaimChecks, ClaimRequest, Verdicts},
     signer::Seal,
     state::{BodyReport, Command, Exclusions, Holder, Subject},
 };
@@ -37,12 +37,13 @@ define_rpcs! { "Node":
     StoreReplica -> Holder, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     RepairBody -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
+    ReadBody -> Bytes, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
     SumBodies -> Result<Bytes, Vec<SubmissionId>>, [Coordinator], 64 * MIB, LARGE_MESSAGE_BYTES;
 
     Propose -> u64, [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    CheckMaskClaims -> Vec<bool>, [Coordinator], 4 * MIB, MIB;
+    CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator], 32 * MIB, 32 * 1_024;
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
@@ -130,10 +131,21 @@ pub struct LeaseWork {
 pub struct Lease {
     /// Their round.
     pub round: u64,
-    /// Each header, with the holders of its body in the order in which to try them.
-    pub submissions: Vec<(Arc<BankSigned<Header>>, Vec<Principal>)>,
+    /// The submissions.
+    pub submissions: Vec<LeasedSubmission>,
     /// Whether more submissions are waiting.
     pub has_backlog: bool,
+}
+
+/// One submission of a lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeasedSubmission {
+    /// Its header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The holder whose projection to use. With `None`, the verifier projects the whole body itself.
+    pub source: Option<Principal>,
+    /// The live holders of its body.
+    pub holders: Vec<Principal>,
 }
 
 /// Returns the result of a lease.
@@ -142,7 +154,9 @@ pub struct ReportVerdicts {
     /// The round.
     pub round: u64,
     /// The verdicts.
-    pub verdicts: Vec<Verdict>,
+    pub verdicts: Arc<Signed<Verdicts>>,
+    /// The mask claims of each verdict, by subset; none for a refusal.
+    pub claims: Vec<Vec<MaskClaim>>,
     /// The submissions whose bodies could not be fetched.
     pub released: Vec<SubmissionId>,
 }
@@ -169,6 +183,22 @@ pub struct FetchProofs {
     pub round: u64,
     /// The submissions.
     pub submissions: Vec<SubmissionId>,
+}
+
+/// Asks a holder for a range of a body, so that a verifier need not trust its projection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBody {
+    /// The round.
+    pub round: u64,
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The start of the range.
+    pub offset: u64,
+}
+
+impl ReadBody {
+    /// The length of the range, except at the end of the body.
+    pub const RANGE_BYTES: usize = 4 * MIB;
 }
 
 /// What a verifier needs of one body.
@@ -204,15 +234,13 @@ pub struct GetReadIndex;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FlushHeaders;
 
-/// Asks a holder of a subset key whether each claim matches.
+/// Asks a holder of subset keys to sign which claims hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckMaskClaims {
     /// The round.
     pub round: u64,
-    /// The subset.
-    pub subset: u32,
     /// The claims.
-    pub claims: Vec<MaskClaim>,
+    pub request: ClaimRequest,
 }
 
 /// Asks a coordinator to sign the statements that lack a majority in its own log.

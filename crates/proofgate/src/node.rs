@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use clap::{Args, Subcommand};
 use proofgate_node::NodeConfig;
 
-use crate::{output::print_line, runtime::run_node};
+use crate::{
+    output::print_line,
+    runtime::{run_node, run_single_threaded},
+};
 
 #[derive(Subcommand)]
 pub enum NodeCommand {
@@ -23,7 +26,7 @@ pub enum NodeCommand {
     Verifier {
         #[command(flatten)]
         options: NodeOptions,
-        /// Run as the child process of the coordinator that has this configuration
+        /// Run as the child process of a coordinator. It reads no file, not even the configuration
         #[arg(long, hide = true)]
         stand_in: bool,
     },
@@ -63,10 +66,9 @@ impl NodeCommand {
                 options,
                 stand_in: false,
             } => run_node(proofgate_node::run_verifier(&options.config)),
-            Self::Verifier {
-                options,
-                stand_in: true,
-            } => run_node(proofgate_node::run_stand_in(&options.config)),
+            Self::Verifier { stand_in: true, .. } => {
+                run_single_threaded(proofgate_node::run_stand_in())
+            }
         }
     }
 }

@@ -1,55 +1,102 @@
-//! From verifiers' verdicts to decisions. The types form a chain: only a verified proof gives a
-//! valid [`Verdict`], only a quorum of equal verdicts gives an [`Agreement`], and only an agreement
-//! whose mask claims all match gives an accepting [`Decision`].
+//! From verdicts to decisions. Verifiers sign [`Verdicts`], key holders sign [`ClaimChecks`], and
+//! both enter the log as the [`Evidence`] from which every replica derives the outcome. The leader's
+//! [`LeaseQueue`] and [`ClaimTally`] only collect them.
 
+mod claims;
+mod evidence;
+mod job;
 mod queue;
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use proofgate_proof::{MaskClaim, Projection, VerifiedProof, VerifyError};
-pub use queue::{LeaseQueue, Recorded, VerifierId};
+pub use claims::{ClaimRequest, ClaimTally};
+pub use evidence::{Decisions, Evidence, Judge};
+pub use job::Assignment;
+use proofgate_proof::{MaskClaim, VerifyError};
+pub use queue::{LeaseQueue, LeaseRequest, Recorded, VerifierId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Principal, Refusal, SubmissionId};
+use crate::{Digest, Principal, Refusal, Signed, Statement, SubmissionId, encoding};
 
-/// One verifier's finding on one submission. Two verdicts agree if they are equal.
+/// The result of verifying one proof: its mask claims by subset, which key holders must check.
+pub type Verification = Result<Vec<MaskClaim>, Refusal>;
+
+/// What a verifier found. Two verdicts agree if their findings are equal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
-    submission: SubmissionId,
-    projection: Option<Projection>,
-    mask_claims: Result<Vec<MaskClaim>, Refusal>,
+pub enum Finding {
+    /// The proof is valid, if the mask claims with this digest hold.
+    Valid(Digest),
+    /// The proof is invalid, or cannot be verified.
+    Refused(Refusal),
 }
 
-impl Verdict {
-    /// Creates the verdict from the result of verifying the proof against `projection`.
-    pub fn from_verification(
-        submission: SubmissionId,
-        projection: Projection,
-        result: Result<VerifiedProof, VerifyError>,
-    ) -> Self {
-        let mask_claims = result
-            .map(VerifiedProof::into_mask_claims)
-            .map_err(Refusal::from);
-        Self {
-            submission,
-            projection: Some(projection),
-            mask_claims,
+impl From<&Verification> for Finding {
+    fn from(verification: &Verification) -> Self {
+        match verification {
+            Ok(claims) => Self::Valid(combine_digests(claims.iter().map(hash_claim))),
+            Err(refusal) => Self::Refused(refusal.clone()),
         }
     }
+}
 
-    /// Creates the verdict on a submission that could not be verified.
-    pub fn from_refusal(submission: SubmissionId, refusal: Refusal) -> Self {
-        Self {
-            submission,
-            projection: None,
-            mask_claims: Err(refusal),
-        }
-    }
+fn hash_claim(claim: &MaskClaim) -> Digest {
+    Digest::compute(&encoding::encode(claim))
+}
 
-    /// Returns the submission.
-    pub fn get_submission(&self) -> SubmissionId {
-        self.submission
-    }
+/// Hashes the digests of a submission's claims, so that a key holder needs only its own in full.
+fn combine_digests(digests: impl Iterator<Item = Digest>) -> Digest {
+    Digest::compute(&digests.flat_map(|digest| digest.0).collect::<Vec<_>>())
+}
+
+/// One verifier's finding on one submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The node that projected the masked update: a holder of the body, or the verifier itself.
+    /// The verdict is only as good as both of their sites.
+    pub source: Principal,
+    /// The finding.
+    pub finding: Finding,
+}
+
+/// What a verifier signs for one lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// The digest of the announcement against which it verified.
+    pub announcement: Digest,
+    /// The verdicts.
+    pub verdicts: Vec<Verdict>,
+}
+
+impl Statement for Verdicts {
+    const DOMAIN: &'static str = "proofgate/verdicts/v1";
+}
+
+/// A key holder's finding on the mask claims of one submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimCheck {
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The digest of its claims, as in [`Finding::Valid`].
+    pub claims: Digest,
+    /// The checked subsets whose claims do not hold.
+    pub mismatches: Vec<u32>,
+}
+
+/// What a key holder signs for one request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimChecks {
+    /// The digest of the announcement whose keys it used.
+    pub announcement: Digest,
+    /// The subsets that it checked for every submission.
+    pub subsets: Vec<u32>,
+    /// The findings.
+    pub checks: Vec<ClaimCheck>,
+}
+
+impl Statement for ClaimChecks {
+    const DOMAIN: &'static str = "proofgate/claim-checks/v1";
 }
 
 impl From<VerifyError> for Refusal {
@@ -64,59 +111,13 @@ impl From<VerifyError> for Refusal {
     }
 }
 
-/// A verdict on which a quorum of distinct verifiers agree.
+/// A submission that needs no further verdict.
 #[derive(Clone, Debug)]
 pub struct Agreement {
-    verdict: Verdict,
-    verifiers: BTreeSet<Principal>,
-}
-
-impl Agreement {
-    /// Returns the mask claims by subset, which key holders must check. A refusal has none.
-    pub fn get_mask_claims(&self) -> &[MaskClaim] {
-        self.verdict.mask_claims.as_deref().unwrap_or_default()
-    }
-
-    /// Decides the submission. `matches[subset]` says whether a key holder found that claim to match.
-    /// `matches` has one entry per subset of the round.
-    pub fn decide(self, matches: &[bool]) -> Decision {
-        let refusal = match self.verdict.mask_claims {
-            Ok(claims) => (0..claims.len().max(matches.len()))
-                .find(|&subset| claims.get(subset).is_none() || matches.get(subset) != Some(&true))
-                .map(|subset| Refusal::MaskMismatch {
-                    subset: subset as u32,
-                }),
-            Err(refusal) => Some(refusal),
-        };
-        Decision {
-            submission: self.verdict.submission,
-            verifiers: self.verifiers,
-            refusal: refusal.map(Box::new),
-        }
-    }
-}
-
-/// The acceptance or refusal of a submission, as it enters the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Decision {
-    submission: SubmissionId,
-    verifiers: BTreeSet<Principal>,
-    refusal: Option<Box<Refusal>>,
-}
-
-impl Decision {
-    /// Returns the submission.
-    pub fn get_submission(&self) -> SubmissionId {
-        self.submission
-    }
-
-    /// Returns the refusal, or `None` for an acceptance.
-    pub fn get_refusal(&self) -> Option<&Refusal> {
-        self.refusal.as_deref()
-    }
-
-    /// Returns the number of distinct verifiers that agreed.
-    pub fn count_verifiers(&self) -> usize {
-        self.verifiers.len()
-    }
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The statements that hold the equal verdicts; none if the submission is unverifiable.
+    pub statements: Vec<Arc<Signed<Verdicts>>>,
+    /// The mask claims by subset; none unless the proof is valid.
+    pub claims: Vec<MaskClaim>,
 }

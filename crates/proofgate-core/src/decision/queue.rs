@@ -3,120 +3,87 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    sync::Arc,
     time::Duration,
 };
 
+use proofgate_proof::MaskClaim;
 use serde::{Deserialize, Serialize};
 
-use super::{Agreement, Verdict};
-use crate::{Principal, Refusal, SubmissionId};
+use super::{
+    Agreement, Assignment, Finding, Verdicts, combine_digests,
+    evidence::Sites,
+    hash_claim,
+    job::{Job, Lease, Mode, Vote},
+};
+use crate::{NodeRegistry, Principal, Signed, SubmissionId};
 
-/// A submission is unverifiable after `CRASHED_NODE_QUORUM` distinct nodes have each crashed
-/// `SOLO_CRASHES_PER_NODE` times while leasing nothing else. One faulty node is never enough.
-const CRASHED_NODE_QUORUM: usize = 2;
-const SOLO_CRASHES_PER_NODE: u32 = 2;
-/// For this long after a node has released a lease, or let one expire, only other nodes get the
-/// submission. So a faulty node cannot keep it from them.
+/// For this long after a node has released a lease, or let one expire, only other sites get the
+/// submission. So a faulty site cannot keep it from them.
 const RELEASE_DELAY: Duration = Duration::from_millis(100);
 const EXPIRY_DELAY: Duration = Duration::from_millis(500);
+/// The interval of the search for disagreements that have timed out.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One run of a verifier process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerifierId {
-    /// The node. Verdicts count once per node.
+    /// The node. Verdicts count once per site.
     pub node: Principal,
     /// Changes whenever the process starts.
     pub incarnation: u64,
 }
 
-/// The effect of one verdict.
-#[derive(Debug, Default)]
-pub struct Recorded {
-    /// The agreement, if this verdict completed a quorum.
-    pub agreement: Option<Agreement>,
-    /// The nodes whose earlier verdicts differ from this one.
-    pub dissenters: Vec<Principal>,
+/// A verifier's call for work.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseRequest {
+    /// The verifier.
+    pub node: Principal,
+    /// The most submissions to lease.
+    pub capacity: usize,
+    /// The time of the call.
+    pub now: Duration,
+    /// The end of the lease.
+    pub expiry: Duration,
 }
 
-/// The submissions of one round that await a quorum of verdicts, oldest first.
+/// The effect of one statement of a verifier.
+#[derive(Debug, Default)]
+pub struct Recorded {
+    /// The agreements that it completed.
+    pub agreements: Vec<Agreement>,
+    /// The earlier verdicts that it contradicts: the submission, the verifier and the source.
+    pub dissents: Vec<(SubmissionId, Principal, Principal)>,
+}
+
+/// The submissions of one round that await the verdicts of enough sites, oldest first.
 #[derive(Debug)]
 pub struct LeaseQueue {
-    quorum: usize,
+    site_count: usize,
     jobs: BTreeMap<u64, Job>,
     positions: HashMap<SubmissionId, u64>,
     next_position: u64,
     incarnations: HashMap<Principal, u64>,
     /// Until a verifier restarts, no job is suspect, and a lease need not look at every job.
     has_seen_restart: bool,
-}
-
-#[derive(Debug)]
-struct Job {
-    submission: SubmissionId,
-    leases: Vec<Lease>,
-    verdicts: Vec<(Principal, Verdict)>,
-    /// The size of the largest group of equal verdicts.
-    agreeing_count: usize,
-    lease_count: usize,
-    /// The earliest time at which each node that has leased this job may lease it again.
-    not_before: Vec<(Principal, Duration)>,
-    /// The nodes that crashed while they leased this job, which is then leased alone, with the
-    /// number of their crashes on a solo lease.
-    crashes: BTreeMap<Principal, u32>,
-}
-
-#[derive(Debug)]
-struct Lease {
-    node: Principal,
-    expiry: Duration,
-    is_solo: bool,
-}
-
-impl Job {
-    fn is_suspect(&self) -> bool {
-        !self.crashes.is_empty()
-    }
-
-    fn is_unverifiable(&self) -> bool {
-        let crashes = self.crashes.values();
-        crashes
-            .filter(|&&solo_count| solo_count >= SOLO_CRASHES_PER_NODE)
-            .count()
-            >= CRASHED_NODE_QUORUM
-    }
-
-    fn is_available(&self, node: Principal, quorum: usize, now: Duration) -> bool {
-        let active = self.leases.iter().filter(|lease| lease.expiry > now);
-        self.agreeing_count + active.count() < quorum
-            && self
-                .not_before
-                .iter()
-                .all(|&(other, time)| other != node || now >= time)
-            && self.verdicts.iter().all(|(voter, _)| *voter != node)
-    }
-
-    /// Ends the lease of `node`, and keeps the job from that node until `time`.
-    fn exclude_node(&mut self, node: Principal, time: Duration) {
-        self.leases.retain(|lease| lease.node != node);
-        self.not_before.retain(|&(other, _)| other != node);
-        self.not_before.push((node, time));
-    }
+    next_sweep: Duration,
 }
 
 impl LeaseQueue {
-    /// Creates a queue in which `quorum` distinct nodes must agree.
-    pub fn new(quorum: u32) -> Self {
+    /// Creates a queue in which `site_count` independent verdicts must agree.
+    pub fn new(site_count: usize) -> Self {
         Self {
-            quorum: quorum as usize,
+            site_count,
             jobs: BTreeMap::new(),
             positions: HashMap::new(),
             next_position: 0,
             incarnations: HashMap::new(),
             has_seen_restart: false,
+            next_sweep: Duration::ZERO,
         }
     }
 
-    /// Returns the number of submissions that await a quorum.
+    /// Returns the number of submissions that await an agreement.
     pub fn count_jobs(&self) -> usize {
         self.jobs.len()
     }
@@ -128,15 +95,7 @@ impl LeaseQueue {
             .entry(submission)
             .or_insert(self.next_position);
         self.next_position += 1;
-        self.jobs.entry(position).or_insert(Job {
-            submission,
-            leases: Vec::new(),
-            verdicts: Vec::new(),
-            agreeing_count: 0,
-            lease_count: 0,
-            not_before: Vec::new(),
-            crashes: BTreeMap::new(),
-        });
+        self.jobs.entry(position).or_insert(Job::new(submission));
     }
 
     /// Removes `submission`, which needs no verdict any more.
@@ -146,85 +105,111 @@ impl LeaseQueue {
         }
     }
 
-    /// Notes that `verifier` is running. If its node has restarted, the old leases end, and the
-    /// submissions that keep crashing verifiers are returned as unverifiable.
-    pub fn observe_verifier(&mut self, verifier: VerifierId) -> Vec<Agreement> {
+    /// Notes that `verifier` is running. If its node has restarted, the old leases end. Returns the
+    /// submissions that have become unverifiable: they keep crashing verifiers, or stay disputed.
+    pub fn observe_verifier(
+        &mut self,
+        verifier: VerifierId,
+        registry: &NodeRegistry,
+        now: Duration,
+    ) -> Vec<Agreement> {
         let previous = self
             .incarnations
             .insert(verifier.node, verifier.incarnation);
-        if previous.is_none_or(|incarnation| incarnation == verifier.incarnation) {
+        let has_restarted = previous.is_some_and(|incarnation| incarnation != verifier.incarnation);
+        let Some(site) = registry
+            .get_site(verifier.node)
+            .filter(|_| has_restarted || now >= self.next_sweep)
+        else {
             return Vec::new();
-        }
-        self.has_seen_restart = true;
+        };
+        self.has_seen_restart |= has_restarted;
+        self.next_sweep = now + SWEEP_INTERVAL;
         let mut unverifiable = Vec::new();
         for job in self.jobs.values_mut() {
             for lease in job
                 .leases
-                .extract_if(.., |lease| lease.node == verifier.node)
+                .extract_if(.., |lease| has_restarted && lease.node == verifier.node)
             {
-                *job.crashes.entry(verifier.node).or_default() += u32::from(lease.is_solo);
+                *job.crashes.entry(site).or_default() += u32::from(lease.is_solo);
             }
-            if job.is_unverifiable() {
-                let verdict = Verdict::from_refusal(job.submission, Refusal::Unverifiable);
-                unverifiable.push(Agreement {
-                    verdict,
-                    verifiers: [verifier.node].into(),
-                });
-            }
+            unverifiable.extend(job.is_unverifiable(now).then(|| Agreement {
+                submission: job.submission,
+                statements: Vec::new(),
+                claims: Vec::new(),
+            }));
         }
-        unverifiable
-            .iter()
-            .for_each(|agreement| self.remove(agreement.verdict.submission));
+        (unverifiable.iter()).for_each(|agreement| self.remove(agreement.submission));
         unverifiable
     }
 
-    /// Leases up to `capacity` submissions to `node` until `expiry`. Each comes with the number of
-    /// its earlier leases, so that successive verifiers can read from different holders.
+    /// Leases submissions to a registered verifier. `list_holders` returns the live holders of a body;
+    /// a submission without one is passed over.
     ///
     /// A suspect submission goes only to a node with no other lease, which gets nothing else until
     /// it answers. A crash is then evidence against that submission alone.
     pub fn lease(
         &mut self,
-        node: Principal,
-        capacity: usize,
-        now: Duration,
-        expiry: Duration,
-    ) -> Vec<(SubmissionId, usize)> {
+        request: LeaseRequest,
+        registry: &NodeRegistry,
+        list_holders: impl Fn(SubmissionId) -> Vec<Principal>,
+    ) -> Vec<Assignment> {
+        let LeaseRequest {
+            node, now, expiry, ..
+        } = request;
+        let Some(site) = registry.get_site(node) else {
+            return Vec::new();
+        };
+        let site_count = self.site_count;
+        let find_mode = |job: &Job, is_idle| job.find_mode(site, site_count, is_idle, now);
         let mut is_solo = false;
         let has_suspect = self.has_seen_restart && self.jobs.values().any(Job::is_suspect);
         if has_suspect {
-            let held = || {
-                self.jobs
-                    .values()
-                    .flat_map(|job| &job.leases)
-                    .filter(|lease| lease.node == node && lease.expiry > now)
-            };
-            is_solo = self
-                .jobs
-                .values()
-                .any(|job| job.is_suspect() && job.is_available(node, self.quorum, now));
-            if held().any(|lease| is_solo || lease.is_solo) {
+            is_solo = self.jobs.values().any(|job| {
+                job.is_suspect()
+                    && find_mode(job, true).is_some()
+                    && !list_holders(job.submission).is_empty()
+            });
+            let leases = self.jobs.values().flat_map(|job| &job.leases);
+            let mut held = leases.filter(|lease| lease.node == node && lease.expiry > now);
+            if held.any(|lease| is_solo || lease.is_solo) {
                 return Vec::new();
             }
         }
-        let quorum = self.quorum;
-        let available = self
-            .jobs
-            .values_mut()
-            .filter(|job| job.is_suspect() == is_solo && job.is_available(node, quorum, now));
-        let leased: Vec<_> = available
-            .take(if is_solo { 1 } else { capacity })
-            .map(|job| {
-                job.exclude_node(node, expiry + EXPIRY_DELAY);
+        let mut leased = Vec::new();
+        for is_idle in [false, true] {
+            let assign = |job: &mut Job| {
+                let mode = find_mode(job, is_idle)?;
+                let holders =
+                    Some(list_holders(job.submission)).filter(|holders| !holders.is_empty())?;
+                let source = job
+                    .choose_source(site, &holders, registry, site_count, now)
+                    .filter(|_| mode == Mode::Independent);
+                let sites = Sites::find(registry, node, source.unwrap_or(node))?;
+                job.end_lease(node, site, expiry + EXPIRY_DELAY);
                 job.leases.push(Lease {
                     node,
+                    sites,
                     expiry,
                     is_solo,
+                    mode,
                 });
-                job.lease_count += 1;
-                (job.submission, job.lease_count - 1)
-            })
-            .collect();
+                Some(Assignment {
+                    submission: job.submission,
+                    source,
+                })
+            };
+            let jobs = self.jobs.values_mut();
+            let available = jobs.filter(|job| job.is_suspect() == is_solo);
+            leased.extend(available.filter_map(assign).take(if is_solo {
+                1
+            } else {
+                request.capacity
+            }));
+            if !leased.is_empty() {
+                break;
+            }
+        }
         if has_suspect && !leased.is_empty() {
             // The node has other work now, so its next crash is no evidence against an expired lease.
             let leases = self.jobs.values_mut().flat_map(|job| &mut job.leases);
@@ -237,61 +222,71 @@ impl LeaseQueue {
 
     /// Ends the lease of `node` on `submission` without a verdict.
     pub fn release(&mut self, node: Principal, submission: SubmissionId, now: Duration) {
-        if let Some(job) = self.find_job(submission) {
-            job.exclude_node(node, now + RELEASE_DELAY);
+        if let Some(job) = self.find_job(submission)
+            && let Some(lease) = job.leases.iter().find(|lease| lease.node == node)
+        {
+            job.end_lease(node, lease.sites.0[0], now + RELEASE_DELAY);
         }
     }
 
-    /// Records the verdict of `node`, even if its lease has expired. A node's first verdict counts.
-    pub fn record(&mut self, node: Principal, verdict: Verdict) -> Recorded {
-        let (submission, quorum) = (verdict.submission, self.quorum);
-        let Some(job) = self
-            .find_job(submission)
-            .filter(|job| job.verdicts.iter().all(|(voter, _)| *voter != node))
-        else {
-            return Recorded::default();
-        };
-        job.leases.retain(|lease| lease.node != node);
-        let (mut verifiers, mut dissenters) =
-            (std::collections::BTreeSet::from([node]), Vec::new());
-        for (voter, earlier) in &job.verdicts {
-            if *earlier == verdict {
-                verifiers.insert(*voter);
-            } else {
-                dissenters.push(*voter);
+    /// Records the verified `statement`, even if its leases have expired. `claims` holds the mask
+    /// claims of each verdict. A node's first verdict counts, until it sends one that relies on no holder.
+    pub fn record(
+        &mut self,
+        statement: &Arc<Signed<Verdicts>>,
+        claims: &[Vec<MaskClaim>],
+        registry: &NodeRegistry,
+        now: Duration,
+    ) -> Recorded {
+        let (node, site_count, mut recorded) =
+            (statement.signer, self.site_count, Recorded::default());
+        for (verdict, claims) in statement.statement.verdicts.iter().zip(claims) {
+            let has_claims = match verdict.finding {
+                Finding::Valid(digest) => digest == combine_digests(claims.iter().map(hash_claim)),
+                Finding::Refused(_) => claims.is_empty(),
+            };
+            let sites = Sites::find(registry, node, verdict.source).filter(|_| has_claims);
+            let Some((job, sites)) = self.find_job(verdict.submission).zip(sites) else {
+                continue;
+            };
+            // A verdict that named any source could keep that source's site from the job.
+            let is_leased = |lease: &Lease| (lease.node, lease.sites) == (node, sites);
+            if verdict.source != node && !job.leases.iter().any(is_leased) {
+                continue;
+            }
+            (job.votes).retain(|vote| {
+                vote.get_voter() != node || vote.is_self_contained() || verdict.source != node
+            });
+            if job.votes.iter().any(|vote| vote.get_voter() == node) {
+                continue;
+            }
+            job.end_lease(node, sites.0[0], now);
+            let dissenting = job
+                .votes
+                .iter()
+                .filter(|vote| vote.finding != verdict.finding);
+            (recorded.dissents)
+                .extend(dissenting.map(|vote| (verdict.submission, vote.get_voter(), vote.source)));
+            job.voted_at = now;
+            job.votes.push(Vote {
+                statement: statement.clone(),
+                source: verdict.source,
+                sites,
+                finding: verdict.finding.clone(),
+            });
+            if let Some(agreement) = job.find_agreement(site_count, claims) {
+                self.remove(verdict.submission);
+                recorded.agreements.push(agreement);
             }
         }
-        if verifiers.len() >= quorum {
-            self.remove(submission);
-            return Recorded {
-                agreement: Some(Agreement { verdict, verifiers }),
-                dissenters,
-            };
-        }
-        job.agreeing_count = job.agreeing_count.max(verifiers.len());
-        job.verdicts.push((node, verdict));
-        Recorded {
-            agreement: None,
-            dissenters,
-        }
+        recorded
     }
 
-    /// Discards the verdicts of `node`, which has been revoked.
+    /// Discards the verdicts that depend on `node`, which has been revoked.
     pub fn discard_verdicts(&mut self, node: Principal) {
         for job in self.jobs.values_mut() {
-            job.verdicts.retain(|(voter, _)| *voter != node);
-            let count_equal = |verdict| {
-                job.verdicts
-                    .iter()
-                    .filter(|(_, other)| other == verdict)
-                    .count()
-            };
-            job.agreeing_count = job
-                .verdicts
-                .iter()
-                .map(|(_, verdict)| count_equal(verdict))
-                .max()
-                .unwrap_or(0);
+            job.votes
+                .retain(|vote| vote.get_voter() != node && vote.source != node);
         }
     }
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Denial, Rule, rule::Rules};
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, Digest, Participant,
-    Statement, SubmissionId, encoding, state::Round,
+    Statement, SubmissionId, encoding,
+    state::{ClusterState, Round},
 };
 
 /// Names a sequence of batches, and so a set of accepted updates.
@@ -78,7 +79,7 @@ impl Chain {
     pub fn extend(
         &mut self,
         announcement: &Announcement,
-        round: &Round,
+        (state, round): (&ClusterState, &Round),
         (recorded, is_sealed): (Head, bool),
         rules: Rules,
     ) -> Result<(), Denial> {
@@ -99,6 +100,8 @@ impl Chain {
                     .get_root(),
             };
             rules.check(Rule::BatchContent, *batch == expected)?;
+            let evidence = state.check_batch_evidence(round, self.head.batch_count);
+            rules.check(Rule::BatchContent, evidence.is_ok())?;
             let banks = participants.iter().map(|entry| entry.header.statement.bank);
             let banks: BTreeSet<_> = banks.collect();
             let is_unique = banks.len() == leaves.len() && banks.is_disjoint(&self.banks);

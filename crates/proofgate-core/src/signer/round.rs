@@ -170,7 +170,7 @@ impl Signer {
         let promises = &mut self.record.promises;
         let recorded = (promises.head, promises.is_sealed);
         open.chain
-            .extend(&open.announcement, round, recorded, self.rules)?;
+            .extend(&open.announcement, (state, round), recorded, self.rules)?;
         promises.head = open.chain.get_head();
         Ok((round, open))
     }

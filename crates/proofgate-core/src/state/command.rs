@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Fold, Order, Subject, Tick};
 use crate::{
     BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Principal,
-    Refusal, Signed, SubmissionId, decision::Decision, signer::SubsetKey,
+    Refusal, Signed, SubmissionId, decision::Decisions, signer::SubsetKey,
 };
 
 /// One input of the state machine. A command may be lost, delayed or committed twice: one that no
@@ -60,7 +60,7 @@ pub enum RoundCommand {
         report: BodyReport,
     },
     /// Decisions on pending submissions. The acceptances among them form one signed batch.
-    Decide(Vec<Decision>),
+    Decide(Decisions),
     /// Records a durable sum of the first acceptances, unless a later one is recorded.
     Fold(Fold),
     /// Fixes the accepted set, and names the sum of its masked updates, which is durable on a

@@ -1,7 +1,7 @@
 //! Checks the signatures that a command carries. Raft orders commands, and vouches for none.
 
 use super::{ClusterState, Command, RoundCommand};
-use crate::{BankId, BankSigned, Statement, Violation};
+use crate::{BankId, BankSigned, Commitment, Statement, Violation};
 
 impl ClusterState {
     /// Checks the evidence of `command`. A command that passes in one state passes in every later
@@ -13,7 +13,21 @@ impl ClusterState {
             Command::Submit { header, commitment } => {
                 let bank = header.statement.bank;
                 verify_bank(header, bank)?;
-                (commitment.iter()).try_for_each(|commitment| verify_bank(commitment, bank))
+                commitment.iter().try_for_each(|commitment| {
+                    // The refusal of any other commitment would be held against the header.
+                    let Commitment {
+                        bank: owner, round, ..
+                    } = commitment.statement;
+                    if (owner, round, commitment.key) != (bank, header.statement.round, header.key)
+                    {
+                        let (signer, domain) = (owner.into(), Commitment::DOMAIN);
+                        return Err(Violation::WrongContext { signer, domain });
+                    }
+                    verify_bank(commitment, bank)
+                })
+            }
+            Command::Round(number, RoundCommand::Decide(decisions)) => {
+                self.check_decisions(*number, decisions)
             }
             Command::OfferSubsetKey(offer) => {
                 let committee = self.committees.get_latest();
@@ -36,7 +50,10 @@ impl ClusterState {
 }
 
 /// Checks the signature alone. Admission then compares its key with the roster.
-fn verify_bank<T: Statement>(signed: &BankSigned<T>, bank: BankId) -> Result<(), Violation> {
+pub(super) fn verify_bank<T: Statement>(
+    signed: &BankSigned<T>,
+    bank: BankId,
+) -> Result<(), Violation> {
     signed.verify().map_err(|_| Violation::InvalidSignature {
         signer: bank.into(),
         domain: T::DOMAIN,

@@ -11,7 +11,7 @@ use super::{BodyReport, Changes, Holder};
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, BankSigned, Commitment,
     Digest, Endorsed, Header, Outcome, Participant, Participants, Principal, Receipt, Refusal,
-    SubmissionId, decision::Decision,
+    SubmissionId, decision::Decisions,
 };
 
 /// What the banks sent in one round, and what became of it.
@@ -23,6 +23,8 @@ pub struct Ledger {
     /// The accepted submissions, in order of acceptance.
     pub(crate) accepted: Vec<SubmissionId>,
     pub(crate) batches: Vec<Batch>,
+    /// The entries that decided something, with their evidence. Dropped when the round is archived.
+    pub(crate) decisions: Vec<Decisions>,
     pub(crate) unsigned_batches: BTreeSet<u32>,
     pub(crate) pending_count: u32,
     pub(crate) refusal_counts: BTreeMap<String, u32>,
@@ -51,6 +53,16 @@ pub struct Attempt {
     pub(crate) mismatch_reporter: Option<Principal>,
 }
 
+impl Attempt {
+    /// Returns the refusal, if that is the outcome.
+    pub fn get_refusal(&self) -> Option<&Refusal> {
+        match &self.status {
+            AttemptStatus::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+}
+
 /// The state of an [`Attempt`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AttemptStatus {
@@ -72,6 +84,8 @@ pub enum AttemptStatus {
 pub struct Batch {
     pub(crate) endorsed: Endorsed<AcceptanceBatch>,
     pub(crate) leaves: Arc<Vec<Acceptance>>,
+    /// The index of its evidence in `Ledger::decisions`; `None` in a batch of version 1.
+    pub(crate) decisions_index: Option<u32>,
     #[serde(skip)]
     pub(crate) tree: OnceLock<Arc<AcceptanceTree>>,
 }
@@ -276,23 +290,24 @@ impl Ledger {
     pub(super) fn decide(
         &mut self,
         announcement: &Announcement,
-        quorum: u32,
-        decisions: Vec<Decision>,
+        outcomes: Vec<(SubmissionId, Result<(), Refusal>)>,
+        mut decisions: Decisions,
         changes: &mut Changes,
     ) {
         let batch_index = self.batches.len() as u32;
         let mut leaves = Vec::new();
-        for decision in decisions {
-            let id = decision.get_submission();
+        decisions.submissions.clear();
+        for (id, outcome) in outcomes {
             let Some(attempt) = self
                 .find_attempt(id)
                 .filter(|attempt| attempt.status == AttemptStatus::Pending)
             else {
                 continue;
             };
-            if let Some(refusal) = decision.get_refusal() {
-                self.refuse(id, refusal.clone(), changes);
-            } else if decision.count_verifiers() >= quorum as usize {
+            decisions.submissions.push(id);
+            if let Err(refusal) = outcome {
+                self.refuse(id, refusal, changes);
+            } else {
                 let status = AttemptStatus::Accepted {
                     batch_index,
                     leaf_index: leaves.len() as u32,
@@ -313,6 +328,10 @@ impl Ledger {
                 );
             }
         }
+        let decisions_index = Some(self.decisions.len() as u32);
+        if !decisions.submissions.is_empty() {
+            self.decisions.push(decisions);
+        }
         if leaves.is_empty() {
             return;
         }
@@ -327,6 +346,7 @@ impl Ledger {
         self.batches.push(Batch {
             endorsed,
             leaves: Arc::new(leaves),
+            decisions_index,
             tree: tree.into(),
         });
         self.unsigned_batches.insert(batch_index);
@@ -362,6 +382,7 @@ impl Ledger {
     /// Drops what an ended round does not need in order to answer a resend.
     pub(super) fn compact(&mut self) {
         self.stored = Vec::new();
+        self.decisions = Vec::new();
         self.batches
             .iter_mut()
             .for_each(|batch| batch.tree = OnceLock::new());

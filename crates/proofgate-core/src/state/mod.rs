@@ -18,6 +18,7 @@ mod registration;
 mod roster;
 mod round;
 mod succession;
+mod verdicts;
 pub mod voters;
 
 use std::{
@@ -140,6 +141,9 @@ impl ClusterState {
             Command::Commit(commitment) => _ = self.apply_commitment(commitment),
             Command::Submit { header, commitment } => {
                 self.apply_header(header, commitment, changes)
+            }
+            Command::Round(number, RoundCommand::Decide(decisions)) => {
+                self.apply_decisions(number, decisions, changes)
             }
             Command::Round(number, mut command) => {
                 // A report may reach the log after the revocation of a node that it names.

@@ -135,14 +135,6 @@ impl Round {
             ) => {
                 self.ledger.record_body(node, submission, report, changes);
             }
-            (RoundCommand::Decide(decisions), Phase::Open | Phase::Closed) => {
-                self.ledger.decide(
-                    &self.announcement.statement,
-                    self.settings.verdict_quorum,
-                    decisions,
-                    changes,
-                );
-            }
             (RoundCommand::Fold(fold), Phase::Open | Phase::Closed) => self.record_fold(fold),
             // The accepted set only grows, so an equal count means an equal set.
             (

@@ -1,10 +1,24 @@
 //! Leases, the tally of verdicts, and verifiers that crash.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use proofgate_core::{decision::*, *};
 
-use crate::support::{cluster::*, proofs::*, *};
+use crate::support::*;
+
+/// Verifier `n` and ingest node `n` are at site `n`, and verifier `10 + n` too.
+static REGISTRY: LazyLock<NodeRegistry> = LazyLock::new(|| {
+    let nodes = (0..4).flat_map(|site| {
+        [
+            get_verifier(site),
+            get_verifier(10 + site),
+            get_ingest(site),
+        ]
+    });
+    nodes
+        .map(|node| create_registration(node, node.id % 10))
+        .collect()
+});
 
 fn get_submission(bank: u32) -> SubmissionId {
     SubmissionId {
@@ -18,32 +32,74 @@ fn create_queue(job_count: u32) -> LeaseQueue {
     (0..job_count)
         .chain(0..job_count)
         .for_each(|bank| queue.push(get_submission(bank)));
-    (0..3).for_each(|node| _ = restart_verifier(&mut queue, node, 0));
+    [0, 1, 2, 10]
+        .into_iter()
+        .for_each(|node| _ = restart_verifier(&mut queue, node, 0));
     queue
 }
 
-/// Leases up to 2 jobs for one second, and returns their banks.
-fn lease_jobs(queue: &mut LeaseQueue, node: u32, now_ms: u64) -> Vec<u32> {
+/// Leases up to 2 jobs for one second. Their bodies are on the ingest nodes `holders`.
+fn lease_copies(
+    queue: &mut LeaseQueue,
+    node: u32,
+    now_ms: u64,
+    holders: &[u32],
+) -> Vec<Assignment> {
     let now = Duration::from_millis(now_ms);
-    let leased = queue.lease(get_verifier(node), 2, now, now + Duration::from_secs(1));
+    let request = LeaseRequest {
+        node: get_verifier(node),
+        capacity: 2,
+        now,
+        expiry: now + Duration::from_secs(1),
+    };
+    queue.lease(request, &REGISTRY, |_| {
+        holders.iter().copied().map(get_ingest).collect()
+    })
+}
+
+/// Returns the banks of a lease of bodies that every site holds.
+fn lease_jobs(queue: &mut LeaseQueue, node: u32, now_ms: u64) -> Vec<u32> {
+    let leased = lease_copies(queue, node, now_ms, &[0, 1, 2, 3]);
     leased
-        .into_iter()
-        .map(|(submission, _)| submission.bank.0)
+        .iter()
+        .map(|assignment| assignment.submission.bank.0)
+        .collect()
+}
+
+/// Returns the id of the ingest node that each job of a lease has as its source.
+fn lease_sources(
+    queue: &mut LeaseQueue,
+    node: u32,
+    now_ms: u64,
+    holders: &[u32],
+) -> Vec<Option<u32>> {
+    let leased = lease_copies(queue, node, now_ms, holders);
+    leased
+        .iter()
+        .map(|assignment| Some(assignment.source?.id))
         .collect()
 }
 
 fn restart_verifier(queue: &mut LeaseQueue, node: u32, incarnation: u64) -> Vec<Agreement> {
-    queue.observe_verifier(VerifierId {
-        node: get_verifier(node),
-        incarnation,
-    })
+    let node = get_verifier(node);
+    queue.observe_verifier(VerifierId { node, incarnation }, &REGISTRY, Duration::ZERO)
+}
+
+fn record_from(queue: &mut LeaseQueue, node: u32, source: Principal, detail: &str) -> Recorded {
+    let verdicts = Verdicts {
+        announcement: Digest::default(),
+        verdicts: vec![Verdict {
+            submission: get_submission(0),
+            source,
+            finding: Finding::Refused(Refusal::from_malformed(detail)),
+        }],
+    };
+    let signed = sign_as(get_verifier(node), verdicts).into();
+    queue.record(&signed, &[Vec::new()], &REGISTRY, Duration::ZERO)
 }
 
 fn record_verdict(queue: &mut LeaseQueue, node: u32, detail: &str) -> Recorded {
-    queue.record(
-        get_verifier(node),
-        Verdict::from_refusal(get_submission(0), Refusal::from_malformed(detail)),
-    )
+    record_from(queue, node, get_verifier(node), detail)
 }
 
 #[test]
@@ -74,6 +130,7 @@ fn job_goes_to_other_nodes_first_after_a_release_or_an_expiry() {
     for (node, now_ms, expected) in [
         (1, 0, 1),
         (0, 99, 0),
+        (10, 99, 0),
         (0, 100, 1),
         (1, 1_499, 0),
         (2, 1_499, 1),
@@ -88,32 +145,101 @@ fn job_goes_to_other_nodes_first_after_a_release_or_an_expiry() {
 }
 
 #[test]
-fn node_votes_once_and_a_third_node_settles_a_disagreement() {
+fn site_votes_once_and_a_third_site_settles_a_disagreement() {
     let mut queue = create_queue(1);
-    for detail in ["a", "a", "b"] {
-        assert!(record_verdict(&mut queue, 0, detail).agreement.is_none());
+    for (node, detail) in [(0, "a"), (0, "a"), (10, "a"), (0, "b")] {
+        assert!(
+            record_verdict(&mut queue, node, detail)
+                .agreements
+                .is_empty()
+        );
     }
     let second = record_verdict(&mut queue, 1, "b");
+    let dissenters: Vec<_> = second.dissents.iter().map(|dissent| dissent.1.id).collect();
+    assert_eq!((second.agreements.len(), dissenters), (0, vec![0, 10]));
     assert_eq!(
-        (second.agreement.is_some(), second.dissenters),
-        (false, vec![get_verifier(0)])
-    );
-    assert_eq!(
-        [0, 1, 2].map(|node| lease_jobs(&mut queue, node, 0).len()),
+        [0, 11, 2].map(|node| lease_jobs(&mut queue, node, 0).len()),
         [0, 0, 1]
     );
-    let decision = record_verdict(&mut queue, 2, "b")
-        .agreement
-        .unwrap()
-        .decide(&[]);
-    assert_eq!(
+    let agreement = record_verdict(&mut queue, 2, "b").agreements.remove(0);
+    let signers: Vec<_> = agreement
+        .statements
+        .iter()
+        .map(|signed| signed.signer.id)
+        .collect();
+    assert_eq!((signers, queue.count_jobs()), (vec![1, 2], 0));
+}
+
+#[test]
+fn verifier_uses_the_copy_of_its_site_or_one_that_no_other_verdict_depends_on() {
+    for (leases, holders) in [
         (
-            decision.get_refusal(),
-            decision.count_verifiers(),
-            queue.count_jobs()
+            &[(1, Some(Some(1))), (11, None), (2, Some(Some(0)))][..],
+            &[0, 1][..],
         ),
-        (Some(&Refusal::from_malformed("b")), 2, 0)
-    );
+        (
+            &[(2, Some(Some(0))), (0, None), (3, Some(Some(1)))],
+            &[0, 1],
+        ),
+        // The only copy is kept for its own site, and the others project the body themselves.
+        (&[(2, Some(None)), (0, Some(Some(0)))], &[0]),
+        (&[(2, Some(None)), (3, Some(None))], &[0]),
+        (&[(2, None)], &[]),
+    ] {
+        let mut queue = create_queue(1);
+        for &(node, expected) in leases {
+            assert_eq!(
+                lease_sources(&mut queue, node, 0, holders).pop(),
+                expected,
+                "node {node} of {leases:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn two_sites_agree_after_the_loss_of_the_third_whose_copy_was_needed() {
+    let mut queue = create_queue(1);
+    assert_eq!(lease_sources(&mut queue, 2, 0, &[0, 1]), [Some(0)]);
+    record_from(&mut queue, 2, get_ingest(0), "a");
+    assert_eq!(lease_sources(&mut queue, 0, 2_999, &[0]), []);
+    assert_eq!(lease_sources(&mut queue, 0, 3_000, &[0]), [None]);
+    assert!(record_verdict(&mut queue, 0, "a").agreements.is_empty());
+    assert_eq!(lease_sources(&mut queue, 2, 3_000, &[0]), [None]);
+    assert_eq!(record_verdict(&mut queue, 2, "a").agreements.len(), 1);
+}
+
+#[test]
+fn verifier_that_a_holder_has_misled_votes_again_from_the_whole_body() {
+    let mut queue = create_queue(1);
+    for (node, detail) in [(0, "misled"), (1, "a")] {
+        assert_eq!(lease_sources(&mut queue, node, 0, &[0, 1]), [Some(node)]);
+        record_from(&mut queue, node, get_ingest(node), detail);
+    }
+    assert_eq!(lease_sources(&mut queue, 0, 0, &[0, 1]), [None]);
+    assert_eq!(record_verdict(&mut queue, 0, "a").agreements.len(), 1);
+}
+
+#[test]
+fn verdict_with_a_source_that_was_not_leased_blocks_no_site() {
+    let mut queue = create_queue(1);
+    record_from(&mut queue, 0, get_ingest(1), "a");
+    assert_eq!(lease_jobs(&mut queue, 1, 0), [0]);
+}
+
+#[test]
+fn disagreement_that_nobody_settles_is_unverifiable() {
+    let mut queue = create_queue(1);
+    record_verdict(&mut queue, 0, "a");
+    record_verdict(&mut queue, 1, "b");
+    let verifier = VerifierId {
+        node: get_verifier(0),
+        incarnation: 0,
+    };
+    let mut observe =
+        |now_s| queue.observe_verifier(verifier, &REGISTRY, Duration::from_secs(now_s));
+    assert!(observe(19).is_empty());
+    assert!(observe(20).remove(0).statements.is_empty());
 }
 
 #[test]
@@ -125,29 +251,7 @@ fn verdicts_of_a_revoked_node_do_not_count() {
         [1, 2].map(|node| lease_jobs(&mut queue, node, 0).len()),
         [1, 1]
     );
-    assert!(record_verdict(&mut queue, 1, "a").agreement.is_none());
-}
-
-#[test]
-fn acceptance_needs_a_match_for_every_subset() {
-    let (proof, submission) = Cluster::start().prepare(0, ProofKind::Valid(0));
-    let mut queue = LeaseQueue::new(1);
-    queue.push(get_id(&submission));
-    let agreement = queue
-        .record(get_verifier(0), proof.create_verdict(get_id(&submission)))
-        .agreement
-        .unwrap();
-    for (matches, subset) in [
-        (&[true; 3][..], None),
-        (&[true, false, true], Some(1)),
-        (&[true; 2], Some(2)),
-        (&[true; 4], Some(3)),
-    ] {
-        assert_eq!(
-            agreement.clone().decide(matches).get_refusal().cloned(),
-            subset.map(|subset| Refusal::MaskMismatch { subset })
-        );
-    }
+    assert!(record_verdict(&mut queue, 1, "a").agreements.is_empty());
 }
 
 #[test]
@@ -165,11 +269,12 @@ fn jobs_of_a_crashed_node_are_leased_alone_and_to_other_nodes_first() {
 }
 
 #[test]
-fn one_node_in_a_crash_loop_makes_nothing_unverifiable() {
+fn one_site_in_a_crash_loop_makes_nothing_unverifiable() {
     let mut queue = create_queue(1);
     for second in 1..100 {
-        assert_eq!(lease_jobs(&mut queue, 0, second * 2_000), [0]);
-        assert!(restart_verifier(&mut queue, 0, second).is_empty());
+        let node = second as u32 % 2 * 10;
+        assert_eq!(lease_jobs(&mut queue, node, second * 2_000), [0]);
+        assert!(restart_verifier(&mut queue, node, second).is_empty());
     }
 }
 
@@ -182,10 +287,7 @@ fn proof_that_crashes_two_nodes_twice_each_is_unverifiable() {
     };
     // The first lease is not a solo lease.
     assert!((1..5).all(|second| crash_verifier(second).is_empty()));
-    assert_eq!(
-        crash_verifier(5).remove(0).decide(&[]).get_refusal(),
-        Some(&Refusal::Unverifiable)
-    );
+    assert!(crash_verifier(5).remove(0).statements.is_empty());
     assert_eq!(queue.count_jobs(), 0);
 }
 

@@ -4,6 +4,7 @@ mod admission;
 mod body_wait;
 mod clock;
 mod closing;
+mod evidence;
 mod formats;
 mod lease_queue;
 mod operations;

@@ -8,14 +8,10 @@ use crate::{
 };
 
 #[test]
-fn receipt_needs_a_verdict_quorum_and_a_majority_of_signatures() {
+fn receipt_needs_a_majority_of_signatures() {
     let mut cluster = Cluster::start();
     let (proof, submission) = cluster.prepare(0, ProofKind::Valid(0));
     cluster.submit(&submission);
-    cluster.apply_to_round(RoundCommand::Decide(vec![
-        proof.create_decision(get_id(&submission), 1),
-    ]));
-    assert_eq!(cluster.get_round().ledger.get_pending_count(), 1);
     cluster.decide(proof, &submission);
     let endorsement = create_endorsement(&cluster.state, CoordinatorId(1)).unwrap();
     let Command::Endorse { signatures, .. } = endorsement.clone() else {
@@ -48,17 +44,13 @@ fn repeated_and_conflicting_decisions_count_once() {
     });
     cluster.submit(&first);
     cluster.submit(&second);
-    let mut decisions = [&first, &first, &second]
-        .map(|submission| proof.create_decision(get_id(submission), 2))
-        .to_vec();
-    decisions.push(
-        cluster
-            .prepare(0, ProofKind::OverBound)
-            .0
-            .create_decision(get_id(&first), 2),
-    );
-    for _ in 0..2 {
-        cluster.apply_to_round(RoundCommand::Decide(decisions.clone()));
+    let accepting = [&first, &first, &second].map(|submission| (proof, get_id(submission)));
+    let refusing = [(cluster.prepare(0, ProofKind::OverBound).0, get_id(&first))];
+    for submissions in [&accepting[..], &refusing, &accepting] {
+        cluster.apply_to_round(RoundCommand::Decide(create_decisions(
+            &cluster.state,
+            submissions,
+        )));
         cluster.advance();
         assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
         assert_eq!(cluster.get_receipt(&first).batch.statement.leaf_count, 1);

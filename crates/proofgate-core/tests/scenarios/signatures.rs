@@ -29,12 +29,13 @@ fn receipt_fails_after_any_change() {
     prepared
         .iter()
         .for_each(|(_, submission)| _ = cluster.submit(submission));
-    cluster.apply_to_round(RoundCommand::Decide(
-        prepared
-            .iter()
-            .map(|(proof, submission)| proof.create_decision(get_id(submission), 2))
-            .collect(),
-    ));
+    let submissions = prepared
+        .each_ref()
+        .map(|(proof, submission)| (*proof, get_id(submission)));
+    cluster.apply_to_round(RoundCommand::Decide(create_decisions(
+        &cluster.state,
+        &submissions,
+    )));
     cluster.advance();
     for (_, submission) in &prepared {
         let receipt = cluster.get_receipt(submission);

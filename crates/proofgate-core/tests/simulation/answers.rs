@@ -2,7 +2,7 @@
 
 use proofgate_core::{state::*, *};
 
-use crate::world::*;
+use crate::{banks::Behavior, world::*};
 
 impl World {
     /// Checks an answer that the bank of request `index` received.
@@ -59,6 +59,11 @@ impl World {
                         .banks
                         .get(bank)
                         .is_none_or(|enrollment| enrollment.first_round > number),
+                    // A mismatch needs two holders of the subset's key.
+                    Refusal::Unverifiable if request.behavior == Behavior::WrongMask => {
+                        let mut revoked = roster.exclusions.revoked_principals.iter();
+                        revoked.any(|node| node.role == Role::Coordinator)
+                    }
                     _ => request
                         .behavior
                         .list_reasons()

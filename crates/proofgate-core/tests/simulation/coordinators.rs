@@ -50,7 +50,7 @@ pub struct Leader {
     pub queue: LeaseQueue,
     stored_cursor: usize,
     /// Proposed until their submissions are no longer pending.
-    decisions: Vec<Decision>,
+    pub agreements: Vec<Agreement>,
     driver: RoundDriver,
     paused_until_ms: u64,
 }
@@ -196,9 +196,9 @@ impl World {
                 self.leader = Some(Leader {
                     replica_index: voters.into_iter().choose(&mut self.rng).unwrap(),
                     round: 0,
-                    queue: LeaseQueue::new(1),
+                    queue: LeaseQueue::new(MIN_VERDICT_SITES),
                     stored_cursor: 0,
-                    decisions: Vec::new(),
+                    agreements: Vec::new(),
                     driver: RoundDriver::new(Duration::ZERO),
                     paused_until_ms: 0,
                 });
@@ -227,7 +227,8 @@ impl World {
         if leader.round != number {
             (leader.round, leader.stored_cursor) = (number, 0);
             leader.driver = RoundDriver::new(Duration::from_millis(self.now_ms));
-            leader.queue = LeaseQueue::new(round.settings.verdict_quorum);
+            leader.queue = LeaseQueue::new(round.settings.get_verdict_site_count());
+            leader.agreements.clear();
         }
         let is_pending = |id| {
             round
@@ -247,11 +248,22 @@ impl World {
             .revoked_principals
             .iter()
             .for_each(|&node| leader.queue.discard_verdicts(node));
-        leader
-            .decisions
-            .retain(|decision| is_pending(decision.get_submission()));
-        if !leader.decisions.is_empty() && self.rng.random_bool(RETRY_PROBABILITY) {
-            self.propose_to_round(number, RoundCommand::Decide(leader.decisions.clone()));
+        let is_revoked = |node| self.head.roster.is_revoked(node);
+        leader.agreements.retain(|agreement| {
+            let is_void = agreement.statements.iter().any(|signed| {
+                is_revoked(signed.signer)
+                    || (signed.statement.verdicts.iter()).any(|verdict| is_revoked(verdict.source))
+            });
+            if is_void {
+                leader.queue.push(agreement.submission);
+            }
+            !is_void && is_pending(agreement.submission)
+        });
+        if !leader.agreements.is_empty() && self.rng.random_bool(RETRY_PROBABILITY) {
+            let members = round.committee.members.iter().map(|member| member.id);
+            let holders: Vec<_> = members.filter(|&id| !is_revoked(id.into())).collect();
+            let decisions = decide_agreements(&self.head, leader.agreements.clone(), &holders);
+            self.propose_to_round(number, RoundCommand::Decide(decisions));
         }
         // A real leader seals only when `is_ready_to_seal`. The state machine must ignore an early seal.
         if round.is_ready_to_seal() || self.rng.random_bool(self.rates.disturbance) {
@@ -326,8 +338,16 @@ impl World {
         );
     }
 
-    pub fn record_verdict(&mut self, round: u64, node: Principal, verdict: Verdict) {
-        let (id, is_revoked) = (verdict.get_submission(), self.is_revoked(node));
+    pub fn record_verdict(
+        &mut self,
+        round: u64,
+        verdicts: &std::sync::Arc<Signed<Verdicts>>,
+        claims: Vec<proofgate_proof::MaskClaim>,
+    ) {
+        let (is_revoked, now) = (
+            self.is_revoked(verdicts.signer),
+            Duration::from_millis(self.now_ms),
+        );
         let Some(leader) = self
             .leader
             .as_mut()
@@ -335,28 +355,12 @@ impl World {
         else {
             return;
         };
-        let recorded = leader.queue.record(node, verdict);
-        if !recorded.dissenters.is_empty() {
+        let recorded = leader
+            .queue
+            .record(verdicts, &[claims], &self.head.registry, now);
+        leader.agreements.extend(recorded.agreements);
+        if !recorded.dissents.is_empty() {
             self.count_event("verdicts disagree");
         }
-        if let Some(agreement) = recorded.agreement {
-            // Claims that are not those of this proof come from a valid proof of the same bank.
-            let proof = self.find_request(id).proof;
-            let is_own = proof.mask_claims.as_deref() == Ok(agreement.get_mask_claims());
-            let claimed = if is_own {
-                proof
-            } else {
-                get_proof(&proof.context, proof.bank, ProofKind::Valid(0))
-            };
-            self.queue_decision(agreement.decide(&claimed.claim_matches));
-        }
-    }
-
-    pub fn queue_decision(&mut self, decision: Decision) {
-        self.leader
-            .as_mut()
-            .expect("only a leader decides")
-            .decisions
-            .push(decision);
     }
 }

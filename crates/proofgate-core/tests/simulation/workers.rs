@@ -31,7 +31,7 @@ pub struct Verifier {
     id: VerifierId,
     fault: Option<VerifierFault>,
     /// The leased submissions, with their rounds.
-    work: Vec<(u64, SubmissionId)>,
+    work: Vec<(u64, Assignment)>,
 }
 
 impl Verifier {
@@ -155,33 +155,44 @@ impl World {
             verifier.id.node,
             verifier.fault,
         );
-        let causes_crash = |&(_, id): &(u64, SubmissionId)| {
+        let causes_crash = |(_, assignment): &(u64, Assignment)| {
             fault == Some(VerifierFault::CrashesOnAll)
-                || self.find_request(id).behavior == Behavior::CrashesVerifiers
+                || self.find_request(assignment.submission).behavior == Behavior::CrashesVerifiers
         };
         if work.iter().any(causes_crash) {
             self.verifiers[index].id.incarnation += 1;
             return;
         }
-        for (round, id) in work {
-            let proof = self.find_request(id).proof;
-            let verdict = match fault {
+        for (number, Assignment { submission, source }) in work {
+            let proof = self.find_request(submission).proof;
+            let verification = match fault {
                 Some(VerifierFault::NeverAnswers) => continue,
                 Some(VerifierFault::AcceptsAll) => {
-                    get_proof(&proof.context, proof.bank, ProofKind::Valid(0)).create_verdict(id)
+                    get_proof(&proof.context, proof.bank, ProofKind::Valid(0))
+                        .mask_claims
+                        .clone()
                 }
-                Some(VerifierFault::RefusesAll) => Verdict::from_refusal(
-                    id,
-                    Refusal::InvalidProof {
-                        detail: "simulated".into(),
-                    },
-                ),
-                _ => proof.create_verdict(id),
+                Some(VerifierFault::RefusesAll) => Err(Refusal::InvalidProof {
+                    detail: "simulated".into(),
+                }),
+                _ => proof.mask_claims.clone(),
             };
+            let Ok(round) = self.head.get_round(number) else {
+                continue;
+            };
+            let (source, finding) = (source.unwrap_or(node), Finding::from(&verification));
             self.send(Message::Verdict {
-                round,
-                node,
-                verdict,
+                round: number,
+                verdicts: sign_verdicts(
+                    round,
+                    node,
+                    vec![Verdict {
+                        submission,
+                        source,
+                        finding,
+                    }],
+                ),
+                claims: verification.unwrap_or_default(),
             });
         }
     }
@@ -191,35 +202,38 @@ impl World {
         let Some(mut leader) = self.leader.take() else {
             return;
         };
-        let unverifiable = leader.queue.observe_verifier(id);
+        let registry = self.head.registry.clone();
+        (leader.agreements).extend(leader.queue.observe_verifier(id, &registry, now));
         let round = self
             .head
             .round
             .as_ref()
             .filter(|round| round.get_number() == leader.round);
-        for (submission, _) in leader.queue.lease(
-            id.node,
-            self.rng.random_range(1..=4),
+        let find_pending = |submission| {
+            let attempt = round?.ledger.find_attempt(submission)?;
+            (attempt.status == AttemptStatus::Pending).then_some(attempt)
+        };
+        let list_holders = |submission| {
+            let holders = find_pending(submission)
+                .into_iter()
+                .flat_map(|attempt| &attempt.holders);
+            holders.map(|holder| holder.node).collect()
+        };
+        let request = LeaseRequest {
+            node: id.node,
+            capacity: self.rng.random_range(1..=4),
             now,
-            now + LEASE_DURATION,
-        ) {
-            match round
-                .and_then(|round| round.ledger.find_attempt(submission))
-                .filter(|attempt| attempt.status == AttemptStatus::Pending)
-            {
-                None => leader.queue.remove(submission),
-                Some(attempt)
-                    if !self.has_readable_copy(attempt)
-                        || self.verifiers[index].fault == Some(VerifierFault::ReleasesAll) =>
-                {
-                    leader.queue.release(id.node, submission, now)
-                }
-                Some(_) => self.verifiers[index].work.push((leader.round, submission)),
+            expiry: now + LEASE_DURATION,
+        };
+        for assignment in leader.queue.lease(request, &registry, list_holders) {
+            let is_readable = find_pending(assignment.submission)
+                .is_some_and(|attempt| self.has_readable_copy(attempt));
+            if is_readable && self.verifiers[index].fault != Some(VerifierFault::ReleasesAll) {
+                self.verifiers[index].work.push((leader.round, assignment));
+            } else {
+                leader.queue.release(id.node, assignment.submission, now);
             }
         }
         self.leader = Some(leader);
-        unverifiable
-            .into_iter()
-            .for_each(|agreement| self.queue_decision(agreement.decide(&[])));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofgate_core::{decision::Verdict, state::*, *};
+use proofgate_core::{decision::Verdicts, state::*, *};
 use proofgate_proof::MaskedSum;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -44,8 +44,8 @@ pub enum Message {
     Propose(Command),
     Verdict {
         round: u64,
-        node: Principal,
-        verdict: Verdict,
+        verdicts: std::sync::Arc<Signed<Verdicts>>,
+        claims: Vec<proofgate_proof::MaskClaim>,
     },
 }
 
@@ -179,9 +179,9 @@ impl World {
                     Message::Propose(command) => self.commit(Entry::Command(command)),
                     Message::Verdict {
                         round,
-                        node,
-                        verdict,
-                    } => self.record_verdict(round, node, verdict),
+                        verdicts,
+                        claims,
+                    } => self.record_verdict(round, &verdicts, claims),
                 }
             }
         }

@@ -151,9 +151,8 @@ impl Cluster {
     }
 
     pub fn decide(&mut self, proof: &Proof, submission: &Submission) {
-        self.apply_to_round(RoundCommand::Decide(vec![
-            proof.create_decision(get_id(submission), 2),
-        ]));
+        let decisions = create_decisions(&self.state, &[(proof, get_id(submission))]);
+        self.apply_to_round(RoundCommand::Decide(decisions));
     }
 
     /// Takes one submission from its header to its signed outcome.

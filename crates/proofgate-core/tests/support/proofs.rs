@@ -6,13 +6,17 @@ use std::{
 };
 
 use ed25519_dalek::SigningKey;
-use proofgate_core::{decision::*, *};
+use proofgate_core::{
+    decision::*,
+    state::{ClusterState, Round},
+    *,
+};
 use proofgate_proof::{
     MaskClaim, MaskSum, ProofInput, ProvenUpdate, RoundContext, SecretKey, dishonest, project,
     prove, verify_batch,
 };
 
-use super::{COORDINATE_BOUND, DIMENSION, compute_hash};
+use super::{COORDINATE_BOUND, DIMENSION, compute_hash, get_verifier, sign_as};
 
 /// How a proof is made.
 #[derive(Clone, Copy, Debug)]
@@ -35,10 +39,7 @@ pub struct Proof {
     pub is_valid: bool,
     /// By subset; empty unless the proof verifies.
     pub mask_sums: Vec<MaskSum>,
-    projection: Result<proofgate_proof::Projection, Refusal>,
     pub mask_claims: Result<Vec<MaskClaim>, Refusal>,
-    /// Whether each of `mask_claims` matches.
-    pub claim_matches: Vec<bool>,
 }
 
 impl std::fmt::Debug for Proof {
@@ -54,6 +55,15 @@ pub fn get_subset_key(subset: usize) -> &'static SecretKey {
             .collect()
     });
     &KEYS[subset]
+}
+
+/// Returns the context of `round` with the honest subset keys, whichever ones its announcement names.
+pub fn get_honest_context(round: &Round) -> RoundContext {
+    let mut context = round.to_context();
+    for (subset, key) in context.subset_keys.iter_mut().enumerate() {
+        *key = get_subset_key(subset).get_public_key();
+    }
+    context
 }
 
 pub fn get_proof(context: &RoundContext, bank: BankId, kind: ProofKind) -> &'static Proof {
@@ -118,11 +128,7 @@ impl Proof {
             bank,
             values: coordinates.into_iter().map(i32::from).collect(),
             is_valid: matches!(kind, ProofKind::Valid(_)),
-            mask_sums: claims.clone().map(sum_mask).collect(),
-            claim_matches: claims
-                .map(|claim| claim.check(context, get_subset_key(claim.get_subset())))
-                .collect(),
-            projection,
+            mask_sums: claims.map(sum_mask).collect(),
             mask_claims,
             update,
         }
@@ -132,26 +138,108 @@ impl Proof {
         Submission::sign(&self.context, self.bank, &self.update, key)
     }
 
-    /// Returns the result of verifying this proof as a verdict on `submission`, decoded from the
-    /// bytes that a verifier sends. With the id of another proof, it is the verdict of a lying verifier.
-    pub fn create_verdict(&self, submission: SubmissionId) -> Verdict {
-        encoding::decode(&encoding::encode(&(
+    /// Returns the result of verifying this proof as a verdict on `submission`. With the id of
+    /// another proof, it is the verdict of a lying verifier.
+    pub fn create_verdict(&self, submission: SubmissionId, source: Principal) -> Verdict {
+        let finding = Finding::from(&self.mask_claims);
+        Verdict {
             submission,
-            self.projection.as_ref().ok(),
-            &self.mask_claims,
-        )))
-        .unwrap()
+            source,
+            finding,
+        }
     }
+}
 
-    /// Returns the decision after `verifier_count` equal verdicts.
-    pub fn create_decision(&self, submission: SubmissionId, verifier_count: u32) -> Decision {
-        let mut queue = LeaseQueue::new(verifier_count);
-        queue.push(submission);
-        let agreement = (0..verifier_count).find_map(|node| {
-            queue
-                .record(super::get_verifier(node), self.create_verdict(submission))
-                .agreement
-        });
-        agreement.unwrap().decide(&self.claim_matches)
+pub fn sign_verdicts(
+    round: &Round,
+    verifier: Principal,
+    verdicts: Vec<Verdict>,
+) -> Arc<Signed<Verdicts>> {
+    let announcement = round.announcement.statement.compute_digest();
+    Arc::new(sign_as(
+        verifier,
+        Verdicts {
+            announcement,
+            verdicts,
+        },
+    ))
+}
+
+/// Answers `request` as the honest holder `coordinator`.
+pub fn check_claims(
+    round: &Round,
+    coordinator: CoordinatorId,
+    request: &ClaimRequest,
+) -> Signed<ClaimChecks> {
+    static CACHE: LazyLock<Mutex<HashMap<Digest, bool>>> = LazyLock::new(Mutex::default);
+    let context = get_honest_context(round);
+    let announcement = round.announcement.statement.compute_digest();
+    let check_claim = |subset, claim: &MaskClaim| {
+        let key = compute_hash(&(
+            context.round,
+            context.model_hash,
+            format!("{:?}", context.parameters),
+            claim,
+        ));
+        let known = CACHE.lock().unwrap().get(&key).copied();
+        let is_match = known.unwrap_or_else(|| claim.check(&context, get_subset_key(subset)));
+        CACHE.lock().unwrap().insert(key, is_match);
+        Some(is_match)
+    };
+    sign_as(
+        coordinator,
+        request.check_claims(announcement, check_claim).unwrap(),
+    )
+}
+
+/// Has the honest `holders` check the claims of `agreements`, and returns the decisions of all waves as one entry.
+pub fn decide_agreements(
+    state: &ClusterState,
+    agreements: Vec<Agreement>,
+    holders: &[CoordinatorId],
+) -> Decisions {
+    let round = state.round.as_ref().expect("a round is in progress");
+    let announcement = round.announcement.statement.compute_digest();
+    let mut tally = ClaimTally::new(
+        state.registry.clone(),
+        round.committee.clone(),
+        announcement,
+        agreements,
+    );
+    loop {
+        let requests = tally.plan_requests(holders);
+        if requests.is_empty() || tally.is_settled() {
+            return tally.take_decisions(true).unwrap_or_default();
+        }
+        for (holder, request) in requests {
+            tally
+                .record(holder, check_claims(round, holder, &request))
+                .unwrap();
+        }
     }
+}
+
+/// Returns the agreement of verifiers 0 and 1, each from its own copy, on the proof as `submission`.
+pub fn create_agreement(round: &Round, proof: &Proof, submission: SubmissionId) -> Agreement {
+    let sign = |node| sign_verdicts(round, node, vec![proof.create_verdict(submission, node)]);
+    Agreement {
+        submission,
+        statements: [0, 1].map(get_verifier).map(sign).to_vec(),
+        claims: proof.mask_claims.clone().unwrap_or_default(),
+    }
+}
+
+/// Returns the entry that decides `submissions` in the current round, with complete evidence.
+pub fn create_decisions(state: &ClusterState, submissions: &[(&Proof, SubmissionId)]) -> Decisions {
+    let round = state.round.as_ref().expect("a round is in progress");
+    let agreements = submissions
+        .iter()
+        .map(|&(proof, id)| create_agreement(round, proof, id));
+    let holders: Vec<_> = round
+        .committee
+        .members
+        .iter()
+        .map(|member| member.id)
+        .collect();
+    decide_agreements(state, agreements.collect(), &holders)
 }

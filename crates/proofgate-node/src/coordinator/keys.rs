@@ -1,4 +1,4 @@
-//! Offers the subset keys of the next round, and checks mask claims with those of the current one.
+//! Offers the subset keys of the next round.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -8,21 +8,13 @@ use proofgate_core::{
     state::{ClusterState, Command},
 };
 use proofgate_proof::SecretKey;
-use proofgate_transport::{Peer, Status};
+use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, RETRY_DELAY};
-use crate::{
-    failpoint,
-    node::{run_computation, to_retry},
-    rpc::CheckMaskClaims,
-};
 
 /// A subset's first member generates its key; the others do if it is still missing after this long.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
-/// A decapsulation takes about as long as processing this many bytes.
-const DECAPSULATION_BYTES: usize = 48 << 10;
-const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) async fn offer_subset_keys(self: Arc<Self>) -> Infallible {
@@ -84,36 +76,4 @@ impl Coordinator {
             is_current.then_some(keys).ok_or(Denial::NotReady)
         })
     }
-
-    /// Checks mask claims. A coordinator without the key asks for a retry; it never reports a mismatch.
-    pub(super) async fn check_claims(&self, request: CheckMaskClaims) -> Result<Vec<bool>, Status> {
-        _ = timeout(
-            ROUND_TIMEOUT,
-            self.applied
-                .wait_for_milestone(|milestone| milestone.announced >= request.round),
-        )
-        .await;
-        failpoint::trigger("claims_requested");
-        let (keys, subset) = (self.get_round_keys(request.round)?, request.subset as usize);
-        let claim_bytes =
-            DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
-        run_computation(request.claims.len() * claim_bytes, move || {
-            let matches = request
-                .claims
-                .iter()
-                .map(|claim| keys.check_claim(subset, claim));
-            matches.collect::<Option<_>>().ok_or_else(|| {
-                to_retry(format!("this coordinator lacks the key of subset {subset}"))
-            })
-        })
-        .await
-    }
-}
-
-pub(super) async fn handle_claims(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    request: CheckMaskClaims,
-) -> Result<Vec<bool>, Status> {
-    coordinator.check_claims(request).await
 }

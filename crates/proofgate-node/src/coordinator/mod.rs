@@ -4,6 +4,7 @@
 mod attachment;
 mod bank_api;
 mod blobs;
+mod claim_checks;
 mod exchange;
 mod finalizer;
 mod header_queue;
@@ -172,7 +173,7 @@ impl Coordinator {
             .route(self, intake::handle_commit)
             .route_upload(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
-            .route(self, keys::handle_claims)
+            .route(self, claim_checks::handle_claims)
             .route(self, |coordinator: Arc<Self>, _, request| async move {
                 coordinator.signer.sign_logged(request).await
             })

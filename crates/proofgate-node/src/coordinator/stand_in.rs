@@ -1,14 +1,12 @@
-//! Runs a verifier as a child process while the pool is short. A proof that crashes it cannot take
-//! the coordinator down.
+//! Makes the coordinator a verifier while the pool is short. A child process reads the proofs, so one
+//! that crashes or takes over that process gets neither the coordinator nor its keys.
 
-use std::{convert::Infallible, io, path::Path, process::Stdio, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use tokio::{
-    process::{Child, Command},
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::Coordinator;
+use crate::verifier::verify_in_child;
 
 /// The stand-in stops once the pool has been complete for this long.
 const STOP_DELAY: Duration = Duration::from_secs(5);
@@ -30,16 +28,10 @@ impl Coordinator {
                     }
                 }
             };
-            let run = async {
-                let mut child = spawn_stand_in(&binary)?;
-                // The child exits when this pipe closes, however the coordinator ends.
-                let _stdin = child.stdin.take();
-                child.wait().await
-            };
+            tracing::info!("starting the stand-in verifier");
             tokio::select! {
                 () = is_unneeded => {}
-                result = run => {
-                    let cause = result.map_or_else(|error| error.to_string(), |status| status.to_string());
+                Err(cause) = verify_in_child(&self.node, &self.link, &binary) => {
                     let message = format!("the stand-in verifier ended: {cause}");
                     self.node.monitor.raise_alarm("stand_in_exited", message);
                 }
@@ -47,19 +39,4 @@ impl Coordinator {
             sleep(RESTART_DELAY).await;
         }
     }
-}
-
-/// Repeats this process's options, so that the child has the same configuration and log format.
-fn spawn_stand_in(binary: &Path) -> io::Result<Child> {
-    tracing::info!("starting the stand-in verifier");
-    let mut options: Vec<_> = std::env::args_os().skip(1).collect();
-    if let Some(index) = options.iter().position(|word| word == "coordinator") {
-        options.remove(index);
-    }
-    Command::new(binary)
-        .args(["verifier", "--stand-in"])
-        .args(options)
-        .stdin(Stdio::piped())
-        .kill_on_drop(true)
-        .spawn()
 }

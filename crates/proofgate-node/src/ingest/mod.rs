@@ -1,6 +1,7 @@
 //! The ingest role: it stores bodies on `f + 1` nodes and processes them where they lie. Every
 //! coordinator has the role, and dedicated nodes run nothing else.
 
+mod body_reads;
 mod budget;
 mod partial_sum;
 mod reads;
@@ -121,6 +122,7 @@ impl Ingest {
             .route_upload(self, upload::handle_replica)
             .route(self, replication::handle_repair)
             .route(self, reads::handle_fetch)
+            .route(self, body_reads::handle_read_body)
             .route(self, reads::handle_read_proof)
             .route(self, partial_sum::handle_sum)
     }

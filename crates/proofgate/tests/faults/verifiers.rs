@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use proofgate_core::{BankId, Digest, Refusal, Role, SubmissionId, decision::Verdict, encoding};
+use proofgate_core::{
+    BankId, Digest, Principal, Refusal, Role, Signed, Statement, SubmissionId,
+    decision::{Finding, Verdict, Verdicts},
+};
 use proofgate_node::rpc::{FetchProofs, Heartbeat, LeaseWork, ReportVerdicts};
-use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Code;
 
@@ -101,7 +103,9 @@ async fn run_with_faulty_verifier(misbehavior: Misbehavior) {
 }
 
 async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infallible {
-    let client = cluster.open_node_client(cluster.nodes.add_node(Role::Verifier).unwrap().0);
+    let verifier = cluster.nodes.add_node(Role::Verifier).unwrap().0;
+    cluster.nodes.register_nodes().await.unwrap();
+    let client = cluster.open_node_client(verifier);
     let (mut leased_banks, mut incarnation, mut is_alone) = (BTreeSet::new(), 0, true);
     loop {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
@@ -113,24 +117,22 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
             let ids: Vec<_> = lease
                 .submissions
                 .iter()
-                .map(|(header, _)| header.statement.compute_id())
+                .map(|leased| leased.header.statement.compute_id())
                 .collect();
             leased_banks.extend(ids.iter().map(|id| id.bank));
-            let mut report = ReportVerdicts {
-                round: lease.round,
-                verdicts: Vec::new(),
-                released: Vec::new(),
+            let finding = match misbehavior {
+                Misbehavior::RefuseAll => Some(Finding::Refused(Refusal::InvalidProof {
+                    detail: "forged".into(),
+                })),
+                Misbehavior::AcceptAll => Some(Finding::from(&Ok(Vec::new()))),
+                _ => None,
             };
+            let findings = ids.iter().filter_map(|&id| Some((id, finding.clone()?)));
+            let mut report = create_report(cluster, verifier, findings.collect()).await;
             match misbehavior {
-                Misbehavior::RefuseAll => {
-                    report.verdicts = ids.into_iter().map(forge_refusal).collect()
-                }
-                Misbehavior::AcceptAll => {
-                    report.verdicts = ids.into_iter().map(forge_acceptance).collect()
-                }
                 Misbehavior::ReleaseAll => report.released = ids,
-                Misbehavior::HoldAll => {}
                 Misbehavior::RestartAlways => incarnation += 1,
+                _ => {}
             }
             // A repeated report must not count as a second verifier.
             for _ in 0..2 {
@@ -145,24 +147,34 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
     }
 }
 
-fn forge_refusal(id: SubmissionId) -> Verdict {
-    Verdict::from_refusal(
-        id,
-        Refusal::InvalidProof {
-            detail: "forged".into(),
-        },
-    )
-}
-
-/// No constructor gives a valid verdict without a verified proof, so this one is decoded from bytes.
-/// If it were believed, its missing claims would turn the outcome into `mask_mismatch`.
-fn forge_acceptance(id: SubmissionId) -> Verdict {
-    let fields = (
-        id,
-        None::<Projection>,
-        Ok::<Vec<MaskClaim>, Refusal>(Vec::new()),
-    );
-    encoding::decode(&encoding::encode(&fields)).unwrap()
+/// Signs `findings` on round 1 as `verifier`, which claims to have read each body itself.
+pub async fn create_report(
+    cluster: &Cluster,
+    verifier: Principal,
+    findings: Vec<(SubmissionId, Finding)>,
+) -> ReportVerdicts {
+    let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
+    let to_verdict = |(submission, finding)| Verdict {
+        submission,
+        source: verifier,
+        finding,
+    };
+    let verdicts = Verdicts {
+        announcement: announcement.statement.compute_digest(),
+        verdicts: findings.into_iter().map(to_verdict).collect(),
+    };
+    let path = cluster
+        .nodes
+        .get_directory()
+        .get_node(verifier)
+        .get_identity_path();
+    let identity = proofgate_transport::Identity::load(&path).unwrap();
+    ReportVerdicts {
+        round: 1,
+        claims: vec![Vec::new(); verdicts.verdicts.len()],
+        verdicts: Signed::sign(verdicts, verifier, identity.get_signing_key()).into(),
+        released: Vec::new(),
+    }
 }
 
 /// Every verifier, stand-ins included, fails on any batch that holds the proof of bank 3.
@@ -251,15 +263,8 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
         .unwrap();
     assert_eq!((forged.node, forged.message.len()), (verifier, 500));
 
-    let verdicts = vec![Verdict::from_refusal(
-        unknown,
-        Refusal::from_malformed(text),
-    )];
-    let report = ReportVerdicts {
-        round: 1,
-        verdicts,
-        released: Vec::new(),
-    };
+    let finding = Finding::Refused(Refusal::from_malformed(text));
+    let report = create_report(&cluster, verifier, vec![(unknown, finding)]).await;
     let code = wait_for("an answer to the report", async || {
         let answer = client
             .call(&get_leader().await, report.clone(), CALL_TIMEOUT)

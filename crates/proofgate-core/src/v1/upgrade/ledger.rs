@@ -15,6 +15,7 @@ impl Upgrade for Ledger {
     fn upgrade(self) -> Self::Current {
         Self::Current {
             stored: self.stored,
+            decisions: Vec::new(),
             accepted: self.accepted,
             unsigned_batches: self.unsigned_batches,
             pending_count: self.pending_count,
@@ -88,6 +89,7 @@ impl Upgrade for Batch {
         Self::Current {
             tree: Default::default(),
             leaves: self.leaves,
+            decisions_index: None,
             endorsed: self.endorsed.upgrade(),
         }
     }

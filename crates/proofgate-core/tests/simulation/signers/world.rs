@@ -222,10 +222,6 @@ pub fn prepare_submission(
     bank: u32,
     kind: ProofKind,
 ) -> (&'static Proof, Submission) {
-    let mut context = round.to_context();
-    for (subset, key) in context.subset_keys.iter_mut().enumerate() {
-        *key = get_subset_key(subset).get_public_key();
-    }
-    let proof = get_proof(&context, BankId(bank), kind);
+    let proof = get_proof(&get_honest_context(round), BankId(bank), kind);
     (proof, proof.sign(&derive_key(BankId(bank), 0)))
 }

@@ -2,18 +2,23 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    Member, Refusal,
-    decision::{Agreement, Decision},
-    state::RoundCommand,
+    CoordinatorId, Signed, Statement,
+    decision::{Agreement, ClaimChecks, ClaimRequest, ClaimTally, Decisions},
+    state::{Round, RoundCommand},
 };
-use proofgate_proto::call_hedged;
 use proofgate_transport::{Endpoint, Status};
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::{Leader, RETRY_DELAY};
-use crate::{failpoint, node::to_retry, rpc::CheckMaskClaims, stage::trace_stage};
+use crate::{
+    coordinator::claim_checks::check_claims, failpoint, rpc::CheckMaskClaims, stage::trace_stage,
+};
 
 const CONCURRENT_BATCHES: usize = 8;
 /// A batch has this many agreements or coordinates at most. It becomes one log entry and one signed Merkle root.
@@ -21,8 +26,6 @@ const MAX_BATCH: usize = 128;
 const MAX_BATCH_COORDINATES: usize = 16 << 20;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
-/// A second holder that takes longer than this to confirm a mismatch counts as unreachable.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub(super) async fn decide_agreements(
@@ -58,139 +61,99 @@ impl Leader {
         }
     }
 
+    /// Asks key holders in waves, and logs each decision as soon as a wave has settled it.
     async fn decide_batch(self: Arc<Self>, number: u64, agreements: Vec<Agreement>) {
-        let coordinator = &self.coordinator;
-        let matches_by_subset = loop {
-            let Some(committee) = coordinator
-                .applied
-                .inspect_round(number, |round| {
-                    round.is_deciding().then(|| round.committee.clone())
-                })
-                .flatten()
-            else {
-                return;
-            };
-            let subsets = committee.list_subsets();
-            let checks: Vec<_> = subsets
-                .iter()
-                .enumerate()
-                .map(|(subset, members)| self.check_subset(number, subset, members, &agreements))
-                .collect();
-            match try_join_all(checks).await {
-                Ok(matches) => break matches,
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
-        };
-        let decide = |(index, agreement): (usize, Agreement)| {
-            agreement.decide(
-                &matches_by_subset
-                    .iter()
-                    .map(|matches| matches[index])
-                    .collect::<Vec<_>>(),
+        let (applied, monitor) = (&self.coordinator.applied, &self.coordinator.node.monitor);
+        let registry = applied.read().registry.clone();
+        let describe = |round: &Round| {
+            (
+                round.committee.clone(),
+                round.announcement.statement.compute_digest(),
             )
         };
-        let decisions: Vec<Decision> = agreements.into_iter().enumerate().map(decide).collect();
-        for decision in decisions
+        let Some((committee, announcement)) = applied.inspect_round(number, describe) else {
+            return;
+        };
+        let mut holders = self.order_callees(&committee.members.iter().collect::<Vec<_>>());
+        holders.retain(|holder| !applied.read().roster.is_revoked(holder.principal));
+        let order: Vec<_> = holders
             .iter()
-            .filter(|decision| decision.get_refusal() == Some(&Refusal::Unverifiable))
-        {
-            coordinator.node.monitor.raise_alarm(
-                "unverifiable_proof",
-                format!(
-                    "verifiers crash on the proof of bank {} in round {number}",
-                    decision.get_submission().bank
-                ),
-            );
-        }
-        let banks: Vec<_> = decisions
-            .iter()
-            .map(|decision| decision.get_submission().bank)
+            .map(|holder| CoordinatorId(holder.principal.id))
             .collect();
-        trace_stage("checked", number, banks.iter().copied());
+        let mut tally = ClaimTally::new(registry, committee, announcement, agreements);
+        let mut running = FuturesUnordered::new();
+        while !tally.is_empty() && applied.inspect_round(number, Round::is_deciding) == Some(true) {
+            for (id, request) in tally.plan_requests(&order) {
+                let holder = holders.iter().find(|holder| holder.principal == id.into());
+                let answer = holder.map(|holder| self.ask_holder(holder, number, request));
+                running.extend(answer.map(|answer| async move { (id, answer.await) }));
+            }
+            let (is_exhausted, hedge_time) = (running.is_empty(), Instant::now() + HEDGE_DELAY);
+            while !tally.is_settled()
+                && let Ok(Some((holder, answer))) = timeout_at(hedge_time, running.next()).await
+            {
+                if let Ok(Err(violation)) = answer.map(|signed| tally.record(holder, signed)) {
+                    monitor.report_violation(proofgate_core::Principal::from(holder), &violation);
+                }
+            }
+            if let Some((subset, [matching, refusing])) = tally.find_dispute() {
+                let message = format!(
+                    "in round {number}, {matching} finds a claim of subset {subset} to hold, and {refusing} does not"
+                );
+                monitor.raise_alarm("claim_disagreement", message);
+            }
+            match tally.take_decisions(is_exhausted) {
+                Some(decisions) => self.log_decisions(number, decisions).await,
+                None if is_exhausted => sleep(RETRY_DELAY).await,
+                None => {}
+            }
+        }
+    }
+
+    async fn log_decisions(&self, number: u64, decisions: Decisions) {
+        let coordinator = &self.coordinator;
+        let submissions = [&decisions.submissions[..], &decisions.unverifiable].concat();
+        let banks = || submissions.iter().map(|id| id.bank);
+        trace_stage("checked", number, banks());
         failpoint::trigger("claims_checked");
         self.commit_persistently(number, RoundCommand::Decide(decisions))
             .await;
-        trace_stage("decided", number, banks);
+        trace_stage("decided", number, banks());
         failpoint::trigger("decisions_logged");
-    }
-
-    /// Returns, for each agreement, whether it has a claim for `subset` that matches.
-    async fn check_subset(
-        &self,
-        round: u64,
-        subset: usize,
-        members: &[&Member],
-        agreements: &[Agreement],
-    ) -> Result<Vec<bool>, Status> {
-        let mut matches = vec![false; agreements.len()];
-        let mut holders = self.order_callees(members);
-        // A second holder, if one is reachable, confirms each mismatch. Only the right key can find a match.
-        for timeout in [CHECK_TIMEOUT, CONFIRMATION_TIMEOUT] {
-            let unmatched = agreements
+        coordinator.applied.inspect_round(number, |round| {
+            self.verification.requeue_pending(round, &submissions);
+            let mut attempts = submissions
                 .iter()
-                .enumerate()
-                .filter(|(index, _)| !matches[*index]);
-            let (indexes, claims): (Vec<_>, Vec<_>) = unmatched
-                .filter_map(|(index, agreement)| {
-                    Some((index, agreement.get_mask_claims().get(subset)?.clone()))
-                })
-                .unzip();
-            if claims.is_empty() {
-                break;
-            }
-            let request = CheckMaskClaims {
-                round,
-                subset: subset as u32,
-                claims,
-            };
-            let attempts: Vec<_> = holders
-                .iter()
-                .map(|holder| self.ask_holder(holder, &request, timeout))
-                .collect();
-            let is_confirmation = timeout == CONFIRMATION_TIMEOUT;
-            let (holder, answers) = match call_hedged(attempts, 1, HEDGE_DELAY).await {
-                Ok(mut answers) => answers.remove(0),
-                Err(_) if is_confirmation => break,
-                Err(status) => return Err(status),
-            };
-            if is_confirmation && answers.contains(&true) {
-                self.coordinator.node.monitor.raise_alarm(
-                    "claim_disagreement",
-                    format!("the holders of subset {subset} disagree in round {round}"),
+                .filter_map(|&id| round.ledger.find_attempt(id));
+            if let Some(attempt) = attempts.find(|attempt| {
+                attempt.get_refusal() == Some(&proofgate_core::Refusal::Unverifiable)
+            }) {
+                let message = format!(
+                    "no two sites could agree on the proof of bank {} in round {number}",
+                    attempt.id.bank
                 );
+                coordinator
+                    .node
+                    .monitor
+                    .raise_alarm("unverifiable_proof", message);
             }
-            indexes
-                .into_iter()
-                .zip(answers)
-                .for_each(|(index, is_match)| matches[index] = is_match);
-            holders.retain(|other| *other != holder);
-        }
-        Ok(matches)
+        });
     }
 
     async fn ask_holder(
         &self,
         holder: &Endpoint,
-        request: &CheckMaskClaims,
-        timeout: Duration,
-    ) -> Result<(Endpoint, Vec<bool>), Status> {
-        let coordinator = &self.coordinator;
-        let answers = if holder.principal == coordinator.node.principal {
-            coordinator.check_claims(request.clone()).await?
-        } else {
-            coordinator
-                .node
-                .client
-                .call(holder, request.clone(), timeout)
-                .await?
-        };
-        if answers.len() != request.claims.len() {
-            return Err(to_retry(format!(
-                "{holder} answered {} of {} claims",
-                answers.len(),
-                request.claims.len()
-            )));
+        round: u64,
+        request: ClaimRequest,
+    ) -> Result<Signed<ClaimChecks>, Status> {
+        let (coordinator, request) = (&self.coordinator, CheckMaskClaims { round, request });
+        if holder.principal == coordinator.node.principal {
+            return check_claims(coordinator, request).await;
         }
-        Ok((holder.clone(), answers))
+        coordinator
+            .node
+            .client
+            .call(holder, request, CHECK_TIMEOUT)
+            .await
     }
 }

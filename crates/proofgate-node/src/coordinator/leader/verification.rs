@@ -1,13 +1,13 @@
 //! Leases pending submissions to verifiers, and collects their verdicts.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{cell::RefCell, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Body, Principal,
-    decision::{Agreement, LeaseQueue, VerifierId},
+    Body, Principal, Statement, SubmissionId,
+    decision::{Agreement, Evidence, LeaseQueue, LeaseRequest, VerifierId},
     encoding,
-    state::{AttemptStatus, ClusterState},
+    state::{AttemptStatus, ClusterState, Round},
 };
 use proofgate_transport::{Peer, Status};
 use tokio::{
@@ -18,7 +18,7 @@ use tokio::{
 use super::{Coordinator, Leader};
 use crate::{
     recent_event::RecentEvent,
-    rpc::{Lease, LeaseWork, ReportVerdicts},
+    rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},
     stage::trace_stage,
 };
 
@@ -30,8 +30,8 @@ const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
 const MAX_LEASE_SUBMISSIONS: usize = 64;
 const MAX_LEASE_BODY_BYTES: usize = 64 << 20;
-/// A verdict stays in memory until its submission is decided. It has under 2 KiB per subset.
-const MAX_VERDICT_BYTES: usize = 128 << 10;
+/// A verifier's statement enters the log as evidence. One for a full lease has under 16 KiB.
+const MAX_STATEMENT_BYTES: usize = 32 << 10;
 /// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
 const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
 
@@ -48,7 +48,7 @@ pub(super) struct Verification {
 impl Verification {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<(u64, Agreement)>) {
         let (agreements, receiver) = mpsc::unbounded_channel();
-        let queue = Mutex::new((0, LeaseQueue::new(1)));
+        let queue = Mutex::new((0, LeaseQueue::new(proofgate_core::MIN_VERDICT_SITES)));
         (
             Self {
                 started_at: Instant::now(),
@@ -59,6 +59,19 @@ impl Verification {
             },
             receiver,
         )
+    }
+
+    /// Queues those of `submissions` that their decision has left pending, after a revocation.
+    pub fn requeue_pending(&self, round: &Round, submissions: &[SubmissionId]) {
+        let (number, queue) = &mut *self.queue.lock();
+        let attempts = submissions
+            .iter()
+            .filter_map(|&id| round.ledger.find_attempt(id));
+        attempts
+            .filter(|attempt| {
+                attempt.status == AttemptStatus::Pending && *number == round.get_number()
+            })
+            .for_each(|attempt| queue.push(attempt.id));
     }
 
     pub fn has_unsettled_dispute(&self) -> bool {
@@ -83,7 +96,10 @@ impl Leader {
             let mut queue = self.verification.queue.lock();
             if round.get_number() != number {
                 (number, cursor) = (round.get_number(), 0);
-                *queue = (number, LeaseQueue::new(round.settings.verdict_quorum));
+                *queue = (
+                    number,
+                    LeaseQueue::new(round.settings.get_verdict_site_count()),
+                );
             }
             trace_stage("queued", number, stored[cursor..].iter().map(|id| id.bank));
             let attempts = stored[cursor..]
@@ -109,7 +125,7 @@ impl Leader {
         let link_state = coordinator.link.get_state();
         let state = coordinator.applied.read();
         let (number, queue) = &mut *self.verification.queue.lock();
-        for agreement in queue.observe_verifier(verifier) {
+        for agreement in queue.observe_verifier(verifier, &state.registry, now) {
             _ = self.verification.agreements.send((*number, agreement));
         }
         let round = state
@@ -129,35 +145,42 @@ impl Leader {
         let expiry = now
             + MIN_LEASE_DURATION
             + Duration::from_secs_f64((capacity * body_length) as f64 / MIN_VERIFY_RATE);
-        let leased = queue.lease(verifier.node, capacity, now, expiry);
-        let mut lease = Lease {
-            round: *number,
-            submissions: Vec::new(),
-            has_backlog: leased.len() == capacity,
+        let request = LeaseRequest {
+            node: verifier.node,
+            capacity,
+            now,
+            expiry,
         };
-        for (id, earlier_lease_count) in leased {
-            let Some(attempt) = round
-                .ledger
-                .find_attempt(id)
+        let find_pending = |id| {
+            (round.ledger.find_attempt(id))
                 .filter(|attempt| attempt.status == AttemptStatus::Pending)
-            else {
-                queue.remove(id);
-                continue;
+        };
+        let settled = RefCell::new(Vec::new());
+        let list_holders = |id| -> Vec<Principal> {
+            let Some(attempt) = find_pending(id) else {
+                settled.borrow_mut().push(id);
+                return Vec::new();
             };
-            let mut holders: Vec<Principal> = link_state
-                .view
-                .list_live_holders(&attempt.holders)
-                .map(|holder| holder.endpoint.principal)
-                .collect();
-            match earlier_lease_count.checked_rem(holders.len()) {
-                // The verifiers of a submission read different copies, so each projection is computed twice.
-                Some(first_holder) => {
-                    holders.rotate_left(first_holder);
-                    lease.submissions.push((attempt.header.clone(), holders));
-                }
-                None => queue.release(verifier.node, id, now),
-            }
-        }
+            let holders = link_state.view.list_live_holders(&attempt.holders);
+            holders.map(|holder| holder.endpoint.principal).collect()
+        };
+        let assignments = queue.lease(request, &state.registry, list_holders);
+        let submissions = assignments.iter().filter_map(|assignment| {
+            Some(LeasedSubmission {
+                header: find_pending(assignment.submission)?.header.clone(),
+                source: assignment.source,
+                holders: list_holders(assignment.submission),
+            })
+        });
+        let lease = Lease {
+            round: *number,
+            submissions: submissions.collect(),
+            has_backlog: assignments.len() == capacity,
+        };
+        settled
+            .into_inner()
+            .into_iter()
+            .for_each(|id| queue.remove(id));
         (!lease.submissions.is_empty()).then_some(lease)
     }
 }
@@ -187,47 +210,58 @@ pub(super) async fn handle_verdicts(
     report: ReportVerdicts,
 ) -> Result<(), Status> {
     let (leader, node) = (coordinator.get_leader()?, peer.principal);
-    if report
-        .verdicts
-        .iter()
-        .any(|verdict| encoding::encode(verdict).len() > MAX_VERDICT_BYTES)
-    {
+    if encoding::encode(&report.verdicts).len() > MAX_STATEMENT_BYTES {
         return Err(Status::out_of_range(format!(
-            "a verdict has more than {MAX_VERDICT_BYTES} bytes"
+            "the verdicts have more than {MAX_STATEMENT_BYTES} bytes"
         )));
     }
+    let registry = coordinator.applied.read().registry.clone();
+    let Some((committee, announcement)) =
+        coordinator.applied.inspect_round(report.round, |round| {
+            (
+                round.committee.clone(),
+                round.announcement.statement.compute_digest(),
+            )
+        })
+    else {
+        return Ok(());
+    };
+    let evidence = Evidence {
+        verdicts: vec![report.verdicts.clone()],
+        claim_checks: Vec::new(),
+    };
+    if let Err(violation) = evidence.verify(&registry, &committee, announcement, |_| false) {
+        coordinator.node.monitor.report_violation(node, &violation);
+        return Err(Status::invalid_argument(violation.to_string()));
+    }
     let verification = &leader.verification;
-    let (number, queue) = &mut *verification.queue.lock();
-    if *number != report.round {
+    let ((number, queue), now) = (
+        &mut *verification.queue.lock(),
+        verification.started_at.elapsed(),
+    );
+    if *number != report.round || report.verdicts.signer != node {
         return Ok(());
     }
-    report
-        .released
-        .into_iter()
-        .for_each(|id| queue.release(node, id, verification.started_at.elapsed()));
-    for verdict in report.verdicts {
-        let bank = verdict.get_submission().bank;
-        let recorded = queue.record(node, verdict);
-        if !recorded.dissenters.is_empty() {
-            let dissenters: Vec<_> = recorded
-                .dissenters
-                .iter()
-                .map(ToString::to_string)
-                .collect();
-            let message = format!(
-                "on bank {bank} in round {number}, {node} disagrees with {}",
-                dissenters.join(", ")
-            );
-            coordinator
-                .node
-                .monitor
-                .raise_alarm("verdict_disagreement", message);
-            verification.last_dispute.record_occurrence();
-            verification.work_added.notify_waiters();
-        }
-        if let Some(agreement) = recorded.agreement {
-            _ = verification.agreements.send((*number, agreement));
-        }
+    (report.released.into_iter()).for_each(|id| queue.release(node, id, now));
+    let recorded = queue.record(&report.verdicts, &report.claims, &registry, now);
+    if let Some(&(id, other, other_source)) = recorded.dissents.first() {
+        let mut verdicts = report.verdicts.statement.verdicts.iter();
+        let source = verdicts
+            .find(|verdict| verdict.submission == id)
+            .map_or(node, |verdict| verdict.source);
+        let message = format!(
+            "on bank {} in round {number}, {node} with the copy of {source} disagrees with {other} with the copy of {other_source}",
+            id.bank
+        );
+        coordinator
+            .node
+            .monitor
+            .raise_alarm("verdict_disagreement", message);
+        verification.last_dispute.record_occurrence();
+        verification.work_added.notify_waiters();
+    }
+    for agreement in recorded.agreements {
+        _ = verification.agreements.send((*number, agreement));
     }
     Ok(())
 }

@@ -1,0 +1,162 @@
+//! Fetches what a verifier needs of a body: a holder's projection, or else the whole body.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, future::join_all};
+use proofgate_core::{Body, Principal};
+use proofgate_proof::RoundContext;
+use proofgate_proto::call_hedged;
+use proofgate_transport::{Endpoint, Status};
+
+use super::{CALL_TIMEOUT, check::Proof};
+use crate::{
+    node::{Node, run_computation},
+    rpc::{FetchProofs, FetchedProof, LeasedSubmission, ReadBody},
+    view::View,
+};
+
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A fetch that reads bodies at fewer bytes per second than this is hedged to another holder.
+const MIN_FETCH_RATE: f64 = 100e6;
+
+/// A proof, with the node that projects its masked update; `None` if no holder had intact bytes.
+pub(super) type Fetched = Option<(Principal, Proof)>;
+
+pub(super) struct Fetcher<'a> {
+    pub node: &'a Node,
+    pub view: &'a View,
+    pub context: &'a Arc<RoundContext>,
+}
+
+impl Fetcher<'_> {
+    /// Fetches `submissions`, with one call per source, and returns them in any order.
+    pub async fn fetch_proofs(
+        &self,
+        submissions: Vec<LeasedSubmission>,
+    ) -> Vec<(LeasedSubmission, Fetched)> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for submission in submissions {
+            groups
+                .entry(submission.source)
+                .or_default()
+                .push(submission);
+        }
+        let fetches = groups.into_iter().map(async |(source, group)| {
+            let projected = source.map(|source| self.fetch_projected(source, &group).boxed());
+            let whole = join_all(group.iter().map(|submission| self.fetch_whole(submission)));
+            // Another holder's projection might not be independent of the other verdicts.
+            let attempts = projected.into_iter().chain([whole.map(Ok).boxed()]);
+            let attempts: Vec<_> = attempts.collect();
+            let fetched = call_hedged(attempts, 1, self.compute_hedge_delay(group.len())).await;
+            let fetched = fetched.into_iter().flatten().flatten();
+            group
+                .into_iter()
+                .zip(fetched.chain(std::iter::repeat(None)))
+        });
+        join_all(fetches).await.into_iter().flatten().collect()
+    }
+
+    fn compute_hedge_delay(&self, body_count: usize) -> Duration {
+        let byte_count = body_count * Body::get_length(&self.context.parameters);
+        MIN_HEDGE_DELAY + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE)
+    }
+
+    fn find_endpoint(&self, holder: Principal) -> Result<&Endpoint, Status> {
+        let ingest = self.view.find_ingest(holder);
+        Ok(&ingest
+            .ok_or_else(|| Status::unavailable(format!("{holder} is not in the view")))?
+            .endpoint)
+    }
+
+    async fn fetch_projected(
+        &self,
+        source: Principal,
+        group: &[LeasedSubmission],
+    ) -> Result<Vec<Fetched>, Status> {
+        let headers = || group.iter().map(|submission| &submission.header.statement);
+        let request = FetchProofs {
+            round: self.context.round,
+            submissions: headers().map(|header| header.compute_id()).collect(),
+        };
+        let proofs = self
+            .node
+            .client
+            .call(self.find_endpoint(source)?, request, CALL_TIMEOUT)
+            .await?;
+        // Bytes that are not the bank's are never judged, and neither is a holder's word that a body is malformed.
+        let fetched = headers().zip(proofs).map(|(header, fetched)| {
+            let FetchedProof { bytes, projection } = fetched?;
+            header.open_proof(&self.context.parameters, &bytes).ok()?;
+            let (bank, projection) = (header.bank, Some(projection.ok()?));
+            Some((
+                source,
+                Proof {
+                    bank,
+                    bytes,
+                    projection,
+                },
+            ))
+        });
+        Ok(fetched.collect())
+    }
+
+    async fn fetch_whole(&self, submission: &LeasedSubmission) -> Fetched {
+        let mut holders = submission.holders.clone();
+        holders.sort_by_key(|&holder| Some(holder) == submission.source);
+        let attempts: Vec<_> = (holders
+            .into_iter()
+            .map(|holder| self.download_body(holder, submission)))
+        .collect();
+        let bytes = call_hedged(attempts, 1, self.compute_hedge_delay(1))
+            .await
+            .ok()?
+            .pop()?;
+        let (bank, projection) = (submission.header.statement.bank, None);
+        Some((
+            self.node.principal,
+            Proof {
+                bank,
+                bytes,
+                projection,
+            },
+        ))
+    }
+
+    async fn download_body(
+        &self,
+        holder: Principal,
+        submission: &LeasedSubmission,
+    ) -> Result<Bytes, Status> {
+        let (header, context) = (submission.header.clone(), self.context.clone());
+        let length = Body::get_length(&context.parameters);
+        let mut body = BytesMut::new();
+        while body.len() < length {
+            let request = ReadBody {
+                round: context.round,
+                submission: header.statement.compute_id(),
+                offset: body.len() as u64,
+            };
+            let range = self
+                .node
+                .client
+                .call(self.find_endpoint(holder)?, request, CALL_TIMEOUT)
+                .await?;
+            if range.len() != ReadBody::RANGE_BYTES.min(length - body.len()) {
+                return Err(Status::data_loss(format!(
+                    "{holder} sent a range of the wrong length"
+                )));
+            }
+            body.extend_from_slice(&range);
+        }
+        let check = move || {
+            header
+                .statement
+                .open_body(&context.parameters, &body)
+                .map(drop)
+                .map(|()| body.freeze())
+        };
+        (run_computation(length, check).await)
+            .map_err(|refusal| Status::data_loss(refusal.to_string()))
+    }
+}
