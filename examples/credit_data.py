@@ -41,8 +41,10 @@ def generate_table(row_count: int = 30_000, feature_count: int = 23) -> Table:
     return Table(features, (rng.logistic(size=row_count) < logits).astype(np.float32))
 
 
-def split_table(table: Table, bank_count: int, seed: int) -> tuple[list[Table], Table]:
-    """Return the standardized rows of each bank, and the held-out rows.
+def split_table(
+    table: Table, bank_count: int, seed: int, is_standardized: bool = True
+) -> tuple[list[Table], Table]:
+    """Return the rows of each bank, and the held-out rows.
 
     Bank sizes are log-normal, and the share of positive labels differs from bank to bank.
     """
@@ -52,8 +54,9 @@ def split_table(table: Table, bank_count: int, seed: int) -> tuple[list[Table], 
     reserved_count = bank_count * MIN_BANK_ROW_COUNT
     if len(training) < reserved_count:
         raise ValueError(f"{bank_count} banks need {reserved_count} training rows")
-    mean, deviation = table.features[training].mean(0), table.features[training].std(0)
-    table = Table((table.features - mean) / np.where(deviation > 0, deviation, 1), table.labels)
+    if is_standardized:
+        mean, deviation = table.features[training].mean(0), table.features[training].std(0)
+        table = Table((table.features - mean) / np.where(deviation > 0, deviation, 1), table.labels)
 
     sizes = rng.lognormal(0, 1, bank_count)
     owners = np.empty(len(training), np.intp)

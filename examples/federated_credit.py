@@ -21,6 +21,7 @@ from credit_attacks import add_trigger, train_banks
 from credit_data import Table, generate_table, load_table, split_table
 from credit_network import Weights, compute_logits, create_weights
 from credit_report import SCENARIOS, Result, Scenario, plot_results, print_results
+from federation import parse_count
 from local_cluster import start_cluster
 from sklearn.metrics import roc_auc_score
 
@@ -117,12 +118,6 @@ def run_scenario(
             for features in (positives, add_trigger(positives))
         )
     return Result(roc_aucs, recall, triggered_recall, update_count)
-
-
-def parse_count(text: str) -> int:
-    if int(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text} is less than 1")
-    return int(text)
 
 
 def parse_options() -> tuple[argparse.Namespace, Table]:

@@ -5,7 +5,7 @@ for training_round in bank.iterate_rounds():
     receipt = training_round.submit(train(training_round.model))
 """
 
-from proofgate.bank import Bank, Clipping, Receipt, Round, RoundEnd
+from proofgate.bank import Bank, Clipping, Receipt, Report, Round, RoundEnd
 from proofgate.errors import (
     AlreadySubmittedError,
     ConfigurationError,
@@ -30,6 +30,7 @@ __all__ = [
     "ProofgateError",
     "Receipt",
     "RefusedError",
+    "Report",
     "Round",
     "RoundEnd",
     "ServiceTimeoutError",

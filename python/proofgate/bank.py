@@ -1,9 +1,8 @@
 """A bank and its rounds. Every call blocks, releases the GIL and can be interrupted by Ctrl-C."""
 
 import itertools
+import json
 import logging
-import math
-import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from os import PathLike
@@ -13,8 +12,6 @@ from proofgate import _native
 from proofgate._tensors import Weights
 from proofgate.errors import AlreadySubmittedError
 from proofgate.model import Model
-
-_EXPIRY_LOG_INTERVAL_SECONDS = 3600
 
 _logger = logging.getLogger("proofgate")
 
@@ -49,6 +46,32 @@ class Receipt:
 
 
 @dataclass(frozen=True)
+class Report:
+    """What the banks of a round reported, in sum. It is part of the round's certificate."""
+
+    median_l2_norm: float
+    """An estimate of the median L2 norm of the updates before clipping."""
+    clipped_count: int
+    """The number of banks whose update a bound changed."""
+    metrics: dict[str, float]
+    """The mean of each metric, unless no bank reported it, or only one of several."""
+    reporter_counts: dict[str, int]
+    """The number of banks that reported each metric."""
+
+
+def _parse_report(text: str) -> Report | None:
+    if (report := json.loads(text)) is None:
+        return None
+    metrics = report["metrics"]
+    return Report(
+        report["median_l2_norm"],
+        report["clipped_count"],
+        {metric["name"]: metric["mean"] for metric in metrics if metric["mean"] is not None},
+        {metric["name"]: metric["reporter_count"] for metric in metrics},
+    )
+
+
+@dataclass(frozen=True)
 class RoundEnd:
     """The verified end of a round."""
 
@@ -58,6 +81,8 @@ class RoundEnd:
     """The number of updates in the model; 0 if the round was aborted."""
     abort_reason: str | None
     """Why the round was aborted, which voids its receipts; None if it was published."""
+    report: Report | None = None
+    """None if the round was aborted, or its settings have no report."""
 
 
 class Round:
@@ -101,27 +126,15 @@ class Round:
         receipt = Receipt(self.number, digest, path, Clipping(*clipping) if clipping else None)
         if conflict is not None:
             raise AlreadySubmittedError(conflict, receipt)
-        self._log_clipping(receipt.clipping)
         return receipt
-
-    def _log_clipping(self, clipping: Clipping | None) -> None:
-        if clipping is not None and clipping.is_clipped:
-            _logger.warning(
-                "the update of round %d was clipped: its L2 norm %.4g was scaled by %.4g for the"
-                " bound %.4g, and %d coordinates were clamped to %.4g",
-                self.number,
-                clipping.original_l2_norm,
-                clipping.l2_scale_factor,
-                self.l2_bound,
-                clipping.clipped_coordinate_count,
-                self.coordinate_bound,
-            )
 
     def await_end(self) -> RoundEnd:
         """Wait until the round is published or aborted."""
         if self._end is None:
-            model, participant_count, abort_reason = self._native.await_end()
-            self._end = RoundEnd(Model(model), participant_count, abort_reason)
+            model, participant_count, abort_reason, report = self._native.await_end()
+            self._end = RoundEnd(
+                Model(model), participant_count, abort_reason, _parse_report(report)
+            )
         return self._end
 
 
@@ -131,21 +144,12 @@ class Bank:
     def __init__(self, config_path: str | PathLike[str]) -> None:
         self._native = _native.Bank(config_path)
         self.id = self._native.get_id()
-        self._expiry_logged_at = -math.inf
-        self._log_approaching_expiry()
-
-    def _log_approaching_expiry(self) -> None:
-        is_due = time.monotonic() > self._expiry_logged_at + _EXPIRY_LOG_INTERVAL_SECONDS
-        if is_due and (warning := self._native.describe_expiry_warning()):
-            _logger.warning("bank-%d: %s", self.id, warning)
-            self._expiry_logged_at = time.monotonic()
 
     def await_next_round(self) -> Round:
         """Wait for an open round that this bank has not joined yet.
 
         A submission that is unfinished, even from a process that crashed, is completed first.
         """
-        self._log_approaching_expiry()
         return Round(self._native.await_next_round())
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:

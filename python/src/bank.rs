@@ -34,12 +34,9 @@ impl Bank {
         self.0.get_id().0
     }
 
-    fn describe_expiry_warning(&self) -> Option<String> {
-        let identity = self.0.get_session().get_identity();
-        identity.get_expiry().describe_warning()
-    }
-
     fn await_next_round(&self, py: Python<'_>) -> PyResult<Round> {
+        // Reading the expiry logs it if it is near, even while no connection is opened.
+        self.0.get_session().get_identity().get_expiry();
         let round = run_call(py, self.0.await_next_round())?;
         Ok(Round {
             bank: self.0.clone(),
@@ -73,14 +70,14 @@ impl Round {
     /// Returns the L2 bound and the coordinate bound, in model units.
     fn get_bounds(&self) -> (f64, f64) {
         let plan = &self.round.announcement.statement.plan;
-        (
-            (plan.squared_norm_bound as f64).sqrt() * plan.scale,
-            f64::from(plan.coordinate_bound) * plan.scale,
-        )
+        (plan.get_l2_bound(), plan.get_coordinate_bound())
     }
 
     fn get_metric_ranges(&self) -> BTreeMap<String, (f64, f64)> {
-        BTreeMap::new()
+        let metrics = self.round.announcement.statement.plan.list_metrics().iter();
+        metrics
+            .map(|metric| (metric.name.clone(), (metric.minimum, metric.maximum)))
+            .collect()
     }
 
     fn get_remaining_seconds(&self) -> f64 {
@@ -133,14 +130,16 @@ impl Round {
         })
     }
 
-    /// Returns the model after the round, the participant count and the abort reason.
-    fn await_end(&self, py: Python<'_>) -> PyResult<(Model, u32, Option<String>)> {
+    /// Returns the model after the round, the participant count, the abort reason and the report
+    /// as JSON.
+    fn await_end(&self, py: Python<'_>) -> PyResult<(Model, u32, Option<String>, String)> {
         let ended = run_call(py, self.bank.await_round_end(&self.round))?;
-        Ok(match &ended.certificate.statement.result {
-            RoundResult::Published(publication) => {
-                (Model(ended.model), publication.participant_count, None)
-            }
-            RoundResult::Aborted(reason) => (Model(ended.model), 0, Some(reason.to_string())),
-        })
+        let publication = ended.certificate.statement.get_publication();
+        Ok((
+            Model(ended.model.clone()),
+            publication.map_or(0, |publication| publication.participant_count),
+            ended.get_abort_reason().map(ToString::to_string),
+            serde_json::json!(ended.get_report()).to_string(),
+        ))
     }
 }

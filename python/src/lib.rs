@@ -2,6 +2,7 @@
 
 mod bank;
 mod errors;
+mod logging;
 mod model;
 mod runtime;
 

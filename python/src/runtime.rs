@@ -6,7 +6,10 @@ use proofgate_client::Error;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::errors::{ProofgateError, convert_error};
+use crate::{
+    errors::{ProofgateError, convert_error},
+    logging::{forward_warnings, install_subscriber},
+};
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Workers only drive connections. Calls run on the calling thread, and proofs on a separate pool.
@@ -14,6 +17,7 @@ const WORKER_COUNT: usize = 2;
 
 /// The runtime, and the id of the process that has its threads.
 static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
+    install_subscriber();
     let runtime = Builder::new_multi_thread()
         .worker_threads(WORKER_COUNT)
         .enable_all()
@@ -35,7 +39,7 @@ pub fn run_call<T: Send>(
             "this process was forked after proofgate started its threads; use the multiprocessing start method \"spawn\"",
         ));
     }
-    py.detach(|| {
+    let result = py.detach(|| {
         runtime.block_on(async {
             tokio::select! {
                 biased;
@@ -43,13 +47,16 @@ pub fn run_call<T: Send>(
                 exception = wait_for_signal() => Err(exception),
             }
         })
-    })
+    });
+    forward_warnings(py)?;
+    result
 }
 
 async fn wait_for_signal() -> PyErr {
     loop {
         tokio::time::sleep(SIGNAL_CHECK_INTERVAL).await;
-        if let Some(Err(exception)) = Python::try_attach(|py| py.check_signals()) {
+        let poll = |py: Python<'_>| py.check_signals().and_then(|()| forward_warnings(py));
+        if let Some(Err(exception)) = Python::try_attach(poll) {
             return exception;
         }
     }

@@ -124,6 +124,32 @@ def test_a_client_that_fails_or_has_no_examples_does_not_dilute_the_mean(create_
     )
 
 
+def test_declared_metrics_come_from_the_evaluation_of_the_published_model(create_cluster):
+    class EvaluatingClient(IndexClient):
+        def evaluate(self, parameters, config):
+            return float(parameters[1][0]), 10, {"auc": config["auc"], "note": "text"}
+
+    app = create_app(lambda message, context: Message(message.content, reply_to=message))
+
+    @app.evaluate()
+    def evaluate(message, context):
+        metrics = MetricRecord({"loss": 0.75, "auc": np.nan, "num-examples": 5})
+        return Message(RecordDict({"metrics": metrics}), reply_to=message)
+
+    clients = [EvaluatingClient(), EvaluatingClient(), app, IndexClient()]
+    metrics = {"metrics.auc": [0.0, 1.0], "metrics.loss": [0.0, 1.0]}
+    cluster = create_cluster([np.zeros(1), np.full(1, 0.3)], len(clients) + 1, training=metrics)
+    *banks, observer = [cluster.open_bank(index + 1) for index in range(len(clients) + 1)]
+    cluster.open_rounds(1)
+    training_round = observer.await_next_round()
+    configs = {"train_config": {"step": 0.2}, "evaluate_config": {"auc": 0.9}}
+    with ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(partial(run_client, round_count=1, **configs), banks, clients))
+    end = training_round.await_end()
+    assert (end.participant_count, end.report.reporter_counts) == (4, {"auc": 2, "loss": 3})
+    assert end.report.metrics == pytest.approx({"auc": 0.9, "loss": 0.45}, abs=1e-3)
+
+
 def test_a_list_needs_tensor_names_if_the_model_has_the_order_of_a_file(create_cluster):
     cluster = create_cluster({"bias": np.zeros(1), "weight": np.zeros(1)}, bank_count=3)
     app = ClientApp(client_fn=lambda context: IndexClient().to_client())

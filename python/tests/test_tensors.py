@@ -135,7 +135,7 @@ def test_clipping_is_reported_and_the_update_is_accepted(create_cluster, join_ro
     training_round = join_round(cluster)
     assert (training_round.l2_bound, training_round.coordinate_bound) == pytest.approx((2, 1))
     clipping = training_round.submit({"weights": np.array([80.0, 60.0] + [0] * 98)}).clipping
-    assert "round 1 was clipped: its L2 norm 100 was scaled by 0.02" in caplog.text
+    assert "was clipped round=1 l2_norm=100.0 l2_bound=2" in caplog.text
     assert clipping.is_clipped and clipping.clipped_coordinate_count == 2
     assert (clipping.original_l2_norm, clipping.l2_scale_factor) == pytest.approx((100, 0.02))
     assert training_round.await_end().model["weights"].tolist() == [1, 1] + [0] * 98

@@ -1,0 +1,103 @@
+"""Trains a PyTorch module over banks, with plain FedAvg or on a local cluster.
+
+Both yield the state of a saved file after each round, so that they can be scored alike.
+"""
+
+import argparse
+import contextlib
+import copy
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import proofgate
+from credit_data import Table, generate_table, load_table
+from local_cluster import LocalCluster, start_cluster
+
+if TYPE_CHECKING:
+    from torch.nn import Module
+
+State: TypeAlias = dict[str, Any]
+Train: TypeAlias = Callable[[int, int], None]
+"""Trains the module of a bank, given the index of the bank and the index of the round."""
+
+
+def train_plain(networks: Sequence["Module"], train: Train, round_count: int) -> Iterator[State]:
+    """Average every tensor of `networks`, which has one module per bank, with equal weights."""
+    state = copy.deepcopy(networks[0].state_dict())
+    for round_index in range(round_count):
+        for index, network in enumerate(networks):
+            network.load_state_dict(state)
+            train(index, round_index)
+        states = [network.state_dict() for network in networks]
+        state = {name: sum(each[name] for each in states) / len(states) for name in state}
+        yield state
+
+
+def train_on_cluster(
+    networks: Sequence["Module"], train: Train, round_count: int, round_seconds: int
+) -> Iterator[State]:
+    """Do the same with default settings. Banks train before a round opens, to keep it short."""
+    settings = {"duration": f"{round_seconds}s", "min_participants": len(networks)}
+    with tempfile.TemporaryDirectory() as name:
+        path = Path(name, "model.safetensors")
+        model = proofgate.write_initial_model(path, networks[0])
+        with start_cluster(Path(name), path, len(networks), settings) as cluster:
+            banks = [cluster.open_bank(index + 1) for index in range(len(networks))]
+            for round_index in range(round_count):
+                for index, network in enumerate(networks):
+                    model.load_into(network)
+                    train(index, round_index)
+                while (end := _run_round(cluster, banks, networks)).abort_reason is not None:
+                    print(f"repeating a round: {end.abort_reason}", file=sys.stderr)
+                model = end.model
+                yield read_published_file(model)
+
+
+def _run_round(
+    cluster: LocalCluster, banks: Sequence[proofgate.Bank], networks: Sequence["Module"]
+) -> proofgate.RoundEnd:
+    def submit(bank: proofgate.Bank, network: "Module") -> proofgate.Round:
+        training_round = bank.await_next_round()
+        with contextlib.suppress(proofgate.LateError):
+            training_round.submit(network)
+        return training_round
+
+    cluster.open_rounds(1)
+    with ThreadPoolExecutor(len(banks)) as pool:
+        return list(pool.map(submit, banks, networks))[0].await_end()
+
+
+def read_published_file(model: proofgate.Model) -> State:
+    """Save `model`, and read the file as a program without proofgate would."""
+    import safetensors.torch
+
+    with tempfile.NamedTemporaryFile() as file:
+        model.save(file.name)
+        return dict(safetensors.torch.load(file.read()))
+
+
+def parse_count(text: str) -> int:
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text} is less than 1")
+    return int(text)
+
+
+def create_parser(description: str, bank_count: int, round_count: int) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description.splitlines()[0])
+    defaults = {"banks": bank_count, "rounds": round_count, "round-seconds": 4, "seed": 1}
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=parse_count, default=default, help=f"[{default}]")
+    return parser
+
+
+def parse_with_table(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, Table]:
+    parser.add_argument("--csv", type=Path, help="features and a last 0/1 column [synthetic rows]")
+    options = parser.parse_args()
+    try:
+        return options, load_table(options.csv) if options.csv else generate_table(6000)
+    except (OSError, ValueError) as error:
+        parser.error(f"{options.csv}: {error}")
