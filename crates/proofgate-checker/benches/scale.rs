@@ -42,11 +42,12 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
         initial_model: InitialModel::Zeros,
         planned_behaviors: Vec::new(),
         planned_fault_count: 0,
+        model_file_version: ModelFileVersion::V1,
         has_unlisted_outages: true,
         tolerances: Tolerances::default(),
     };
     let parameters = RoundParameters {
-        model_hash: Model::new(&run.initial_model, dimension)
+        model_hash: Model::new(&run.initial_model, run.model_file_version, dimension)
             .unwrap()
             .compute_hash(),
         dimension,

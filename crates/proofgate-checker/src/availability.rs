@@ -114,12 +114,20 @@ impl Availability {
         has_overlap(&self.majority_losses, start_s, end_s)
     }
 
+    /// Whether a coordinator was possibly unavailable at some time in the interval.
+    pub fn has_coordinator_fault(&self, start_s: f64, end_s: f64) -> bool {
+        count_nodes(self.list_overlapping(start_s, end_s), is_coordinator) > 0
+    }
+
+    fn list_overlapping(&self, start_s: f64, end_s: f64) -> impl Iterator<Item = &Downtime> {
+        self.possible
+            .iter()
+            .filter(move |downtime| downtime.start_s <= end_s && start_s <= downtime.end_s)
+    }
+
     /// Whether enough nodes failed in the interval to make every copy of a body unreachable.
     pub fn can_lose_data(&self, start_s: f64, end_s: f64) -> bool {
-        let overlapping = self
-            .possible
-            .iter()
-            .filter(|downtime| downtime.start_s <= end_s && start_s <= downtime.end_s);
+        let overlapping = self.list_overlapping(start_s, end_s);
         self.has_outage(start_s, end_s)
             || count_nodes(overlapping, can_hold_bodies) >= self.outage_size
     }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, InitialModel, ServerStep, Update};
+use crate::{Bounds, InitialModel, ModelFileVersion, ServerStep, Update};
 
 /// The version of the history format and of the update generator.
 pub const HISTORY_VERSION: u32 = 1;
@@ -54,6 +54,9 @@ pub struct Run {
     pub round_count: u64,
     /// The model that the history's first round announces.
     pub initial_model: InitialModel,
+    /// The version of that model's file.
+    #[serde(default)]
+    pub model_file_version: ModelFileVersion,
     /// The behaviors that the workload lists. Each must occur in a [`Submission`].
     pub planned_behaviors: Vec<Behavior>,
     /// The number of faults that the workload lists. Each index below it must occur in a [`Fault`].

@@ -19,7 +19,7 @@ pub use checks::check;
 pub use event::*;
 pub use file::{HistoryError, read_history, write_history};
 pub use metrics::get_percentile;
-pub use model::{InitialModel, Model, ServerStep, hash_aggregate};
+pub use model::{InitialModel, Model, ModelFileVersion, ServerStep, hash_aggregate};
 pub use report::{Check, Latency, Report, RoundOutcome, RoundReport, Violation};
 pub use scan::{ScanTarget, Scanner};
 pub use update::{Bounds, Cheat, Update, UpdateDescriptor, UpdateError, UpdateKind, derive_seed};

@@ -47,6 +47,7 @@ pub enum ServerStep {
 /// Weights and optimizer state.
 #[derive(Clone, Debug)]
 pub struct Model {
+    file_version: ModelFileVersion,
     weights: Vec<f32>,
     /// The vectors `m` and `v`, as far as the last optimizer used them.
     moments: Vec<Vec<f32>>,
@@ -54,7 +55,11 @@ pub struct Model {
 
 impl Model {
     /// Creates the model before the first round. `dimension` applies to [`InitialModel::Zeros`].
-    pub fn new(initial_model: &InitialModel, dimension: usize) -> Result<Self, UpdateError> {
+    pub fn new(
+        initial_model: &InitialModel,
+        file_version: ModelFileVersion,
+        dimension: usize,
+    ) -> Result<Self, UpdateError> {
         let weights = match initial_model {
             InitialModel::Zeros if dimension > MAX_DIMENSION => {
                 return Err(UpdateError::Dimension(dimension));
@@ -68,6 +73,7 @@ impl Model {
             InitialModel::Literal(weights) => weights.clone(),
         };
         Ok(Self {
+            file_version,
             weights,
             moments: Vec::new(),
         })
@@ -126,7 +132,15 @@ impl Model {
     /// Returns the model hash: the SHA-256 of the canonical file.
     pub fn compute_hash(&self) -> String {
         let (dimension, byte_count) = (self.weights.len(), self.weights.len() * size_of::<f32>());
-        let metadata = r#""__metadata__":{"proofgate.excluded":"[]","proofgate.version":"1"}"#;
+        let metadata = match self.file_version {
+            ModelFileVersion::V1 => {
+                r#""__metadata__":{"proofgate.excluded":"[]","proofgate.version":"1"}"#
+            }
+            ModelFileVersion::V2 => concat!(
+                r#""__metadata__":{"format":"pt","proofgate.dtypes":"{}","proofgate.excluded":"[]","#,
+                r#""proofgate.order":"[]","proofgate.statistics":"[]","proofgate.tied":"{}","proofgate.version":"2"}"#
+            ),
+        };
         let tensor = format!(
             r#""weights":{{"dtype":"F32","shape":[{dimension}],"data_offsets":[0,{byte_count}]}}"#
         );
@@ -153,4 +167,14 @@ pub fn hash_aggregate<T: Copy + Into<i64>>(sum: &[T]) -> String {
         .flat_map(|total| (*total).into().to_le_bytes())
         .collect();
     hex::encode(Sha256::digest(bytes))
+}
+
+/// The version of the model file, whose header the model hash covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`docs/models.md` describes each version")]
+pub enum ModelFileVersion {
+    #[default]
+    V1,
+    V2,
 }

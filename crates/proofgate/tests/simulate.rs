@@ -332,8 +332,8 @@ fn bad_workloads_get_an_error_that_names_the_cause() {
             "coordinators is 8; expected 3 to 7",
         ),
         (
-            "round = { dimension = 4194305 }",
-            "round.dimension is 4194305",
+            "round = { dimension = 67108865 }",
+            "round.dimension is 67108865",
         ),
         ("round = { duration_s = nan }", "round.duration_s is NaN"),
         ("arrival = { margin_s = 40 }", "arrival.margin_s is 40"),

@@ -15,7 +15,11 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
             continue;
         };
         if std::mem::take(&mut is_first_round) {
-            match Model::new(&history.run.initial_model, parameters.dimension) {
+            match Model::new(
+                &history.run.initial_model,
+                history.run.model_file_version,
+                parameters.dimension,
+            ) {
                 Ok(initial_model) => model = Some(initial_model),
                 Err(error) => return report.invalidate(format!("initial_model: {error}")),
             }

@@ -142,6 +142,13 @@ fn is_reason_true(
         "replayed" => behavior == Replay,
         "update_mismatch" => behavior == SwappedUpdate,
         "mask_mismatch" => behavior == WrongMask,
+        // Blaming the bank takes two holders of the subset key, and a fault may leave one.
+        "unverifiable" => {
+            behavior == WrongMask
+                && history
+                    .availability
+                    .has_coordinator_fault(attempt.sent_s, refusal_s)
+        }
         "malformed" => behavior == CorruptProof,
         "invalid_proof" => {
             attempt.is_out_of_bounds

@@ -116,12 +116,13 @@ impl Fixture {
             initial_model: InitialModel::Zeros,
             planned_behaviors: rounds[0].to_vec(),
             planned_fault_count: 0,
+            model_file_version: ModelFileVersion::V1,
             has_unlisted_outages: false,
             tolerances: Tolerances::default(),
         };
         let mut fixture = Self {
             events: Vec::new(),
-            model: Model::new(&run.initial_model, DIMENSION).unwrap(),
+            model: Model::new(&run.initial_model, run.model_file_version, DIMENSION).unwrap(),
             round: 0,
         };
         fixture.record(0.0, EventKind::Run(Box::new(run)));

@@ -15,7 +15,12 @@ fn computes_the_documented_model_across_optimizer_changes() {
         beta2: 0.99,
         epsilon: 0.001,
     };
-    let mut model = Model::new(&InitialModel::Literal(vec![0.5, -1.25, 0.0]), 3).unwrap();
+    let mut model = Model::new(
+        &InitialModel::Literal(vec![0.5, -1.25, 0.0]),
+        ModelFileVersion::V1,
+        3,
+    )
+    .unwrap();
     for server_step in [fedavg, fedavgm, fedavgm, fedadam, fedadam, fedavgm] {
         model.apply_aggregate(&[7, -1000, 12345], 3, 0.001, &server_step);
     }
@@ -27,7 +32,7 @@ fn computes_the_documented_model_across_optimizer_changes() {
 
 #[test]
 fn saturates_weights_at_the_largest_finite_value() {
-    let mut model = Model::new(&InitialModel::Zeros, 2).unwrap();
+    let mut model = Model::new(&InitialModel::Zeros, ModelFileVersion::V1, 2).unwrap();
     model.apply_aggregate(
         &[1, -1],
         1,

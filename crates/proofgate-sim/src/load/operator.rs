@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use proofgate_checker::{
-    self as history, EventKind, HISTORY_VERSION, InitialModel, Run, Tolerances, hash_aggregate,
+    self as history, EventKind, HISTORY_VERSION, InitialModel, ModelFileVersion, Run, Tolerances,
+    hash_aggregate,
 };
 use proofgate_client::Operator;
 use proofgate_core::{Participants, RoundResult, state::Operation};
+use proofgate_model::Model;
 use proofgate_proof::Aggregate;
 
 use super::{Recorder, RoundFollower, load_config, recorder::describe_certificate};
@@ -28,6 +30,7 @@ pub fn describe_run(workload: &Workload) -> Run {
             .map(|share| share.kind)
             .collect(),
         planned_fault_count: workload.faults.len() as u32,
+        model_file_version: ModelFileVersion::V2,
         has_unlisted_outages: false,
         tolerances: Tolerances::default(),
     }
@@ -81,7 +84,11 @@ impl RoundDriver {
         );
         let weights = model.to_flat();
         if weights.iter().any(|weight| weight.to_bits() != 0) {
-            run.initial_model = InitialModel::Literal(weights);
+            run.initial_model = InitialModel::Literal(weights.clone());
+        }
+        // A cluster of an earlier release keeps the file version of its model.
+        if model.get_hash() != Model::from_flat(&weights)?.get_hash() {
+            run.model_file_version = ModelFileVersion::V1;
         }
         run.coordinator_count = session.get_committees().get_latest().members.len() as u32;
         recorder.record_event(EventKind::Run(Box::new(run)));

@@ -91,9 +91,7 @@ impl BankSelection {
             role.behavior,
             Behavior::AbandonUpload | Behavior::InterruptedUpload
         );
-        let round_trip = link
-            .filter(|_| self.is_cluster_local)
-            .map_or(Duration::ZERO, |link| link.get_round_trip());
+        let round_trip = link.map_or(Duration::ZERO, |link| link.get_round_trip());
         (link.is_some() || is_interrupted)
             .then(|| {
                 AccessLink::start(

@@ -47,7 +47,8 @@ impl Outage {
 
 impl AccessLink {
     /// Starts a link of `mbit_s` each way, or without a limit. With a `local_address`, it connects
-    /// to the loopback interface from that address.
+    /// to the loopback interface from that address and simulates `round_trip`. Without one, the real
+    /// network has that delay.
     pub fn start(
         mbit_s: Option<f64>,
         round_trip: Duration,
@@ -113,7 +114,13 @@ impl LinkState {
     async fn connect_and_forward(&self, mut client: TcpStream) -> anyhow::Result<()> {
         let address = relay::read_connect_request(&mut client).await?;
         self.admit_bytes(0).await?;
-        tokio::time::sleep(self.round_trip).await;
+        // Linux sizes a receive window by what is read in a round trip. Without a queue, the limit
+        // would keep the window of a real connection far below the capacity of the link.
+        let (round_trip, max_queue_delay) = match self.local_address {
+            Some(_) => (self.round_trip, Duration::ZERO),
+            None => (Duration::ZERO, 2 * self.round_trip),
+        };
+        tokio::time::sleep(round_trip).await;
         let mut server = match self.local_address {
             Some(local_address) => {
                 let socket = relay::create_socket()?;
@@ -125,14 +132,16 @@ impl LinkState {
         relay::accept_connect_request(&mut client).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());
-        let delay = self.round_trip / 2;
+        let delay = round_trip / 2;
         let uplink = Route {
             limiters: &[&self.uplink],
             delay,
+            max_queue_delay: Duration::ZERO,
         };
         let downlink = Route {
             limiters: &[&self.downlink],
             delay,
+            max_queue_delay,
         };
         tokio::try_join!(
             uplink.forward_bytes(client_reader, server_writer, |byte_count| self

@@ -24,6 +24,8 @@ const RECEIVE_BUFFER_BYTES: u32 = 128 * 1_024;
 pub(super) struct Route<'a> {
     pub limiters: &'a [&'a RateLimiter],
     pub delay: Duration,
+    /// How long bytes may wait for the limiters before the sender is stopped.
+    pub max_queue_delay: Duration,
 }
 
 pub(super) fn create_socket() -> io::Result<TcpSocket> {
@@ -81,7 +83,7 @@ impl Route<'_> {
         admit_bytes: impl Fn(usize) -> F,
     ) -> anyhow::Result<()> {
         reader.as_ref().set_nodelay(true)?;
-        let window = &Semaphore::new(if self.delay.is_zero() {
+        let window = &Semaphore::new(if (self.delay + self.max_queue_delay).is_zero() {
             MAX_CHUNK_BYTES
         } else {
             WINDOW_BYTES
@@ -108,7 +110,7 @@ impl Route<'_> {
                     .map(|limiter| limiter.reserve_bytes(chunk.len()));
                 let departure = departures.max().unwrap_or_else(Instant::now);
                 _ = sender.send((departure + self.delay, chunk, permit));
-                wait_until(departure).await;
+                wait_until(departure - self.max_queue_delay).await;
             }
         };
         let deliver = async {

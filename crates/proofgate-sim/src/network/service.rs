@@ -122,10 +122,12 @@ impl Interface {
         let inbound = Route {
             limiters: &[&self.inbound],
             delay: Duration::ZERO,
+            max_queue_delay: Duration::ZERO,
         };
         let outbound = Route {
             limiters: &[&self.outbound],
             delay: Duration::ZERO,
+            max_queue_delay: Duration::ZERO,
         };
         let admit_bytes = |_| std::future::ready(Ok(()));
         tokio::try_join!(
@@ -173,10 +175,12 @@ impl NetworkState {
         let requests = Route {
             limiters: request_limiters,
             delay: round_trip / 2,
+            max_queue_delay: Duration::ZERO,
         };
         let responses = Route {
             limiters: response_limiters,
             delay: round_trip / 2,
+            max_queue_delay: Duration::ZERO,
         };
         tokio::try_join!(
             requests.forward_bytes(client_reader, server_writer, admit_bytes),
