@@ -228,6 +228,7 @@ impl Bank {
         round: &Round,
         update: impl Into<Update>,
     ) -> Result<PreparedSubmission, Error> {
+        self.0.session.connect_for_upload();
         let (number, update) = (round.get_number(), update.into());
         let (fingerprint, update) =
             run_computation(move || (UpdateFingerprint::compute(&update), update)).await;

@@ -9,11 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
-use futures::{
-    StreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::CoordinatorId;
 use proofgate_transport::{Code, Endpoint, Status};
 use tokio::time::{sleep, sleep_until};
@@ -126,21 +122,8 @@ impl Session {
         schedule: Schedule,
         check: impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
-        self.call_with_attachment(request, None, schedule, check)
-            .await
-    }
-
-    /// Does the same as [`Self::call_coordinators`]. The first attempt sends the request of
-    /// `attachment` instead, followed by its bytes; hedges and retries stay small.
-    pub(crate) async fn call_with_attachment<R: Request>(
-        &self,
-        request: R,
-        attachment: Option<(R, Bytes)>,
-        schedule: Schedule,
-        check: impl Fn(&R::Response) -> Result<(), String>,
-    ) -> Result<R::Response, Error> {
         let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
-        let call = self.call_until_answered(&request, attachment.as_ref(), schedule, &check);
+        let call = self.call_until_answered(&request, schedule, &check);
         self.run_with_timeout("request", Some(timeout), Box::pin(call))
             .await
     }
@@ -148,19 +131,12 @@ impl Session {
     async fn call_until_answered<R: Request>(
         &self,
         request: &R,
-        attachment: Option<&(R, Bytes)>,
         schedule: Schedule,
         check: &impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
         let coordinators = self.list_coordinators(schedule.first_coordinator);
         let start_attempt = |position: usize, failure_count: u32| {
             let endpoint = &coordinators[position].1;
-            let (request, bytes) = match attachment {
-                Some((request, bytes)) if (position, failure_count) == (0, 0) => {
-                    (request, Some(bytes))
-                }
-                _ => (request, None),
-            };
             async move {
                 if failure_count > 0 {
                     sleep(compute_coordinator_backoff(failure_count - 1)).await;
@@ -168,8 +144,7 @@ impl Session {
                 (
                     position,
                     failure_count,
-                    self.attempt_call(endpoint, request, bytes, schedule, check)
-                        .await,
+                    self.attempt_call(endpoint, request, schedule, check).await,
                 )
             }
         };
@@ -227,19 +202,12 @@ impl Session {
         &self,
         endpoint: &Endpoint,
         request: &R,
-        attached_bytes: Option<&Bytes>,
         schedule: Schedule,
         check: &impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Status> {
         let started_at = Instant::now();
         let (client, timeout) = (&self.0.client, schedule.wait + schedule.attempt_timeout);
-        let result = match attached_bytes {
-            None => client.call(endpoint, request.clone(), timeout).await,
-            Some(bytes) => {
-                let chunks = stream::iter([bytes.clone()]);
-                Box::pin(client.upload(endpoint, request.clone(), chunks, timeout)).await
-            }
-        };
+        let result = client.call(endpoint, request.clone(), timeout).await;
         self.observe(endpoint, started_at, request, &result);
         let response = result?;
         // A poll that ends before its wait says nothing about the coordinator's speed.

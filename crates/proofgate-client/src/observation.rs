@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use proofgate_core::{Digest, Outcome, Principal, Refusal};
-use proofgate_proto::{bank::*, operator::*};
+use proofgate_proto::{bank::*, operator::*, upload::*};
 use proofgate_transport::{Rpc, Status};
 
 /// Receives every answer before it is verified. It must not block.
@@ -29,7 +29,7 @@ pub enum Answer<'a> {
     GetRound(&'a GetRound, &'a RoundInfo),
     Commit(&'a Commit, &'a Result<(), Refusal>),
     Submit(&'a Submit, &'a Progress),
-    Upload(&'a Upload, &'a Uploaded),
+    Upload(&'a Upload, &'a UploadStatus),
     GetOutcomes(
         &'a GetOutcomes,
         &'a Result<Vec<(Digest, Option<Outcome>)>, Refusal>,

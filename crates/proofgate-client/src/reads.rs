@@ -1,12 +1,12 @@
 //! The verified reads of banks and operators: rounds, certificates and blobs.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Role, Submission};
+use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
 use proofgate_model::Model;
 use proofgate_proto::{
     bank::{
@@ -22,7 +22,8 @@ use crate::{
     chain::is_successor,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_computation,
-    submission::{Outgoing, UploadHistory},
+    submission::Outgoing,
+    upload::UploadHistory,
 };
 
 /// The number of failed downloads after which `NotFound` is final. A node may still be fetching
@@ -85,10 +86,8 @@ impl Session {
                 self.0.chain.lock().check_round_info(info)
             })
             .await?;
-        let best_role = info.sources.first().map(|source| source.principal.role);
-        self.0
-            .has_dedicated_ingest
-            .store(best_role == Some(Role::Ingest), Relaxed);
+        info.upload_targets
+            .clone_into(&mut self.0.upload_targets.lock());
         if let Some(certificate) = &info.latest_certificate {
             self.advance_head(certificate).await?;
         }
@@ -149,7 +148,7 @@ impl Session {
                     }
                     RoundEnd::NeedsBody(targets) if let Some(outgoing) = outgoing => {
                         self.supply_body(outgoing, &targets, Duration::ZERO, &mut uploads)
-                            .await?
+                            .await?;
                     }
                     RoundEnd::NeedsBody(_) => {
                         self.record_cause(format!(

@@ -4,7 +4,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -35,8 +35,8 @@ pub(crate) struct SessionState {
     pub chain: Mutex<Chain>,
     /// The index, modulo the committee size, of the coordinator that answered last.
     pub preferred_index: AtomicUsize,
-    /// Whether the latest round information ranked an ingest node first, so coordinators take no bodies.
-    pub has_dedicated_ingest: AtomicBool,
+    /// The nodes that the latest round information named for this bank's body.
+    pub upload_targets: Mutex<Vec<Endpoint>>,
     /// What the latest response time of a coordinator adds to the next hedge delay.
     pub hedge_extension: Mutex<Duration>,
     last_cause: Mutex<String>,
@@ -89,7 +89,7 @@ impl Session {
             timeouts: config.timeouts,
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),
-            has_dedicated_ingest: AtomicBool::new(false),
+            upload_targets: Mutex::default(),
             hedge_extension: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),

@@ -1,29 +1,27 @@
 //! Sends a submission until it has an outcome.
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, future::OptionFuture};
 use proofgate_core::{
     BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Statement, Submission,
 };
-use proofgate_proto::bank::{Commit, GetOutcomes, MAX_ATTACHED_BODY_BYTES, Progress, Submit};
-use proofgate_transport::Endpoint;
+use proofgate_proto::{
+    bank::{Commit, GetOutcomes, Progress, Submit},
+    upload::EAGER_BYTES,
+};
+use proofgate_transport::{Code, Endpoint};
 
 use crate::{
     Error, Session,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_blocking, storage,
+    upload::UploadHistory,
 };
 
-/// While all targets of an upload are stalled, the coordinators are asked for others this often.
-const TARGET_UPDATE_DELAY: Duration = Duration::from_millis(500);
-
-/// A call with an attached body waits this long for the outcome, which delays its hedge by as much.
-const ATTACHED_BODY_WAIT: Duration = Duration::from_millis(100);
+/// The header of a small body waits this long for the outcome, which delays its hedge by as much.
+const SMALL_BODY_WAIT: Duration = Duration::from_millis(100);
 
 /// Deviations from the ordinary way to send a submission, for tests and simulations.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,13 +62,13 @@ impl BodySource {
 
 impl Outgoing {
     /// Returns the request that asks for the progress of a header in the log.
-    fn to_poll(&self, min_log_index: u64, schedule: Schedule) -> Submit {
+    fn to_poll(&self, min_log_index: u64, is_uploading: bool, schedule: Schedule) -> Submit {
         Submit {
             header: self.header.clone(),
             commitment: None,
             min_log_index,
             wait_ms: schedule.get_wait_ms(),
-            is_body_attached: false,
+            is_uploading,
         }
     }
 }
@@ -90,14 +88,6 @@ impl From<&Submission> for Outgoing {
     }
 }
 
-/// The uploads of one submission.
-#[derive(Default)]
-pub(crate) struct UploadHistory {
-    pub attempt_count: u32,
-    /// The log index of the latest successful upload, or 0.
-    pub log_index: u64,
-}
-
 impl Session {
     /// Sends `submission` until it has an outcome. A receipt is verified against `submission`.
     pub async fn send(
@@ -114,7 +104,7 @@ impl Session {
         submission: &Submission,
         options: SendOptions,
     ) -> Result<Progress, Error> {
-        self.log_header(&submission.into(), None, options).await
+        self.log_header(&submission.into(), false, options).await
     }
 
     /// Logs `commitment` without a header. A refusal is [`Error::Refused`].
@@ -155,124 +145,134 @@ impl Session {
         outgoing: &Outgoing,
         options: SendOptions,
     ) -> Result<Outcome, Error> {
-        let send = async {
-            let attached_body = self.select_attached_body(outgoing, options);
-            let mut progress = self.log_header(outgoing, attached_body, options).await?;
-            let (mut uploads, mut pending_count) = (UploadHistory::default(), 0);
-            loop {
-                match progress {
-                    Progress::Decided(outcome) => return Ok(outcome),
-                    Progress::NeedsBody(targets) if uploads.attempt_count == 0 => {
-                        self.supply_body(outgoing, &targets, options.upload_duration, &mut uploads)
-                            .await?;
-                        if options.disconnect_after_upload {
-                            self.disconnect();
-                        }
-                    }
-                    Progress::NeedsBody(targets) => {
-                        self.supply_body(outgoing, &targets, Duration::ZERO, &mut uploads)
-                            .await?
-                    }
-                    Progress::Pending => {
-                        pending_count += 1;
-                        self.record_cause(format!(
-                            "submission {} awaits a decision",
-                            outgoing.header.statement.compute_digest()
-                        ));
-                    }
-                }
-                let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
-                progress = self
-                    .poll_progress(outgoing, uploads.log_index, schedule)
-                    .await?;
-            }
-        };
+        let send = Box::pin(self.send_until_decided(outgoing, options));
         self.run_with_timeout("submission", Some(self.0.timeouts.submission), send)
             .await
     }
 
-    /// Uploads the body once. After a failure, the caller's next poll shows whether it is still needed.
+    /// Runs one call to the coordinators and at most one upload at a time. The first upload starts together
+    /// with the header, and a poll waits for the outcome from the last byte on, so neither adds a round trip.
+    async fn send_until_decided(
+        &self,
+        outgoing: &Outgoing,
+        options: SendOptions,
+    ) -> Result<Outcome, Error> {
+        let start_upload = |targets: Vec<Endpoint>, mut history: UploadHistory| {
+            let is_first = history.attempt_count == 0;
+            let duration = options.upload_duration * u32::from(is_first);
+            history.is_sent.send_replace(false);
+            Box::pin(async move {
+                let is_stored =
+                    (self.supply_body(outgoing, &targets, duration, &mut history)).await?;
+                if is_first && options.disconnect_after_upload {
+                    self.disconnect();
+                }
+                Ok::<_, Error>((history, is_stored))
+            })
+        };
+        let history = UploadHistory::default();
+        let (is_sent, mut idle_history) = (history.is_sent.subscribe(), Some(history));
+        let start_poll = |min_log_index, is_uploading: bool, pending_count| {
+            let mut is_sent = is_sent.clone();
+            async move {
+                if is_uploading {
+                    let may_poll = |is_sent: &bool| *is_sent && !options.disconnect_after_upload;
+                    _ = is_sent.wait_for(may_poll).await;
+                }
+                let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
+                let request = outgoing.to_poll(min_log_index, is_uploading, schedule);
+                let check = |progress: &Progress| self.check_progress(outgoing, progress);
+                self.call_coordinators(request, schedule, check).await
+            }
+            .boxed()
+        };
+        let targets = self.list_upload_targets(options.first_coordinator);
+        let mut upload = (idle_history.take_if(|_| !targets.is_empty()))
+            .map(|history| start_upload(targets, history));
+        let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
+        let (mut is_header_logged, mut log_index, mut pending_count) = (false, 0, 0);
+        loop {
+            tokio::select! {
+                biased;
+                progress = &mut call => {
+                    is_header_logged = true;
+                    match progress? {
+                        Progress::Decided(outcome) => return Ok(outcome),
+                        Progress::NeedsBody(targets) => if let Some(history) = idle_history.take() {
+                            upload = Some(start_upload(targets, history));
+                        },
+                        Progress::Pending => {
+                            pending_count += 1;
+                            let digest = outgoing.header.statement.compute_digest();
+                            self.record_cause(format!("submission {digest} awaits a decision"));
+                        }
+                    }
+                }
+                Some(result) = OptionFuture::from(upload.as_mut()) => {
+                    let (history, is_stored) = result?;
+                    let is_polling = *is_sent.borrow() && !options.disconnect_after_upload;
+                    (upload, log_index) = (None, history.log_index);
+                    idle_history = Some(history);
+                    if !is_header_logged || (is_stored && is_polling) {
+                        continue;
+                    }
+                }
+            }
+            call = start_poll(log_index, upload.is_some(), pending_count);
+        }
+    }
+
+    /// Uploads the body once, and returns whether it is stored. If not, the caller's next poll shows whether
+    /// it is still needed.
     pub(crate) async fn supply_body(
         &self,
         outgoing: &Outgoing,
         targets: &[Endpoint],
         duration: Duration,
-        uploads: &mut UploadHistory,
-    ) -> Result<(), Error> {
-        if let Some(failure_count) = uploads.attempt_count.checked_sub(1) {
+        history: &mut UploadHistory,
+    ) -> Result<bool, Error> {
+        if let Some(failure_count) = history.attempt_count.checked_sub(1) {
             tokio::time::sleep(compute_backoff(failure_count)).await;
         }
-        uploads.attempt_count += 1;
+        history.attempt_count += 1;
         let body = outgoing.body.clone().load_bytes().await?;
-        let list_targets = || async {
-            tokio::time::sleep(TARGET_UPDATE_DELAY).await;
-            match self.poll_progress(outgoing, 0, Schedule::IMMEDIATE).await {
-                Ok(Progress::NeedsBody(targets)) => targets,
-                _ => Vec::new(),
+        let upload = self.continue_upload(&outgoing.header, body, targets, duration, history);
+        let status = match Box::pin(upload).await {
+            Ok(log_index) => {
+                history.log_index = log_index;
+                return Ok(true);
             }
+            Err(status) => status,
         };
-        let header = &outgoing.header.statement;
-        match Box::pin(self.upload_with_updates(header, body, targets, duration, list_targets))
-            .await
-        {
-            Ok(uploaded) => uploads.log_index = uploaded.log_index,
-            Err(status) => self.record_cause(format!("the upload failed: {}", status.message())),
+        // The first upload can precede the header, whose own answer names the cause of a denial.
+        if status.code() == Code::PermissionDenied && history.attempt_count > 1 {
+            return Err(self.convert_rejection(&status));
         }
-        Ok(())
-    }
-
-    /// Returns the body if it should go to a coordinator together with its header.
-    fn select_attached_body(&self, outgoing: &Outgoing, options: SendOptions) -> Option<Bytes> {
-        let BodySource::Memory(body) = &outgoing.body else {
-            return None;
-        };
-        let is_attachable = body.len() <= MAX_ATTACHED_BODY_BYTES
-            && !self.0.has_dedicated_ingest.load(Relaxed)
-            && options.upload_duration.is_zero()
-            && !options.disconnect_after_upload;
-        is_attachable.then(|| body.clone())
+        self.record_cause(format!("the upload failed: {}", status.message()));
+        Ok(false)
     }
 
     async fn log_header(
         &self,
         outgoing: &Outgoing,
-        attached_body: Option<Bytes>,
+        is_uploading: bool,
         options: SendOptions,
     ) -> Result<Progress, Error> {
         // The deadline waits only briefly for a silent coordinator, however slow an earlier call was.
         *self.0.hedge_extension.lock() = Duration::ZERO;
+        let is_small =
+            matches!(&outgoing.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES);
         let schedule = Schedule {
             first_coordinator: options.first_coordinator,
-            wait: attached_body
-                .as_ref()
-                .map_or(Duration::ZERO, |_| ATTACHED_BODY_WAIT),
+            wait: SMALL_BODY_WAIT * u32::from(is_uploading && is_small),
             ..Schedule::IMMEDIATE
         };
         let request = Submit {
             commitment: (!options.omit_commitment).then(|| outgoing.commitment.clone()),
-            ..outgoing.to_poll(0, schedule)
+            ..outgoing.to_poll(0, is_uploading, schedule)
         };
-        let attachment = attached_body.map(|body| {
-            let request = Submit {
-                is_body_attached: true,
-                ..request.clone()
-            };
-            (request, body)
-        });
         let check = |progress: &Progress| self.check_progress(outgoing, progress);
-        self.call_with_attachment(request, attachment, schedule, check)
-            .await
-    }
-
-    async fn poll_progress(
-        &self,
-        outgoing: &Outgoing,
-        min_log_index: u64,
-        schedule: Schedule,
-    ) -> Result<Progress, Error> {
-        let check = |progress: &Progress| self.check_progress(outgoing, progress);
-        self.call_coordinators(outgoing.to_poll(min_log_index, schedule), schedule, check)
-            .await
+        self.call_coordinators(request, schedule, check).await
     }
 
     fn check_progress(&self, outgoing: &Outgoing, progress: &Progress) -> Result<(), String> {

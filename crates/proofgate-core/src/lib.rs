@@ -7,6 +7,7 @@ pub mod decision;
 pub mod duration;
 pub mod encoding;
 mod ids;
+pub mod placement;
 mod receipt;
 mod refusal;
 mod registry;

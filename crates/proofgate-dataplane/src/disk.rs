@@ -1,6 +1,12 @@
-//! File operations whose failures must not be missed.
+//! Durable and direct file operations.
 
-use std::{fs::File, io};
+use std::{fs::File, io, path::Path};
+
+use bytes::{Buf, BufMut, BytesMut};
+use tokio::task::{JoinError, spawn_blocking};
+
+/// Direct I/O needs offsets, lengths and addresses that are multiples of this.
+pub(crate) const PAGE_BYTES: usize = 4_096;
 
 /// Syncs `file` and evicts its pages, so that later reads return what the disk holds.
 ///
@@ -11,4 +17,31 @@ pub fn drop_cached_pages(file: &File) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     Ok(())
+}
+
+/// Returns an empty buffer that holds `capacity` bytes at an address that direct I/O accepts.
+pub(crate) fn allocate_aligned(capacity: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(capacity + PAGE_BYTES);
+    let padding = buffer.as_ptr().align_offset(PAGE_BYTES);
+    buffer.put_bytes(0, padding);
+    buffer.advance(padding);
+    buffer
+}
+
+/// Makes the creation of `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().expect("the path names a file in a directory"))?.sync_all()
+}
+
+/// Runs CPU-bound or blocking `work` off the threads that serve RPCs. It completes even if the caller is dropped.
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match spawn_blocking(work)
+        .await
+        .map_err(JoinError::try_into_panic)
+    {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(Err(_)) => std::future::pending().await,
+    }
 }

@@ -1,5 +1,6 @@
 //! The data plane: it streams, stores and serves bulk data, and decides no outcome.
 
+pub mod body;
 mod disk;
 
-pub use disk::drop_cached_pages;
+pub use disk::{drop_cached_pages, run_blocking};

@@ -55,7 +55,7 @@ impl Default for NodeConfig {
             monitor_address: None,
             proxy: None,
             verifier_threads: None,
-            upload_memory_mib: 256,
+            upload_memory_mib: 512,
             election_timeout: Duration::from_millis(600),
             bank_limits: BankLimits::default(),
         }

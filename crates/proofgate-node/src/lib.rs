@@ -11,6 +11,7 @@ mod ingest;
 mod link;
 mod monitor;
 mod node;
+mod placement;
 mod raft;
 mod recent_event;
 pub mod rpc;

@@ -5,6 +5,7 @@ use std::{convert::Infallible, fmt::Display, path::Path, sync::Arc};
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
+pub(crate) use proofgate_dataplane::run_blocking;
 use proofgate_proto::{bank::GetRevocation, load_consortium};
 use proofgate_transport::{Client, Code, Identity, Peer, Router, Rpc, Status};
 use tokio::{
@@ -129,21 +130,6 @@ impl Tasks {
             Some(result) => result.unwrap_or_else(anyhow::Error::from),
             None => std::future::pending().await,
         }
-    }
-}
-
-/// Runs CPU-bound or blocking `work` off the threads that serve RPCs and Raft.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(work)
-        .await
-        .map_err(tokio::task::JoinError::try_into_panic)
-    {
-        Ok(output) => output,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(Err(_)) => std::future::pending().await,
     }
 }
 

@@ -9,12 +9,12 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use proofgate_core::{
-    BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, Refusal, Signed,
-    SubmissionId,
+    BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
+    Signed, SubmissionId,
     closing::UploadProgress,
     decision::{ClaimChecks, ClaimRequest, Verdicts},
     signer::Seal,
-    state::{BodyReport, Command, Exclusions, Holder, Subject},
+    state::{BodyReports, Command, Exclusions, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
@@ -25,17 +25,15 @@ pub use crate::view::{IngestView, View};
 
 /// The limit of a message that holds a sum or a batch of log entries.
 const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
-
 define_rpcs! { "Node":
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
     GetCommitteeChanges -> Vec<Endorsed<Committee>>, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
+    AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
     ListAccepted -> (u32, Vec<SubmissionId>), [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ReportVerdicts -> (), [Coordinator, Verifier], 16 * MIB, SMALL_MESSAGE_BYTES;
 
-    StoreReplica -> Holder, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RepairBody -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
     ReadBody -> Bytes, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
     SumBodies -> Result<Bytes, Vec<SubmissionId>>, [Coordinator], 64 * MIB, LARGE_MESSAGE_BYTES;
@@ -92,8 +90,8 @@ pub struct IngestLoad {
     pub uploads: Vec<UploadProgress>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
-    /// The recent time to receive a copy from another node, if any has arrived.
-    pub receive_ms: Option<u32>,
+    /// The milliseconds by which each node that it copies to has recently been behind it.
+    pub copy_delays: Vec<(Principal, u32)>,
 }
 
 /// The leader's answer to a [`Heartbeat`].
@@ -105,9 +103,33 @@ pub struct HeartbeatResponse {
     pub exclusions: Option<(u64, Exclusions)>,
 }
 
-/// Logs an ingest role's findings, each with its round. The response is the log index.
+/// Asks the leader whether the caller should store a body. The answer waits briefly for the header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportBodies(pub Vec<(u64, SubmissionId, BodyReport)>);
+pub struct AdmitUpload {
+    /// The round.
+    pub round: u64,
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The key of the bank that sends the body, or `None` if a node sends it.
+    pub bank_key: Option<PublicKey>,
+}
+
+/// The answer to [`AdmitUpload`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// The header is in the log, and the round needs the body.
+    Admitted,
+    /// The bank is not enrolled with that key.
+    NotEnrolled,
+    /// The header is not in the log.
+    NotLogged,
+    /// The submission is refused, or the body is stored already.
+    NotNeeded,
+}
+
+/// Logs an ingest role's findings. The response is the log index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportBodies(pub Vec<Signed<BodyReports>>);
 
 /// Asks which newly accepted bodies the caller should add to its partial sum. The response
 /// starts with the next cursor.
@@ -159,21 +181,6 @@ pub struct ReportVerdicts {
     pub claims: Vec<Vec<MaskClaim>>,
     /// The submissions whose bodies could not be fetched.
     pub released: Vec<SubmissionId>,
-}
-
-/// Starts the copy of a body to another ingest role; the body follows in chunks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreReplica(pub Header);
-
-/// Asks a holder to check its copy, to bring the copies back to `f + 1`, and to report them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RepairBody {
-    /// The round.
-    pub round: u64,
-    /// The submission.
-    pub submission: SubmissionId,
-    /// The nodes whose copies count already.
-    pub intact: Vec<Principal>,
 }
 
 /// Asks a holder for what a verifier needs of each body. A missing or corrupt body gives `None`.

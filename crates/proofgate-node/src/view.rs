@@ -3,19 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{
-    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal, Role,
+    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal,
     closing::RoundWait,
     state::Holder,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-
-/// A node is slow if a copy takes this many times the median to reach it, and at least the minimum.
-const SLOW_FACTOR: u32 = 4;
-const MIN_SLOW_MS: u32 = 200;
 
 /// What the leader knows. It guides placement and clean-up, and never decides an outcome.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,8 +54,8 @@ pub struct IngestView {
     pub incarnation: u64,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
-    /// The recent time to receive a copy from another node, if any has arrived.
-    pub receive_ms: Option<u32>,
+    /// The milliseconds by which each node that it copies to has recently been behind it.
+    pub copy_delays: Vec<(Principal, u32)>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// Whether it gets no new bodies, because it is drained or its disk is failing.
@@ -115,41 +110,5 @@ impl View {
     /// Returns the timeouts at the measured round trip.
     pub(crate) fn get_timeouts(&self) -> Timeouts {
         Timeouts::from_round_trip_ms(self.round_trip_ms)
-    }
-
-    /// Lists the ingest roles that take new bodies, in random order. Coordinators are among them
-    /// only while the dedicated nodes have no node to spare, and so are nodes on a much slower link.
-    pub(crate) fn list_upload_targets(&self) -> Vec<&IngestView> {
-        let mut targets: Vec<_> = self
-            .ingest
-            .iter()
-            .filter(|ingest| is_up(ingest.silent_ms) && !ingest.is_drained)
-            .collect();
-        let mut retain_if_spare = |is_preferred: &dyn Fn(&IngestView) -> bool| {
-            if targets.iter().filter(|ingest| is_preferred(ingest)).count() > self.get_copy_count()
-            {
-                targets.retain(|ingest| is_preferred(ingest));
-            }
-        };
-        retain_if_spare(&|ingest| ingest.endpoint.principal.role == Role::Ingest);
-        let slow_ms = self.compute_slow_threshold_ms();
-        retain_if_spare(&|ingest| {
-            ingest
-                .receive_ms
-                .is_none_or(|receive_ms| receive_ms <= slow_ms)
-        });
-        targets.shuffle(&mut rand::rng());
-        targets
-    }
-
-    fn compute_slow_threshold_ms(&self) -> u32 {
-        let mut times_ms: Vec<_> = self
-            .ingest
-            .iter()
-            .filter_map(|ingest| ingest.receive_ms)
-            .collect();
-        times_ms.sort_unstable();
-        let median_ms = times_ms.get(times_ms.len() / 2).copied().unwrap_or(0);
-        median_ms.saturating_mul(SLOW_FACTOR).max(MIN_SLOW_MS)
     }
 }

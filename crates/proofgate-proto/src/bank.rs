@@ -1,7 +1,7 @@
 //! The RPCs of a bank.
 //!
 //! A submission is one loop: call [`Submit`] until it returns an outcome, and [`Upload`] the body
-//! whenever it returns [`Progress::NeedsBody`]. Any coordinator serves any call.
+//! at the start and whenever it returns [`Progress::NeedsBody`]. Any coordinator serves any call.
 
 use std::sync::Arc;
 
@@ -13,7 +13,10 @@ use proofgate_core::{
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 
-use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs};
+use crate::{
+    MIB, SMALL_MESSAGE_BYTES, define_rpcs,
+    upload::{Upload, UploadStatus},
+};
 
 /// The longest that a call waits for a change; a larger `wait_ms` is reduced to it.
 pub const MAX_WAIT_MS: u32 = 30_000;
@@ -21,8 +24,6 @@ pub const MAX_WAIT_MS: u32 = 30_000;
 pub const MAX_RANGE_BYTES: usize = MIB;
 /// The largest model that comes with its certificate.
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
-/// The largest body that a coordinator takes with a [`Submit`].
-pub const MAX_ATTACHED_BODY_BYTES: usize = 120 * 1_024;
 /// The most certificates that [`ListCertificates`] returns.
 pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
 const MAX_COMMITMENT_MESSAGE_BYTES: usize = 128 * 1_024;
@@ -36,7 +37,7 @@ define_rpcs! { "Bank":
     AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
-    Upload -> Uploaded, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ReadBlob -> Bytes, [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
     ReadProof -> Bytes, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
 }
@@ -63,6 +64,8 @@ pub struct RoundInfo {
     pub latest_certificate: Option<Arc<Endorsed<Certificate>>>,
     /// Every node that serves [`ReadBlob`], best first. The ingest roles among them serve [`ReadProof`].
     pub sources: Vec<Endpoint>,
+    /// The nodes to which the calling bank should [`Upload`] its next body, best first.
+    pub upload_targets: Vec<Endpoint>,
 }
 
 /// A round in progress.
@@ -91,13 +94,12 @@ pub struct Submit {
     pub header: Arc<BankSigned<Header>>,
     /// The commitment. It may be left out once a call has confirmed that it is in the log.
     pub commitment: Option<Arc<BankSigned<Commitment>>>,
-    /// [`Uploaded::log_index`] of the latest upload, or 0.
+    /// The log index of the latest upload, or 0.
     pub min_log_index: u64,
     /// The longest to wait before answering [`Progress::Pending`].
     pub wait_ms: u32,
-    /// Whether the body follows as one chunk, which saves an [`Upload`] and a log entry. A coordinator
-    /// may ignore it, and the header never waits long for it.
-    pub is_body_attached: bool,
+    /// Whether an [`Upload`] is in progress, so that the answer should not be [`Progress::NeedsBody`].
+    pub is_uploading: bool,
 }
 
 /// The progress of a submission. Unless it is refused, its header is in the log and on time.
@@ -105,7 +107,7 @@ pub struct Submit {
 pub enum Progress {
     /// No reachable node stores the body. Upload it to one of these, best first.
     NeedsBody(Vec<Endpoint>),
-    /// The body is stored and awaits a decision, or the service has no capacity for the upload yet.
+    /// The body is being uploaded, or awaits a decision.
     Pending,
     /// The final answer.
     Decided(Outcome),
@@ -144,7 +146,7 @@ pub struct AwaitCertificate {
     pub round: u64,
     /// The longest to wait before answering [`RoundEnd::Pending`].
     pub wait_ms: u32,
-    /// [`Uploaded::log_index`] of the latest upload, or 0.
+    /// The log index of the latest upload, or 0.
     pub min_log_index: u64,
     /// The version of the latest committee that the caller knows.
     pub committee_version: u32,
@@ -182,25 +184,6 @@ pub struct ListCertificates {
 pub struct GetAnnouncement {
     /// The round.
     pub round: u64,
-}
-
-/// Starts the upload of a body to an ingest role; the body follows in chunks.
-///
-/// A body that does not match `header` gets `InvalidArgument`. The submission is refused once a
-/// second node has found the same. A bank has one upload per node: a newer one ends the older.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Upload {
-    /// The header, which must be in the log.
-    pub header: Header,
-    /// The length of the body.
-    pub length: u64,
-}
-
-/// The body is durable on `f + 1` nodes, and the log says so.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Uploaded {
-    /// The index of that log entry.
-    pub log_index: u64,
 }
 
 /// Reads one range of a model, an optimizer state, an aggregate or a list of participants.

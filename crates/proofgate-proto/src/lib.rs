@@ -8,6 +8,7 @@ mod download;
 mod files;
 pub mod operator;
 pub mod status;
+pub mod upload;
 
 pub use download::download_blob;
 pub use files::{FileError, load_consortium, read_toml};

@@ -44,7 +44,7 @@ async fn a_submission_without_a_stored_digest_is_compared_by_its_norm() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_round_takes_four_calls_and_yields_a_receipt_and_the_mean() {
+async fn a_round_takes_one_upload_and_yields_a_receipt_and_the_mean() {
     let cluster = Cluster::start(2).await;
     let (bank, other_bank) = (cluster.open_bank(0), cluster.open_bank(1));
     let round = bank.await_next_round().await.unwrap();
@@ -71,10 +71,12 @@ async fn a_round_takes_four_calls_and_yields_a_receipt_and_the_mean() {
     cluster.advance_round();
     let ended = bank.await_round_end(&round).await.unwrap();
 
-    assert_eq!(
-        *calls.lock(),
-        ["Submit", "Upload", "Submit", "AwaitCertificate"]
-    );
+    // The upload runs beside the polls, and the receipt can overtake its response.
+    let mut calls = calls.lock().clone();
+    calls.retain(|&call| call != "Upload");
+    calls.dedup();
+    assert_eq!(calls, ["Submit", "AwaitCertificate"]);
+    assert_eq!(cluster.count_calls("Upload"), 2);
     assert_eq!(ended.model.to_flat(), [15.0 * STEP, -2.0 * STEP]);
     assert_eq!(ended.get_abort_reason(), None);
     assert_eq!(read_receipt(&bank.get_receipt_path(1)).unwrap(), accepted);

@@ -23,13 +23,6 @@ fn count_received_bodies(cluster: &Cluster) -> Vec<usize> {
         .collect()
 }
 
-fn count_attached_bodies(cluster: &Cluster) -> Vec<usize> {
-    cluster.nodes[..3]
-        .iter()
-        .map(|node| *node.attached_body_count.lock())
-        .collect()
-}
-
 /// Gives `bank` a slow response from node 0. Afterwards node 0 is paused, and only node 1 answers.
 async fn receive_slow_response(cluster: &Cluster, bank: &Bank) {
     cluster.set_fault(0, Fault::Slow(SLOW_RESPONSE));
@@ -129,7 +122,7 @@ async fn a_slow_response_does_not_delay_the_hedge_of_a_header() {
 }
 
 #[tokio::test]
-async fn only_the_first_attempt_has_the_body_attached() {
+async fn the_upload_starts_with_the_header_and_is_not_repeated_with_it() {
     let cluster = Cluster::start(1).await;
     let bank = cluster.open_bank(0);
     let round = bank.await_next_round().await.unwrap();
@@ -139,23 +132,12 @@ async fn only_the_first_attempt_has_the_body_attached() {
     });
     let recover = async {
         // More calls than coordinators include both a hedge and a retry.
-        wait_until(|| cluster.count_calls("Submit") > 6).await;
+        wait_until(|| cluster.count_calls("Submit") > 9 && cluster.count_calls("Upload") >= 3)
+            .await;
+        assert_eq!(cluster.count_calls("Upload"), 3);
         (0..3).for_each(|index| cluster.set_fault(index, Fault::None));
     };
     tokio::join!(bank.send(&prepared), recover).0.unwrap();
-    assert_eq!(count_attached_bodies(&cluster).iter().sum::<usize>(), 1);
-}
-
-#[tokio::test]
-async fn no_body_is_attached_while_ingest_nodes_take_the_bodies() {
-    let cluster = Cluster::start(1).await;
-    let mut info = cluster.lock_service().get_round_info(0);
-    info.sources[0].principal.role = Role::Ingest;
-    (0..3).for_each(|index| cluster.set_fault(index, Fault::Stale(Box::new(info.clone()))));
-    let bank = cluster.open_bank(0);
-    let round = bank.await_next_round().await.unwrap();
-    bank.submit(&round, vec![1_i16]).await.unwrap();
-    assert_eq!(count_attached_bodies(&cluster), [0, 0, 0]);
 }
 
 #[tokio::test]
@@ -306,7 +288,7 @@ async fn an_upload_moves_past_exhausted_and_stalled_nodes() {
             0,
             Fault::FailingUploads(Status::resource_exhausted("no memory")),
         );
-        cluster.set_fault(1, Fault::QueuedUploads(Duration::from_secs(600)));
+        cluster.set_fault(1, Fault::StalledUploads);
         let bank = cluster.open_bank(0);
         bank.submit(
             &bank.await_next_round().await.unwrap(),
@@ -373,7 +355,7 @@ async fn a_mismatched_body_goes_to_two_nodes() {
     let result = bank
         .get_session()
         .upload_body(
-            prepared.get_header(),
+            &prepared.load_submission().await.unwrap().header,
             vec![0; 10].into(),
             &targets,
             Duration::ZERO,

@@ -9,6 +9,7 @@ use proofgate_core::*;
 use proofgate_proto::{
     bank::*,
     operator::{GetChainHead, Operate, OrderOutcome},
+    upload::*,
 };
 use proofgate_transport::{BankLimits, ChunkReader, Identity, Peer, Router, Status, pki, serve};
 use tempfile::TempDir;
@@ -34,8 +35,10 @@ pub enum Fault {
     Lying,
     /// Answers uploads with this status.
     FailingUploads(Status),
-    /// Waits this long before it reads an upload.
+    /// Sends statuses for this long before it reads an upload.
     QueuedUploads(Duration),
+    /// Never answers an upload.
+    StalledUploads,
     /// Applies an operation, and then fails.
     LosingResponses,
 }
@@ -47,8 +50,6 @@ pub struct Node {
     pub calls: Mutex<Vec<&'static str>>,
     pub blob_reads: Mutex<Vec<BlobRef>>,
     pub received_body_count: Mutex<usize>,
-    /// The number of `Submit` calls with `is_body_attached`. Their bodies are ignored.
-    pub attached_body_count: Mutex<usize>,
 }
 
 pub struct Cluster {
@@ -115,7 +116,6 @@ impl Cluster {
                 calls: Mutex::default(),
                 blob_reads: Mutex::default(),
                 received_body_count: Mutex::default(),
-                attached_body_count: Mutex::default(),
             });
             servers.spawn(serve(
                 listener,
@@ -279,7 +279,6 @@ impl Node {
     }
 
     async fn submit(self: Arc<Self>, _: Peer, request: Submit) -> Result<Progress, Status> {
-        *self.attached_body_count.lock() += usize::from(request.is_body_attached);
         let fault = self.begin_call("Submit").await?;
         let (header, mut service) = (&request.header.statement, self.service.lock());
         let key = (header.round, header.bank);
@@ -312,6 +311,8 @@ impl Node {
         }
         if matches!(fault, Fault::Lying) {
             acceptance.submission = Digest::default();
+        } else if entry.body.is_none() && request.is_uploading {
+            return Ok(Progress::Pending);
         } else if entry.body.is_none() {
             return Ok(Progress::NeedsBody(service.list_endpoints()));
         }
@@ -325,24 +326,48 @@ impl Node {
         _: Peer,
         request: Upload,
         mut chunks: ChunkReader,
-    ) -> Result<Uploaded, Status> {
-        match self.begin_call("Upload").await? {
+    ) -> Result<UploadStatus, Status> {
+        let queue_time = match self.begin_call("Upload").await? {
             Fault::FailingUploads(status) => return Err(status),
-            Fault::QueuedUploads(delay) => sleep(delay).await,
-            _ => {}
+            Fault::StalledUploads => std::future::pending().await,
+            Fault::QueuedUploads(delay) => delay,
+            _ => Duration::ZERO,
+        };
+        let (statuses, start) = (
+            chunks.get_interim_sender::<Upload>(),
+            tokio::time::Instant::now(),
+        );
+        let send_statuses = async {
+            loop {
+                let credit = (start.elapsed() >= queue_time).then_some(Credit {
+                    start_offset: 0,
+                    written_bytes: 0,
+                    limit: request.length,
+                });
+                let partners = Vec::new();
+                statuses.send_response(&UploadStatus::InProgress { credit, partners });
+                sleep(STATUS_INTERVAL).await;
+            }
+        };
+        let header = &request.header.statement;
+        let store_body = async {
+            let (mut body, key) = (Vec::new(), (header.round, header.bank));
+            while let Some(chunk) = chunks.read_chunk().await? {
+                body.extend_from_slice(&chunk);
+            }
+            wait_until(|| self.service.lock().entries.contains_key(&key)).await;
+            *self.received_body_count.lock() += 1;
+            let mut service = self.service.lock();
+            let entry = service.entries.get_mut(&key).unwrap();
+            if entry.participant.header.statement == *header {
+                entry.body = Some(body.into());
+            }
+            Ok(UploadStatus::Stored { log_index: 1 })
+        };
+        tokio::select! {
+            never = send_statuses => never,
+            result = store_body => result,
         }
-        let mut body = Vec::new();
-        while let Some(chunk) = chunks.read_chunk().await? {
-            body.extend_from_slice(&chunk);
-        }
-        *self.received_body_count.lock() += 1;
-        self.service
-            .lock()
-            .entries
-            .get_mut(&(request.header.round, request.header.bank))
-            .unwrap()
-            .body = Some(body.into());
-        Ok(Uploaded { log_index: 1 })
     }
 
     async fn await_certificate(

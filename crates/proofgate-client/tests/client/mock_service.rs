@@ -276,6 +276,7 @@ impl Service {
             }),
             latest_certificate: self.certificates.last().cloned(),
             sources: self.list_endpoints(),
+            upload_targets: self.list_endpoints(),
         }
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, Order, Subject, Tick};
+use super::{BodyReports, Fold, Holder, Order, Subject, Tick};
 use crate::{
-    BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Principal,
-    Refusal, Signed, SubmissionId, decision::Decisions, signer::SubsetKey,
+    BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Signed,
+    SubmissionId, decision::Decisions, signer::SubsetKey,
 };
 
 /// One input of the state machine. A command may be lost, delayed or committed twice: one that no
@@ -35,6 +35,8 @@ pub enum Command {
         /// The commitment.
         commitment: Option<Arc<BankSigned<Commitment>>>,
     },
+    /// What an ingest role has found about its copies of bodies.
+    ReportBodies(Signed<BodyReports>),
     /// An input of the current round; it is ignored in any other.
     Round(u64, RoundCommand),
     /// A newcomer to the committee has caught up.
@@ -50,15 +52,6 @@ pub enum RoundCommand {
     Deadline,
     /// Ends the wait for these bodies of a closed round, each with the holders that the leader saw.
     ExpireBodies(Vec<(SubmissionId, Vec<Holder>)>),
-    /// An ingest node's report on a body.
-    Body {
-        /// The reporting node.
-        node: Principal,
-        /// The submission.
-        submission: SubmissionId,
-        /// What the node found.
-        report: BodyReport,
-    },
     /// Decisions on pending submissions. The acceptances among them form one signed batch.
     Decide(Decisions),
     /// Records a durable sum of the first acceptances, unless a later one is recorded.
@@ -73,24 +66,4 @@ pub enum RoundCommand {
     },
     /// The certificate of the next model, which a majority has signed outside the log.
     Publish(Box<Endorsed<Certificate>>),
-}
-
-/// An ingest node that stores a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    /// The node.
-    pub node: Principal,
-    /// Changes whenever the node starts, after which its copy must be confirmed again.
-    pub incarnation: u64,
-}
-
-/// What an ingest node found.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum BodyReport {
-    /// The body is durable on these nodes.
-    Stored(Vec<Holder>),
-    /// The bank's upload does not match its header. The reports of two nodes refuse the submission.
-    Mismatch(Box<Refusal>),
-    /// The reporting node's copy is missing or corrupt.
-    Lost,
 }

@@ -44,6 +44,7 @@ impl ClusterState {
                 verified.map_err(|_| Violation::UnsignedCertificate(*number))
             }
             Command::ReportReady(report) => self.registry.verify(report).map(drop),
+            Command::ReportBodies(reports) => self.registry.verify(reports).map(drop),
             _ => Ok(()),
         }
     }

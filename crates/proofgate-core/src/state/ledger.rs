@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReport, Changes, Holder};
+use super::{Changes, Holder};
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, BankSigned, Commitment,
     Digest, Endorsed, Header, Outcome, Participant, Participants, Principal, Receipt, Refusal,
@@ -46,8 +46,10 @@ pub struct Attempt {
     pub id: SubmissionId,
     /// Its header.
     pub header: Arc<BankSigned<Header>>,
-    /// The nodes that store its body. The first one adds it to its partial sum.
+    /// The nodes that store its body. It is empty until the body has enough copies.
     pub holders: Vec<Holder>,
+    /// The nodes that store its body while it has too few copies.
+    pub(crate) early_holders: Vec<Holder>,
     /// Whether it has been decided. Only `Pending` ever changes.
     pub status: AttemptStatus,
     pub(crate) mismatch_reporter: Option<Principal>,
@@ -237,54 +239,11 @@ impl Ledger {
             id,
             header,
             holders: Vec::new(),
+            early_holders: Vec::new(),
             status: AttemptStatus::Pending,
             mismatch_reporter: None,
         });
         self.pending_count += 1;
-    }
-
-    /// Records `report`, and returns whether it removed the last copy of a body.
-    pub(super) fn record_body(
-        &mut self,
-        node: Principal,
-        id: SubmissionId,
-        report: BodyReport,
-        changes: &mut Changes,
-    ) -> bool {
-        let Some(attempt) = find_attempt_mut(&mut self.banks, id) else {
-            return false;
-        };
-        let had_body = !attempt.holders.is_empty();
-        match report {
-            _ if matches!(attempt.status, AttemptStatus::Refused(_)) => {}
-            BodyReport::Stored(holders) => {
-                for holder in holders {
-                    match attempt
-                        .holders
-                        .iter_mut()
-                        .find(|known| known.node == holder.node)
-                    {
-                        Some(known) => *known = holder,
-                        None => attempt.holders.push(holder),
-                    }
-                }
-                if !had_body && !attempt.holders.is_empty() {
-                    self.stored.push(id);
-                }
-            }
-            BodyReport::Mismatch(_) if had_body => {}
-            BodyReport::Mismatch(refusal) => {
-                if *attempt.mismatch_reporter.get_or_insert(node) != node {
-                    self.settle(id, AttemptStatus::Refused(refusal), changes);
-                }
-            }
-            BodyReport::Lost => {
-                attempt.holders.retain(|holder| holder.node != node);
-                changes.banks.push(id.bank);
-                return had_body && attempt.holders.is_empty();
-            }
-        }
-        false
     }
 
     pub(super) fn decide(
@@ -391,7 +350,7 @@ impl Ledger {
             record
                 .attempts
                 .iter_mut()
-                .for_each(|attempt| attempt.holders = Vec::new());
+                .for_each(|attempt| (attempt.holders, attempt.early_holders) = Default::default());
         }
     }
 
@@ -414,7 +373,7 @@ impl Ledger {
     }
 }
 
-fn find_attempt_mut(
+pub(super) fn find_attempt_mut(
     banks: &mut BTreeMap<BankId, BankRecord>,
     id: SubmissionId,
 ) -> Option<&mut Attempt> {

@@ -10,6 +10,7 @@ mod endorsement;
 mod evidence;
 #[cfg(feature = "dishonest")]
 mod forgery;
+mod holders;
 mod ledger;
 mod operation;
 mod operation_error;
@@ -30,8 +31,9 @@ pub use admission::MAX_ATTEMPTS;
 pub use bodies::Fold;
 pub use certification::{AbortRequest, Vote};
 pub use clock::{ExtensionCause, RoundClock, Tick};
-pub use command::{BodyReport, Command, Holder, RoundCommand};
+pub use command::{Command, RoundCommand};
 pub use endorsement::Subject;
+pub use holders::{BodyReport, BodyReports, Holder};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use operation::Operation;
 pub use operation_error::OperationError;
@@ -145,16 +147,8 @@ impl ClusterState {
             Command::Round(number, RoundCommand::Decide(decisions)) => {
                 self.apply_decisions(number, decisions, changes)
             }
-            Command::Round(number, mut command) => {
-                // A report may reach the log after the revocation of a node that it names.
-                if let RoundCommand::Body {
-                    report: BodyReport::Stored(holders),
-                    ..
-                } = &mut command
-                {
-                    let revoked = &self.roster.exclusions.revoked_principals;
-                    holders.retain(|holder| !revoked.contains(&holder.node));
-                }
+            Command::ReportBodies(reports) => self.apply_body_reports(reports, changes),
+            Command::Round(number, command) => {
                 if let Some(round) = self
                     .round
                     .as_mut()

@@ -6,8 +6,8 @@ use proofgate_model::{Model, ModelError, OptimizerState, UpdateProfile};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BodyReport, Changes, ClusterState, Enrollment, Exclusions, OperationError, Roster,
-    RoundCommand, Upgrade, registration::check_new_key,
+    Changes, ClusterState, Enrollment, Exclusions, OperationError, Roster, Upgrade,
+    registration::check_new_key,
 };
 use crate::{
     AbortReason, BankId, BlobRef, CoordinatorId, Member, ModelState, OperatorKey, Principal,
@@ -308,14 +308,7 @@ impl ClusterState {
             roster.exclusions.revoked_principals.insert(principal);
             if let Some(round) = &mut self.round {
                 for submission in round.ledger.get_stored().to_vec() {
-                    round.apply(
-                        RoundCommand::Body {
-                            node: principal,
-                            submission,
-                            report: BodyReport::Lost,
-                        },
-                        changes,
-                    );
+                    round.ledger.remove_holder(submission, principal, changes);
                 }
             }
         }

@@ -125,16 +125,6 @@ impl Round {
             (RoundCommand::Deadline, Phase::Open) if self.clock.get_remaining_ms() == 0 => {
                 self.phase = Phase::Closed
             }
-            (
-                RoundCommand::Body {
-                    node,
-                    submission,
-                    report,
-                },
-                Phase::Open | Phase::Closed | Phase::Sealed,
-            ) => {
-                self.ledger.record_body(node, submission, report, changes);
-            }
             (RoundCommand::Fold(fold), Phase::Open | Phase::Closed) => self.record_fold(fold),
             // The accepted set only grows, so an equal count means an equal set.
             (

@@ -79,24 +79,23 @@ impl World {
         nodes.shuffle(&mut self.rng);
         let request = &self.requests[index];
         let header = &request.submission.header.statement;
-        let report =
-            match header.open_body(&request.proof.context.parameters, &request.submission.body) {
-                Err(refusal) => BodyReport::Mismatch(Box::new(refusal)),
-                Ok(_) => {
-                    nodes
-                        .iter()
-                        .for_each(|node| _ = self.disks.get_mut(node).unwrap().insert(request.id));
-                    create_stored_report(nodes.iter().copied())
-                }
-            };
-        self.propose_to_round(
-            header.round,
-            RoundCommand::Body {
-                node: nodes[0],
-                submission: request.id,
-                report,
-            },
-        );
+        let (number, id) = (header.round, request.id);
+        let body = header.open_body(&request.proof.context.parameters, &request.submission.body);
+        if let Some(refusal) = body.err() {
+            return self.report_body(number, nodes[0], id, BodyReport::Mismatch(refusal.into()));
+        }
+        for node in nodes {
+            self.disks.get_mut(&node).unwrap().insert(id);
+            self.report_body(number, node, id, BodyReport::Stored);
+        }
+    }
+
+    fn report_body(&mut self, number: u64, node: Principal, id: SubmissionId, report: BodyReport) {
+        if let Ok(round) = self.head.get_round(number) {
+            self.send(Message::Propose(create_body_report(
+                round, node, id, report,
+            )));
+        }
     }
 
     /// Each node reports the bodies that it should hold and does not.
@@ -122,14 +121,7 @@ impl World {
         let number = round.get_number();
         for (node, submission) in lost {
             if self.rng.random_bool(0.3) {
-                self.propose_to_round(
-                    number,
-                    RoundCommand::Body {
-                        node,
-                        submission,
-                        report: BodyReport::Lost,
-                    },
-                );
+                self.report_body(number, node, submission, BodyReport::Lost);
             }
         }
     }

@@ -138,16 +138,15 @@ impl Cluster {
         submission: &Submission,
         report: BodyReport,
     ) -> Changes {
-        self.apply_to_round(RoundCommand::Body {
-            node: get_ingest(node),
-            submission: get_id(submission),
-            report,
-        })
+        let (node, id) = (get_ingest(node), get_id(submission));
+        self.apply(create_body_report(self.get_round(), node, id, report))
     }
 
-    /// Stores the body on ingest nodes 1 and 2.
+    /// Stores the body on as many ingest nodes as a subset has members, from node 1 on.
     pub fn store(&mut self, submission: &Submission) {
-        self.report_body(1, submission, create_stored_report([1, 2].map(get_ingest)));
+        for node in 1..=self.get_round().committee.get_subset_size() as u32 {
+            self.report_body(node, submission, BodyReport::Stored);
+        }
     }
 
     pub fn decide(&mut self, proof: &Proof, submission: &Submission) {

@@ -250,16 +250,19 @@ pub fn create_tick(elapsed_ms: u64) -> Tick {
     }
 }
 
-pub fn create_stored_report(nodes: impl IntoIterator<Item = Principal>) -> BodyReport {
-    BodyReport::Stored(
-        nodes
-            .into_iter()
-            .map(|node| Holder {
-                node,
-                incarnation: 0,
-            })
-            .collect(),
-    )
+/// Returns the command in which `node` reports on the body `id` of `round`.
+pub fn create_body_report(
+    round: &Round,
+    node: Principal,
+    id: SubmissionId,
+    report: BodyReport,
+) -> Command {
+    let reports = BodyReports {
+        announcement: round.announcement.statement.compute_digest(),
+        incarnation: 0,
+        reports: vec![(id, report)],
+    };
+    Command::ReportBodies(sign_as(node, reports))
 }
 
 /// Returns `submission` with its header changed by `change` and signed again.

@@ -62,6 +62,8 @@ async fn get_round(
             .to_vec(),
         current,
         latest_certificate: state.certificates.last().cloned(),
+        upload_targets: (coordinator.link.get_state().view)
+            .list_upload_targets_for(BankId(peer.principal.id)),
         sources,
     })
 }

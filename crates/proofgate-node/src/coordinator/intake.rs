@@ -6,16 +6,15 @@ use proofgate_core::{
     BankId, BankSigned, Body, Digest, Outcome, Principal, Refusal, Statement, SubmissionId,
     state::{Attempt, ClusterState, Command, Round},
 };
-use proofgate_proto::bank::{Commit, MAX_WAIT_MS, Progress, Submit};
-use proofgate_transport::{ChunkReader, Endpoint, Peer, Status};
+use proofgate_proto::{
+    bank::{Commit, MAX_WAIT_MS, Progress, Submit},
+    upload::EAGER_BYTES,
+};
+use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Coordinator, attachment::Attachment};
-use crate::{failpoint, node::to_retry, stage::trace_stage};
-
-const MAX_UPLOAD_TARGETS: usize = 4;
-/// A body up to this size goes to the coordinator that the bank is connected to, if that takes bodies.
-const SMALL_BODY_BYTES: usize = 256 * 1_024;
+use super::Coordinator;
+use crate::{failpoint, ingest::needs_upload, node::to_retry, stage::trace_stage};
 
 pub(super) async fn handle_commit(
     coordinator: Arc<Coordinator>,
@@ -43,7 +42,6 @@ pub(super) async fn handle_submit(
     coordinator: Arc<Coordinator>,
     peer: Peer,
     submit: Submit,
-    chunks: ChunkReader,
 ) -> Result<Progress, Status> {
     let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
     let round = submit.header.statement.round;
@@ -52,21 +50,25 @@ pub(super) async fn handle_submit(
         .applied
         .wait_for_index(submit.min_log_index)
         .await?;
-    let is_known = Principal::from(id.bank) == peer.principal
-        && find_attempt(&coordinator.applied.read(), round, id).is_some();
-    if !is_known {
-        match coordinator.log_header(&peer, submit, id, chunks).await? {
-            Ok(Some(attachment)) => attachment.wait_until_received().await,
-            Ok(None) => {}
-            Err(refusal) => {
-                coordinator.node.monitor.metrics.record_refusal(&refusal);
-                return Ok(Progress::Decided(Outcome::Refused(refusal)));
-            }
-        }
+    let find_header = || {
+        Principal::from(id.bank) == peer.principal
+            && find_attempt(&coordinator.applied.read(), round, id).is_some()
+    };
+    if !find_header() && submit.header.key != peer.public_key {
+        // A bank whose key was rotated may resend a header that this coordinator has not applied yet.
+        coordinator.replica.catch_up().await?;
     }
-    let progress = timeout_at(wait_end, coordinator.wait_for_progress(round, id))
-        .await
-        .unwrap_or(Ok(Progress::Pending))?;
+    let (is_known, is_uploading) = (find_header(), submit.is_uploading);
+    if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
+        coordinator.node.monitor.metrics.record_refusal(&refusal);
+        return Ok(Progress::Decided(Outcome::Refused(refusal)));
+    }
+    let progress = timeout_at(
+        wait_end,
+        coordinator.wait_for_progress(round, id, is_uploading),
+    )
+    .await
+    .unwrap_or(Ok(Progress::Pending))?;
     if is_known && is_long_poll && matches!(progress, Progress::Pending) {
         // A coordinator that is cut off must send the bank to another one.
         coordinator.replica.catch_up().await?;
@@ -76,10 +78,6 @@ pub(super) async fn handle_submit(
     }
     coordinator.node.monitor.metrics.record_progress(&progress);
     Ok(progress)
-}
-
-fn has_small_bodies(round: &Round) -> bool {
-    Body::get_length(&round.to_context().parameters) <= SMALL_BODY_BYTES
 }
 
 pub(super) fn get_wait_end(wait_ms: u32) -> Instant {
@@ -108,19 +106,14 @@ fn check_signer<T: Statement>(
 }
 
 impl Coordinator {
-    /// Logs the header, and returns the attached body if it is being stored.
     async fn log_header(
-        self: &Arc<Self>,
+        &self,
         peer: &Peer,
         Submit {
-            header,
-            commitment,
-            is_body_attached,
-            ..
+            header, commitment, ..
         }: Submit,
         id: SubmissionId,
-        chunks: ChunkReader,
-    ) -> Result<Result<Option<Attachment>, Refusal>, Status> {
+    ) -> Result<Result<(), Refusal>, Status> {
         let queued = self.headers.enqueue_header().await;
         let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
@@ -143,20 +136,14 @@ impl Coordinator {
             None => state.check_header(&header).map(|_| false),
         };
         failpoint::trigger("header_received");
-        let mut commands = vec![Command::Submit {
+        let commands = vec![Command::Submit {
             header: header.clone(),
             commitment,
         }];
-        let mut attachment = is_body_attached
-            .then(|| self.start_attachment(&header, id, chunks))
-            .flatten();
-        if let Some(attachment) = &mut attachment {
-            commands.extend(attachment.wait_for_early_report().await);
-        }
         let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
         queued.record_logged(self.link.get_state().view.get_timeouts().slow_header);
-        Ok(logged.map(|()| attachment))
+        Ok(logged)
     }
 
     /// Proposes `commands` unless `is_logged` finds the first in the state or refuses it. A refusal is
@@ -186,35 +173,33 @@ impl Coordinator {
     }
 
     /// Waits until the submission has an outcome, or its bank should upload.
-    async fn wait_for_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
+    async fn wait_for_progress(
+        &self,
+        round: u64,
+        id: SubmissionId,
+        is_uploading: bool,
+    ) -> Result<Progress, Status> {
         loop {
             let changed = self.applied.watch_bank(id.bank);
-            // In this order, a body that has left memory is found in the log.
-            let is_attached = self.attached_bodies.contains(id.bank);
-            let progress = match self.get_progress(round, id)? {
-                Progress::NeedsBody(_) if is_attached => Progress::Pending,
-                progress => progress,
-            };
-            if matches!(progress, Progress::NeedsBody(_))
-                && self.applied.inspect_round(round, has_small_bodies) == Some(true)
-            {
-                self.upload_grants.acquire_grant(id.bank).await;
-                return self.get_progress(round, id);
+            match self.get_progress(round, id, is_uploading)? {
+                Progress::Pending => changed.await,
+                progress => return Ok(progress),
             }
-            self.upload_grants.release_grant(id.bank);
-            if !matches!(progress, Progress::Pending) {
-                return Ok(progress);
-            }
-            changed.await;
         }
     }
 
-    fn get_progress(&self, round: u64, id: SubmissionId) -> Result<Progress, Status> {
+    fn get_progress(
+        &self,
+        round: u64,
+        id: SubmissionId,
+        is_uploading: bool,
+    ) -> Result<Progress, Status> {
         let state = self.applied.read();
         let (round, attempt) = find_attempt(&state, round, id)
             .ok_or_else(|| to_retry("the round is no longer retained"))?;
         Ok(match round.ledger.get_outcome(attempt) {
             Some(outcome) => Progress::Decided(outcome),
+            None if is_uploading => Progress::Pending,
             None => self
                 .request_upload(round, attempt)?
                 .map_or(Progress::Pending, Progress::NeedsBody),
@@ -229,35 +214,23 @@ impl Coordinator {
     ) -> Result<Option<Vec<Endpoint>>, Status> {
         let link_state = self.link.get_state();
         let view = &link_state.view;
-        if !round.is_deciding()
-            || round.is_folded(attempt)
-            || attempt
-                .holders
-                .iter()
-                .any(|holder| !view.is_abandoned(holder.node))
-        {
+        if !needs_upload(round, attempt, view) {
             return Ok(None);
         }
-        let mut targets = view.list_upload_targets();
-        if targets.len() < view.get_copy_count() {
+        let (up_count, copy_count) = (
+            view.to_placement().list_nodes().count(),
+            view.get_copy_count(),
+        );
+        if up_count < copy_count {
             return Err(to_retry(format!(
-                "{} ingest roles are up; a body needs {}",
-                targets.len(),
-                view.get_copy_count()
+                "{up_count} ingest roles are up; a body needs {copy_count}"
             )));
         }
-        // Loads are a heartbeat old, so the choice is among a random few rather than among all.
-        let is_small = has_small_bodies(round);
-        let is_preferred =
-            |endpoint: &Endpoint| is_small && endpoint.principal == self.node.principal;
-        targets.sort_by_key(|target| !is_preferred(&target.endpoint));
-        targets.truncate(MAX_UPLOAD_TARGETS);
-        targets.sort_by_key(|target| (!is_preferred(&target.endpoint), target.upload_count));
-        Ok(Some(
-            targets
-                .into_iter()
-                .map(|target| target.endpoint.clone())
-                .collect(),
-        ))
+        let mut targets = view.list_upload_targets_for(attempt.id.bank);
+        if Body::get_length(&round.to_context().parameters) <= EAGER_BYTES {
+            // The bank is connected to this node, and a handshake costs more than a small body.
+            targets.sort_by_key(|target| target.principal != self.node.principal);
+        }
+        Ok(Some(targets))
     }
 }

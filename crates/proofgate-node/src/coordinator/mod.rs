@@ -1,7 +1,6 @@
 //! The coordinator. Each of its tasks reads the applied state, does what is missing and proposes a
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
-mod attachment;
 mod bank_api;
 mod blobs;
 mod claim_checks;
@@ -18,7 +17,6 @@ mod revocation;
 mod signing;
 mod stand_in;
 mod status;
-mod upload_grants;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -31,14 +29,12 @@ pub use signing::create_wrapping_key;
 use tokio::sync::watch;
 
 use self::{
-    attachment::AttachedBodies,
     blobs::BlobStore,
     exchange::Results,
     header_queue::HeaderQueue,
     leader::Leader,
     mask_sums::MaskSums,
     signing::{LocalSigner, StoredSigner},
-    upload_grants::UploadGrants,
 };
 use crate::{
     NodeConfig,
@@ -80,6 +76,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     // The leader takes a coordinator's address from the committee.
     let ingest = Ingest::start(&node, &link, None, &mut tasks)?;
     let replica = Replica::start(&node).await?;
+    ingest.attach_replica(&replica);
     let signer = LocalSigner::new(signer, node.clone(), replica.applied.clone());
     let coordinator = Arc::new(Coordinator {
         id,
@@ -87,11 +84,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         link: link.clone(),
         applied: replica.applied.clone(),
         replica: replica.clone(),
-        ingest: ingest.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         headers: HeaderQueue::default(),
-        attached_bodies: AttachedBodies::default(),
-        upload_grants: UploadGrants::default(),
         mask_sums: MaskSums::new(node.clone(), replica.applied.clone(), signer.clone()),
         signer,
         results: Arc::default(),
@@ -112,7 +106,6 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.mask_sums.clone().sum_rounds());
     tasks.spawn(finalizer::finalize_rounds(coordinator.clone()));
     tasks.spawn(coordinator.clone().maintain_blobs());
-    tasks.spawn(coordinator.clone().sweep_upload_grants());
     tasks.spawn(coordinator.clone().supervise_stand_in());
     let router = coordinator.headers.probes.add_tasks(Router::new());
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
@@ -120,11 +113,11 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.serve(&node, listener, router, move |peer| {
         check_not_revoked(&applied.read().roster.exclusions, peer)
     });
-    tasks.spawn(link.send_heartbeats(move || {
-        let mut load = ingest.get_load();
-        load.is_backlogged |= coordinator.upload_grants.is_backlogged();
-        (Some(load), coordinator.headers.is_overloaded())
-    }));
+    tasks.spawn(
+        link.send_heartbeats(move || {
+            (Some(ingest.get_load()), coordinator.headers.is_overloaded())
+        }),
+    );
 
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
@@ -153,12 +146,9 @@ struct Coordinator {
     link: Arc<Link>,
     replica: Arc<Replica>,
     applied: Arc<AppliedState>,
-    ingest: Arc<Ingest>,
     blobs: Arc<BlobStore>,
     signer: LocalSigner,
     headers: HeaderQueue,
-    attached_bodies: AttachedBodies,
-    upload_grants: UploadGrants,
     mask_sums: Arc<MaskSums>,
     results: Arc<Results>,
     audit_failures: watch::Sender<finalizer::AuditFailures>,
@@ -171,7 +161,7 @@ impl Coordinator {
         let router = router
             .route(self, rejoin::handle_committee_changes)
             .route(self, intake::handle_commit)
-            .route_upload(self, intake::handle_submit)
+            .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(self, claim_checks::handle_claims)
             .route(self, |coordinator: Arc<Self>, _, request| async move {

@@ -1,50 +1,48 @@
-//! The ingest role: it stores bodies on `f + 1` nodes and processes them where they lie. Every
-//! coordinator has the role, and dedicated nodes run nothing else.
+//! The ingest role: it stores bodies and processes them where they lie. Every coordinator has the role,
+//! and dedicated nodes run nothing else.
 
-mod body_reads;
-mod budget;
+mod admission;
 mod partial_sum;
 mod reads;
 mod replication;
-mod segment;
-mod store;
+mod reports;
 mod upload;
 
-use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
-
-use futures::future::join_all;
-use parking_lot::Mutex;
-use proofgate_core::{
-    BankId, Role, SubmissionId,
-    state::{BodyReport, Holder},
+use std::{
+    convert::Infallible,
+    io,
+    path::Path,
+    sync::{Arc, OnceLock, Weak},
 };
+
+use anyhow::Context;
+use proofgate_core::{Role, Statement};
+use proofgate_dataplane::body::{BodyStore, RoundBodies, StoreObserver};
+use proofgate_proto::MIB;
 use proofgate_transport::{Router, Status};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
+use tokio::sync::Semaphore;
 
-use self::{
-    budget::Budget,
-    partial_sum::PartialSum,
-    replication::CopyStatistics,
-    store::{BodyStore, RoundBodies},
+pub(crate) use self::{
+    admission::{check_admission, needs_upload},
+    reports::log_reports,
 };
+use self::{partial_sum::PartialSum, replication::Partners, reports::Report, upload::Transfers};
 use crate::{
     batcher::Batcher,
     blob_cache::BlobCache,
+    failpoint,
+    files::prepare_directory,
     link::Link,
-    node::{Node, Tasks},
-    rpc::{IngestLoad, ReportBodies},
+    monitor::Monitor,
+    node::{Node, Tasks, to_retry},
+    raft::Replica,
+    rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
 };
 
 const MAX_REPORT_BATCH: usize = 256;
-const CONCURRENT_REPORTS: usize = 2;
-/// A report outlasts an election, so that a leader change does not make banks upload again.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-const REPORT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Bounds the bodies that are in memory for verifiers.
+const CONCURRENT_REPORTS: usize = 4;
+/// Bounds the reads that are in memory for verifiers.
 const MAX_READERS: usize = 16;
 
 /// Runs a dedicated ingest node until SIGTERM or SIGINT.
@@ -72,12 +70,11 @@ pub(crate) struct Ingest {
     link: Arc<Link>,
     address: Option<String>,
     store: Arc<BodyStore>,
-    reports: Batcher<(u64, SubmissionId, BodyReport), u64>,
-    /// Uploads and replicas have separate budgets, because an upload waits for a replica elsewhere.
-    upload_budget: Budget,
-    replica_budget: Budget,
-    bank_uploads: Mutex<HashMap<BankId, upload::BankUploads>>,
-    copies: CopyStatistics,
+    /// The log of a coordinator. A dedicated node asks the leader instead.
+    replica: OnceLock<Arc<Replica>>,
+    reports: Batcher<Report, u64>,
+    transfers: Transfers,
+    partners: Partners,
     readers: Arc<Semaphore>,
     partial_sum: Arc<tokio::sync::Mutex<Option<PartialSum>>>,
     blobs: BlobCache,
@@ -90,24 +87,30 @@ impl Ingest {
         address: Option<String>,
         tasks: &mut Tasks,
     ) -> anyhow::Result<Arc<Self>> {
-        let report_link = link.clone();
-        let ingest = Arc::new(Self {
+        let directory = node.config.data_directory.join("bodies");
+        let memory_bytes = node.config.upload_memory_mib as usize * MIB;
+        let store = prepare_directory(&node.config.data_directory)
+            .and_then(|()| BodyStore::open(&directory, memory_bytes, node.monitor.clone()))
+            .with_context(|| format!("cannot open {}", directory.display()))?;
+        let reader_count = std::thread::available_parallelism()?.get();
+        let start_reports = |ingest: Weak<Self>| {
+            Batcher::start(MAX_REPORT_BATCH, CONCURRENT_REPORTS, move |reports| {
+                let ingest = ingest
+                    .upgrade()
+                    .ok_or_else(|| to_retry("the node is shutting down"));
+                async { ingest?.send_reports(reports).await }
+            })
+        };
+        let ingest = Arc::new_cyclic(|ingest| Self {
             node: node.clone(),
             link: link.clone(),
             address,
-            store: BodyStore::open(&node.config.data_directory, node.monitor.clone())?,
-            reports: Batcher::start(MAX_REPORT_BATCH, CONCURRENT_REPORTS, move |reports| {
-                send_reports(report_link.clone(), ReportBodies(reports))
-            }),
-            upload_budget: Budget::new(node.config.upload_memory_mib),
-            replica_budget: Budget::new(node.config.upload_memory_mib),
-            bank_uploads: Mutex::default(),
-            copies: CopyStatistics::default(),
-            readers: Arc::new(Semaphore::new(
-                std::thread::available_parallelism()?
-                    .get()
-                    .clamp(2, MAX_READERS),
-            )),
+            store,
+            replica: OnceLock::new(),
+            reports: start_reports(ingest.clone()),
+            transfers: Transfers::default(),
+            partners: Partners::new(node),
+            readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
             partial_sum: Arc::default(),
             blobs: BlobCache::default(),
         });
@@ -119,56 +122,38 @@ impl Ingest {
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
             .route_upload(self, upload::handle_upload)
-            .route_upload(self, upload::handle_replica)
-            .route(self, replication::handle_repair)
+            .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
-            .route(self, body_reads::handle_read_body)
             .route(self, reads::handle_read_proof)
             .route(self, partial_sum::handle_sum)
     }
 
+    /// Has a coordinator's ingest role read and write the log through `replica`. Call it before serving.
+    pub fn attach_replica(&self, replica: &Arc<Replica>) {
+        self.replica.get_or_init(|| replica.clone());
+    }
+
+    /// Returns the load, and the progress of uploads since the previous call.
     pub fn get_load(&self) -> IngestLoad {
+        let (uploads, has_backlog) = self.transfers.sample_uploads();
         IngestLoad {
             address: self.address.clone(),
-            upload_count: self.upload_budget.count_streams() + self.replica_budget.count_streams(),
-            is_backlogged: self.upload_budget.is_backlogged(),
-            receive_ms: self.replica_budget.get_receive_ms(),
-            uploads: self.upload_budget.list_progress(),
+            upload_count: self.transfers.count_open(),
+            uploads,
+            is_backlogged: has_backlog || self.store.is_memory_exhausted(),
+            copy_delays: self.partners.list_delays(),
             is_disk_failing: self.store.is_disk_failing(),
         }
     }
 
-    fn get_holder(&self) -> Holder {
-        Holder {
-            node: self.node.principal,
-            incarnation: self.node.incarnation,
-        }
-    }
-
     async fn open_round(&self, round: u64) -> Result<Arc<RoundBodies>, Status> {
-        self.store
-            .open_round(self.link.get_context(round).await?)
-            .await
-    }
-
-    /// Logs `report`, and returns the log index.
-    async fn report_body(
-        &self,
-        round: u64,
-        submission: SubmissionId,
-        report: BodyReport,
-    ) -> Result<u64, Status> {
-        self.reports.submit((round, submission, report)).await
-    }
-
-    /// Logs that this node lacks these bodies. If that fails, the next read reports it again.
-    async fn report_lost(&self, round: u64, submissions: &[SubmissionId]) {
-        join_all(
-            submissions
-                .iter()
-                .map(|&submission| self.report_body(round, submission, BodyReport::Lost)),
-        )
-        .await;
+        self.link.get_context(round).await?;
+        let state = self.link.get_state();
+        let (context, announcement) = (state.context.clone().zip(state.view.announcement.as_ref()))
+            .filter(|(context, _)| context.round == round)
+            .ok_or_else(|| to_retry(format!("round {round} has ended")))?;
+        let compute_announcement = || announcement.statement.compute_digest();
+        self.store.open_round(context, compute_announcement).await
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
@@ -183,16 +168,12 @@ impl Ingest {
     }
 }
 
-async fn send_reports(link: Arc<Link>, reports: ReportBodies) -> Result<u64, Status> {
-    let start = Instant::now();
-    loop {
-        match link.call_leader(reports.clone(), REPORT_TIMEOUT).await {
-            Err(_) if start.elapsed() < REPORT_TIMEOUT => sleep(REPORT_RETRY_DELAY).await,
-            result => {
-                return result.map_err(|status| {
-                    Status::unavailable(format!("cannot reach the leader: {}", status.message()))
-                });
-            }
-        }
+impl StoreObserver for Monitor {
+    fn raise_alarm(&self, kind: &'static str, message: String) {
+        Monitor::raise_alarm(self, kind, message);
+    }
+
+    fn inject_fault(&self, step: &'static str) -> io::Result<()> {
+        failpoint::check_disk_space(step)
     }
 }

@@ -6,12 +6,13 @@
 use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use proofgate_core::{Body, SubmissionId};
+use proofgate_core::SubmissionId;
+use proofgate_dataplane::body::RoundBodies;
 use proofgate_proof::MaskedSum;
 use proofgate_transport::{Peer, Status};
 use tokio::time::sleep;
 
-use super::{Ingest, store::RoundBodies};
+use super::Ingest;
 use crate::{
     failpoint,
     node::run_blocking,
@@ -71,9 +72,7 @@ impl PartialSum {
 }
 
 fn read_masked_update(bodies: &RoundBodies, id: SubmissionId) -> Option<Bytes> {
-    bodies
-        .read(id)
-        .map(|(_, body)| body.slice(Body::get_proof_end(&bodies.context.parameters)..))
+    bodies.read_masked_update(id, 0..bodies.context.parameters.get_masked_update_len())
 }
 
 impl Ingest {

@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofgate_core::{BlobRef, Body, Refusal, SubmissionId};
-use proofgate_proof::project;
+use proofgate_core::{BlobRef, SubmissionId};
+use proofgate_dataplane::body::RoundBodies;
 use proofgate_proto::{
     bank::{ReadBlob, ReadProof},
     download_blob,
 };
 use proofgate_transport::{Peer, Status};
 
-use super::{Ingest, store::RoundBodies};
+use super::Ingest;
 use crate::{
     blob_cache::slice_range,
     failpoint,
     node::{relay_status, run_blocking, to_retry},
-    rpc::{FetchProofs, FetchedProof},
+    rpc::{FetchProofs, FetchedProof, ReadBody},
 };
 
 pub(super) async fn handle_fetch(
@@ -42,16 +42,24 @@ pub(super) async fn handle_fetch(
 }
 
 fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
-    let (_, body) = bodies.read(id)?;
-    let parameters = &bodies.context.parameters;
-    let (head, masked_update) = body.split_at(Body::get_proof_end(parameters));
-    let (commitment, proof) = head.split_at(parameters.get_commitment_len());
-    let projection = project(&bodies.context, id.bank.0, commitment, proof, masked_update)
-        .map_err(Refusal::from);
-    Some(FetchedProof {
-        bytes: Bytes::copy_from_slice(head),
-        projection,
-    })
+    let (bytes, projection) = bodies.read_proof(id)?;
+    Some(FetchedProof { bytes, projection })
+}
+
+pub(super) async fn handle_read_body(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    request: ReadBody,
+) -> Result<Bytes, Status> {
+    let (bodies, id) = (ingest.open_round(request.round).await?, request.submission);
+    let start = bodies.get_body_length().min(request.offset as usize);
+    let read = move || bodies.read_body(id, start..start + ReadBody::RANGE_BYTES);
+    let Some(bytes) = ingest.read_bodies(read).await else {
+        ingest.report_lost(request.round, &[id]).await;
+        let message = format!("this node stores no body of bank {}", id.bank);
+        return Err(Status::not_found(message));
+    };
+    Ok(bytes)
 }
 
 pub(super) async fn handle_read_proof(
@@ -92,7 +100,7 @@ pub(super) async fn handle_read_blob(
 }
 
 impl Ingest {
-    /// Runs `read`, which holds one body in memory at a time, once a core is free.
+    /// Runs `read` once a core is free.
     async fn read_bodies<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
         let permit = self.readers.clone().acquire_owned().await;
         run_blocking(move || {

@@ -1,144 +1,153 @@
-//! Places the copies of a body on the least loaded nodes.
+//! Forwards a bank's body to its other holders while it arrives.
 
 use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{
-    Header, Principal,
-    state::{BodyReport, Holder},
+use proofgate_core::Principal;
+use proofgate_dataplane::body::{
+    BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
 };
-use proofgate_proto::call_hedged;
-use proofgate_transport::{Endpoint, Peer, Status, split_into_chunks};
+use proofgate_proto::upload::{Upload, UploadStatus};
+use proofgate_transport::{Client, Code, Endpoint, Status};
 use tokio::time::Instant;
 
-use super::{Ingest, budget::CountGuard, store::RoundBodies};
-use crate::{
-    node::run_blocking,
-    rpc::{RepairBody, StoreReplica},
-};
+use super::Ingest;
+use crate::node::Node;
 
-const COPY_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// The first copies, before any has been timed, are expected to reach this many bytes per second.
-const INITIAL_COPY_RATE: f64 = 10e6;
+/// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
+const CONNECTIONS_PER_PARTNER: usize = 8;
+/// A partner gets this long for its first status, or three times its recent delay if that is longer.
+const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// A node that gets no copies because it is slow is tried again after this long.
+const DELAY_WINDOW: Duration = Duration::from_secs(30);
+/// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
+const FAILURE_WINDOW: Duration = Duration::from_secs(2);
 
-/// What this node has seen of its own copies.
-#[derive(Default)]
-pub(super) struct CopyStatistics {
-    in_flight: Mutex<HashMap<Principal, Arc<AtomicU32>>>,
-    /// A moving average of the time of a successful copy.
-    mean_duration: Mutex<Duration>,
+/// The connections to other holders, and what this node has seen of them.
+pub(super) struct Partners {
+    /// Large bodies have their own connections, so that no other call waits behind them.
+    bulk_clients: Vec<Client>,
+    /// The moving average of the time by which each partner is behind, and when it was last measured.
+    delays: Mutex<HashMap<Principal, (Duration, Instant)>>,
+    failed_at: Mutex<HashMap<Principal, Instant>>,
 }
 
-impl CopyStatistics {
-    fn get_in_flight(&self, node: Principal) -> Arc<AtomicU32> {
-        self.in_flight.lock().entry(node).or_default().clone()
+impl Partners {
+    pub fn new(node: &Node) -> Self {
+        let create_client = |_| Client::new(&node.identity, node.config.proxy.as_ref());
+        Self {
+            bulk_clients: (0..CONNECTIONS_PER_PARTNER).map(create_client).collect(),
+            delays: Mutex::default(),
+            failed_at: Mutex::default(),
+        }
     }
 
-    /// A copy is hedged when it is slow compared with the others, so that saturation does not add load.
-    fn get_hedge_delay(&self, length: usize) -> Duration {
-        (MIN_HEDGE_DELAY + Duration::from_secs_f64(length as f64 / INITIAL_COPY_RATE))
-            .max(*self.mean_duration.lock() * 3)
-    }
-
-    fn record_duration(&self, duration: Duration) {
-        let mut mean = self.mean_duration.lock();
-        *mean = (*mean * 7 + duration) / 8;
-    }
-}
-
-impl Ingest {
-    /// Makes a checked body durable here and on enough other nodes that, with those in `intact`,
-    /// there are `f + 1` copies. Returns the new holders, this node first.
-    pub(super) async fn store_copies(
-        &self,
-        bodies: &Arc<RoundBodies>,
-        header: &Header,
-        body: Bytes,
-        intact: &[Principal],
-    ) -> Result<Vec<Holder>, Status> {
-        let (link_state, own) = (self.link.get_state(), self.node.principal);
-        let view = &link_state.view;
-        let is_drained = view
-            .find_ingest(own)
-            .is_some_and(|ingest| ingest.is_drained);
-        let existing_count =
-            intact.iter().filter(|&&node| node != own).count() + usize::from(!is_drained);
-        let mut targets = view.list_upload_targets();
-        targets.retain(|target| {
-            target.endpoint.principal != own && !intact.contains(&target.endpoint.principal)
-        });
-        // The reported load is up to a heartbeat old; this node's own copies in flight are current.
-        targets.sort_by_cached_key(|target| {
-            target.upload_count
-                + 4 * self
-                    .copies
-                    .get_in_flight(target.endpoint.principal)
-                    .load(Ordering::Relaxed)
-        });
-        let attempts: Vec<_> = targets
+    /// Lists the recent delay of each partner, in milliseconds.
+    pub fn list_delays(&self) -> Vec<(Principal, u32)> {
+        let mut delays = self.delays.lock();
+        delays.retain(|_, (_, measured_at)| measured_at.elapsed() < DELAY_WINDOW);
+        (delays
             .iter()
-            .map(|target| self.send_copy(&target.endpoint, header, &body))
-            .collect();
-        let copies = call_hedged(
-            attempts,
-            view.get_copy_count().saturating_sub(existing_count),
-            self.copies.get_hedge_delay(body.len()),
-        );
-        let ((), others) = tokio::try_join!(bodies.store(header.clone(), body.clone()), copies)?;
-        Ok([self.get_holder()].into_iter().chain(others).collect())
+            .map(|(&node, (delay, _))| (node, delay.as_millis() as u32)))
+        .collect()
     }
 
-    async fn send_copy(
+    fn get_delay(&self, node: Principal) -> Duration {
+        (self.delays.lock().get(&node)).map_or(Duration::ZERO, |&(delay, _)| delay)
+    }
+
+    fn record_delay(&self, node: Principal, delay: Duration) {
+        let mean = (self.get_delay(node) * 7 + delay) / 8;
+        self.delays.lock().insert(node, (mean, Instant::now()));
+    }
+
+    fn has_failed(&self, node: Principal) -> bool {
+        (self.failed_at.lock().get(&node)).is_some_and(|time| time.elapsed() < FAILURE_WINDOW)
+    }
+}
+
+/// The copies of one upload.
+pub(super) struct CopyPlan {
+    pub ingest: Arc<Ingest>,
+    pub bodies: Arc<RoundBodies>,
+    pub record: Arc<Record>,
+    pub upload: Upload,
+    pub transfer: Arc<Transfer>,
+    /// Set once a partner has found that the round does not need the body.
+    pub is_obsolete: AtomicBool,
+}
+
+impl CopyPlan {
+    /// Returns the log index at which enough other nodes are holders.
+    pub async fn send_copies(self) -> Result<u64, Status> {
+        let ingest = &self.ingest;
+        let connection_index = rand::random_range(0..CONNECTIONS_PER_PARTNER);
+        let client = match self.bodies.get_body_length() > BLOCK_BYTES {
+            true => &ingest.partners.bulk_clients[connection_index],
+            false => &ingest.node.client,
+        };
+        let partner_count = ingest.link.get_state().view.get_copy_count() - 1;
+        // Whatever a partner answers, it is no fault of the bank.
+        (send_body(client, &self, partner_count).await).map_err(|status| {
+            Status::unavailable(format!("cannot copy the body: {}", status.message()))
+        })
+    }
+}
+
+impl UploadPlan for CopyPlan {
+    fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
+        let (link_state, partners) = (self.ingest.link.get_state(), &self.ingest.partners);
+        let (view, own) = (&link_state.view, self.ingest.node.principal);
+        let failed = tried.iter().filter(|node| !holders.contains(node));
+        (partners.failed_at.lock()).extend(failed.map(|&node| (node, Instant::now())));
+        let get_site = |node: &Principal| view.registry.get_site(*node);
+        let used_sites: Vec<_> = holders.iter().chain([&own]).filter_map(get_site).collect();
+        let shares_site = |node| get_site(&node).is_some_and(|site| used_sites.contains(&site));
+        let target = (view.to_placement().list_successors(own).into_iter())
+            .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
+            .min_by_key(|&node| (shares_site(node), partners.has_failed(node)))?;
+        let partners = holders.iter().chain([&target]);
+        (self.transfer).set_partners(
+            partners
+                .filter_map(|&node| view.find_endpoint(node))
+                .collect(),
+        );
+        view.find_endpoint(target)
+    }
+
+    fn start_call(&self) -> (Upload, impl BodyReader) {
+        (
+            self.upload.clone(),
+            RecordReader::new(&self.bodies, &self.record),
+        )
+    }
+
+    fn get_first_status_timeout(&self, target: Principal) -> Duration {
+        MIN_FIRST_STATUS_TIMEOUT.max(3 * self.ingest.partners.get_delay(target))
+    }
+
+    fn observe_call(
         &self,
         target: &Endpoint,
-        header: &Header,
-        body: &Bytes,
-    ) -> Result<Holder, Status> {
-        let (_in_flight, start) = (
-            CountGuard::new(&self.copies.get_in_flight(target.principal)),
-            Instant::now(),
-        );
-        let copy = self.node.client.upload(
-            target,
-            StoreReplica(header.clone()),
-            split_into_chunks(body.clone()),
-            COPY_TIMEOUT,
-        );
-        // Whatever the other node answers, it is no fault of the bank that waits for this copy.
-        let holder = copy.await.map_err(|status| {
-            Status::unavailable(format!(
-                "cannot copy the body to {target}: {}",
-                status.message()
-            ))
-        })?;
-        self.copies.record_duration(start.elapsed());
-        Ok(holder)
+        started_at: Instant,
+        status: Result<&UploadStatus, &Status>,
+    ) {
+        let written_bytes = match status {
+            Ok(UploadStatus::InProgress { credit, .. }) => credit.map_or(0, |it| it.written_bytes),
+            Ok(UploadStatus::Stored { .. }) => self.upload.length,
+            Err(status) => {
+                (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
+                return;
+            }
+        };
+        let delay = self.record.get_age(written_bytes).min(started_at.elapsed());
+        self.ingest.partners.record_delay(target.principal, delay);
     }
-}
-
-pub(super) async fn handle_repair(
-    ingest: Arc<Ingest>,
-    _: Peer,
-    repair: RepairBody,
-) -> Result<(), Status> {
-    let bodies = ingest.open_round(repair.round).await?;
-    let (source, id) = (bodies.clone(), repair.submission);
-    let report = match run_blocking(move || source.read(id)).await {
-        Some((header, body)) => BodyReport::Stored(
-            ingest
-                .store_copies(&bodies, &header, body, &repair.intact)
-                .await?,
-        ),
-        None => BodyReport::Lost,
-    };
-    ingest.report_body(repair.round, id, report).await.map(drop)
 }

@@ -1,199 +1,264 @@
 //! Receives bodies from banks and from other ingest roles.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, future};
+use parking_lot::Mutex;
 use proofgate_core::{
-    Body, Header, Principal, Refusal,
-    state::{BodyReport, Holder, MAX_ATTEMPTS},
+    Principal, Refusal, Role, SubmissionId, closing::UploadProgress, state::BodyReport,
 };
-use proofgate_proto::bank::{Upload, Uploaded};
+use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
+use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, Status};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::time::sleep;
 
-use super::{Ingest, store::RoundBodies};
-use crate::{
-    failpoint,
-    node::{run_computation, to_retry},
-    rpc::StoreReplica,
-    stage::trace_stage,
-};
+use super::{Ingest, replication::CopyPlan};
+use crate::{failpoint, node::to_retry, rpc::AdmitUpload, stage::trace_stage};
 
-/// Storing a received body for longer than this counts as a backlog, which pauses the body window.
-const SLOW_STORE: Duration = Duration::from_millis(500);
+/// An upload that has waited for the service for this long, plus the time to process its bytes at
+/// `MIN_SERVICE_RATE` bytes per second, shows a backlog.
+const BACKLOG_DELAY: Duration = Duration::from_millis(500);
+const MIN_SERVICE_RATE: f64 = 50e6;
 
-/// The uploads of one bank to this node.
+/// The transfers into this node.
 #[derive(Default)]
-pub(super) struct BankUploads {
-    latest: Option<oneshot::Sender<Infallible>>,
-    /// Held until a body is stored, so that a bank occupies the memory of one body at most.
-    slot: Arc<tokio::sync::Mutex<()>>,
+pub(super) struct Transfers {
+    next_key: AtomicU64,
+    open: Mutex<HashMap<u64, ListedTransfer>>,
 }
 
-/// A node that is cut off cannot copy or report a body, so it sends the bank to another node.
+type ListedTransfer = (SubmissionId, Origin, Arc<Transfer>);
+
+impl Transfers {
+    /// Returns the number of bodies in transit. One transfer of each has memory.
+    pub fn count_open(&self) -> u32 {
+        let ids: HashSet<_> = self.open.lock().values().map(|listed| listed.0).collect();
+        ids.len() as u32
+    }
+
+    /// Returns the progress of each bank's upload since the previous call, and whether any shows a backlog.
+    pub fn sample_uploads(&self) -> (Vec<UploadProgress>, bool) {
+        let (mut uploads, mut has_backlog) = (Vec::new(), false);
+        let open = self.open.lock();
+        for (submission, _, transfer) in open.values().filter(|it| it.1 == Origin::Bank) {
+            let sample = transfer.take_sample();
+            let work_time =
+                Duration::from_secs_f64(sample.received_bytes as f64 / MIN_SERVICE_RATE);
+            has_backlog |= sample.is_blocked && sample.blocked_time > BACKLOG_DELAY + work_time;
+            uploads.push(UploadProgress {
+                submission: *submission,
+                received_bytes: sample.received_bytes,
+                is_blocked: sample.is_blocked,
+            });
+        }
+        (uploads, has_backlog)
+    }
+}
+
+/// One upload. It is listed in [`Transfers`] for as long as it lives.
+struct OpenUpload {
+    ingest: Arc<Ingest>,
+    key: u64,
+    upload: Upload,
+    origin: Origin,
+    admission: AdmitUpload,
+    transfer: Arc<Transfer>,
+}
+
 pub(super) async fn handle_upload(
     ingest: Arc<Ingest>,
     peer: Peer,
     upload: Upload,
-    chunks: ChunkReader,
-) -> Result<Uploaded, Status> {
+    mut chunks: ChunkReader,
+) -> Result<UploadStatus, Status> {
+    let open = OpenUpload::register(&ingest, peer, upload, &chunks)?;
     tokio::select! {
         biased;
+        // A node that is cut off cannot log a body, so it sends the sender to another node.
         () = ingest.link.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
-        result = receive_upload(ingest.clone(), peer, upload, chunks) => result,
+        log_index = open.clone().receive_body(&mut chunks) => Ok(UploadStatus::Stored { log_index: log_index? }),
+        status = open.send_statuses() => Err(status),
     }
 }
 
-async fn receive_upload(
-    ingest: Arc<Ingest>,
-    peer: Peer,
-    upload: Upload,
-    chunks: ChunkReader,
-) -> Result<Uploaded, Status> {
-    let header = upload.header;
-    if Principal::from(header.bank) != peer.principal {
-        return Err(Status::permission_denied(format!(
-            "the header is of bank {}; the caller is {}",
-            header.bank, peer.principal
-        )));
-    }
-    let bodies = ingest.open_round_for(&header).await?;
-    let length = Body::get_length(&bodies.context.parameters);
-    if let Err(refusal) = Refusal::check_length("body", length, upload.length) {
-        return Err(ingest.report_mismatch(&header, refusal).await);
-    }
-    // Replacing the bank's sender drops the previous one, which ends the previous upload.
-    let (sender, superseded) = oneshot::channel();
-    let slot = {
-        let mut uploads = ingest.bank_uploads.lock();
-        let upload = uploads.entry(header.bank).or_default();
-        upload.latest = Some(sender);
-        upload.slot.clone()
-    };
-    let progress = ingest.upload_budget.track_upload(header.compute_id());
-    let report_progress = |received_bytes: usize| {
-        let mut progress = progress.lock();
-        progress.received_bytes = received_bytes as u64;
-        progress.is_blocked = false;
-    };
-    let receive = async {
-        (
-            slot.lock_owned().await,
-            ingest
-                .upload_budget
-                .receive(chunks, length, report_progress)
-                .await,
-        )
-    };
-    let (slot, (body, reservation)) = tokio::select! {
-        (slot, received) = receive => (slot, received?),
-        _ = superseded => return Err(Status::aborted("a newer upload of this bank replaced this one")),
-    };
-    // A received body is stored even if the bank disconnects.
-    let monitored = ingest.clone();
-    let store = async move {
-        progress.lock().is_blocked = true;
-        let holders = match ingest.store_body(&bodies, &header, body).await? {
-            Ok(holders) => holders,
-            Err(refusal) => return Err(ingest.report_mismatch(&header, refusal).await),
-        };
-        drop((reservation, slot));
-        let log_index = ingest
-            .report_body(
-                header.round,
-                header.compute_id(),
-                BodyReport::Stored(holders),
-            )
-            .await?;
-        failpoint::trigger("body_logged");
-        Ok(Uploaded { log_index })
-    };
-    let storing = tokio::spawn(async move {
-        let mut store = std::pin::pin!(store);
-        loop {
-            match timeout(SLOW_STORE, &mut store).await {
-                Ok(result) => return result,
-                Err(_elapsed) => monitored.upload_budget.record_delay(),
-            }
-        }
-    });
-    storing.await.map_err(to_retry)?
-}
-
-pub(super) async fn handle_replica(
-    ingest: Arc<Ingest>,
-    _: Peer,
-    StoreReplica(header): StoreReplica,
-    chunks: ChunkReader,
-) -> Result<Holder, Status> {
-    let bodies = ingest.open_round_for(&header).await?;
-    let (body, _reservation) = ingest
-        .replica_budget
-        .receive(chunks, Body::get_length(&bodies.context.parameters), drop)
-        .await?;
-    check_body(&bodies, &header, &body)
-        .await
-        .map_err(|refusal| Status::data_loss(refusal.to_string()))?;
-    bodies.store(header, body).await?;
-    failpoint::trigger("replica_stored");
-    Ok(ingest.get_holder())
-}
-
-async fn check_body(bodies: &RoundBodies, header: &Header, body: &Bytes) -> Result<(), Refusal> {
-    let (parameters, header, body) = (bodies.context.parameters, header.clone(), body.clone());
-    run_computation(body.len(), move || {
-        header.open_body(&parameters, &body).map(drop)
-    })
-    .await
-}
-
-impl Ingest {
-    /// Makes the body that came with `header` durable, and returns its holders for the caller to log.
-    pub async fn store_attached_body(&self, header: &Header, body: Bytes) -> Option<Vec<Holder>> {
-        let bodies = self.open_round_for(header).await.ok()?;
-        self.store_body(&bodies, header, body).await.ok()?.ok()
-    }
-
-    /// Returns the holders of the durable body, or how it differs from `header`.
-    async fn store_body(
-        &self,
-        bodies: &Arc<RoundBodies>,
-        header: &Header,
-        body: Bytes,
-    ) -> Result<Result<Vec<Holder>, Refusal>, Status> {
-        let _timer = self.node.monitor.metrics.time_store(body.len());
-        if let Err(refusal) = check_body(bodies, header, &body).await {
-            return Ok(Err(refusal));
-        }
-        failpoint::wait_while_armed("body_received").await;
-        let holders = self.store_copies(bodies, header, body, &[]).await?;
-        trace_stage("stored", header.round, [header.bank]);
-        failpoint::trigger("body_stored");
-        Ok(Ok(holders))
-    }
-
-    /// Opens the round of `header`. A bank can fill no more of the disk than its attempts allow.
-    async fn open_round_for(&self, header: &Header) -> Result<Arc<RoundBodies>, Status> {
-        let bodies = self.open_round(header.round).await?;
-        if bodies.segment.count_records(header.bank) >= MAX_ATTEMPTS as usize
-            && !bodies.segment.contains(header.compute_id())
-        {
-            return Err(Status::resource_exhausted(format!(
-                "a node stores {MAX_ATTEMPTS} bodies per bank and round at most"
+impl OpenUpload {
+    fn register(
+        ingest: &Arc<Ingest>,
+        peer: Peer,
+        upload: Upload,
+        chunks: &ChunkReader,
+    ) -> Result<Arc<Self>, Status> {
+        let (header, is_from_bank) = (&upload.header.statement, peer.principal.role == Role::Bank);
+        if is_from_bank && Principal::from(header.bank) != peer.principal {
+            return Err(Status::permission_denied(format!(
+                "the header is of bank {}; the caller is {}",
+                header.bank, peer.principal
             )));
         }
-        Ok(bodies)
+        let admission = AdmitUpload {
+            round: header.round,
+            submission: header.compute_id(),
+            bank_key: is_from_bank.then_some(peer.public_key),
+        };
+        let origin = if is_from_bank {
+            Origin::Bank
+        } else {
+            Origin::Node
+        };
+        let (key, transfer) = (
+            ingest.transfers.next_key.fetch_add(1, Relaxed),
+            Arc::new(Transfer::new(chunks)),
+        );
+        let entry = (admission.submission, origin, transfer.clone());
+        ingest.transfers.open.lock().insert(key, entry);
+        Ok(Arc::new(Self {
+            ingest: ingest.clone(),
+            key,
+            upload,
+            origin,
+            admission,
+            transfer,
+        }))
     }
 
-    async fn report_mismatch(&self, header: &Header, refusal: Refusal) -> Status {
-        let message = refusal.to_string();
-        let report = BodyReport::Mismatch(Box::new(refusal));
-        match self
-            .report_body(header.round, header.compute_id(), report)
-            .await
-        {
-            Ok(_) => Status::invalid_argument(message),
-            Err(status) => status,
+    /// Shows the sender that this node can make progress, and returns why the sender should go elsewhere.
+    async fn send_statuses(&self) -> Status {
+        let (ingest, round) = (&self.ingest, self.admission.round);
+        loop {
+            sleep(STATUS_INTERVAL).await;
+            let view = &ingest.link.get_state().view;
+            if view.certified_count >= round {
+                return Status::failed_precondition(format!("round {round} has ended"));
+            }
+            let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
+            if is_unfinished && view.to_placement().is_slow(ingest.node.principal) {
+                return to_retry("this node is slower than the others");
+            }
+            if !ingest.store.is_disk_stalled() {
+                self.transfer.send_status();
+            }
         }
+    }
+
+    /// Returns the log index at which this node, and for a bank's upload its partners, are holders.
+    async fn receive_body(self: Arc<Self>, chunks: &mut ChunkReader) -> Result<u64, Status> {
+        let (ingest, header) = (&self.ingest, &self.upload.header);
+        let bodies = ingest.open_round(self.admission.round).await?;
+        let length_check =
+            Refusal::check_length("body", bodies.get_body_length(), self.upload.length);
+        let is_admitted = !ingest.may_store_early(&bodies, header, &self.admission);
+        if is_admitted {
+            ingest.admit_upload(&self.admission).await?;
+        }
+        let placement = ingest.link.get_state().view.to_placement();
+        if self.origin == Origin::Bank
+            && placement.list_nodes().all(|it| it != ingest.node.principal)
+        {
+            return Err(to_retry("this node takes no new bodies"));
+        }
+        if let Err(refusal) = length_check {
+            return Err(self.report_mismatch(&bodies, refusal).await);
+        }
+        let receiver = Receiver::open(
+            &bodies,
+            &header.statement,
+            self.origin,
+            self.upload.is_restart,
+        )
+        .await;
+        let plan = CopyPlan {
+            ingest: ingest.clone(),
+            bodies: bodies.clone(),
+            record: receiver.get_record().clone(),
+            upload: self.upload.clone(),
+            transfer: self.transfer.clone(),
+            is_obsolete: false.into(),
+        };
+        let copies = match self.origin {
+            Origin::Bank => plan.send_copies().boxed().left_future(),
+            Origin::Node => future::ok(0).right_future(),
+        };
+        let copies = copies.shared();
+        // The copies are polled first, so that they follow the record before it gets its first block.
+        let received = tokio::select! {
+            biased;
+            Err(status) = copies.clone() => return Err(status),
+            received = receiver.receive(chunks, &self.transfer) => received,
+        };
+        let received = match received {
+            Ok(received) => received,
+            Err(ReceiveError::Interrupted(status)) => return Err(status),
+            Err(ReceiveError::Mismatch(mismatch)) => {
+                drop(copies);
+                return Err(self.report_mismatch(&bodies, mismatch.0).await);
+            }
+        };
+        // A whole body is stored even if its sender disconnects.
+        let finish = async move {
+            let _timer = (self.ingest.node.monitor.metrics).time_store(bodies.get_body_length());
+            // The commit is never cancelled, but its failure cancels the copies, which may wait for it.
+            let mut store = pin!(self.store_body(&bodies, received, is_admitted));
+            let own_index = tokio::select! {
+                own_index = &mut store => own_index?,
+                _ = copies.clone() => store.await?,
+            };
+            let log_index = own_index.max(copies.await?);
+            failpoint::trigger("body_logged");
+            Ok::<_, Status>(log_index)
+        };
+        tokio::spawn(finish).map_err(to_retry).await?
+    }
+
+    async fn store_body(
+        &self,
+        bodies: &RoundBodies,
+        received: Received,
+        is_admitted: bool,
+    ) -> Result<u64, Status> {
+        let id = self.admission.submission;
+        if self.origin == Origin::Bank {
+            failpoint::wait_while_armed("body_received").await;
+        }
+        received.commit().await?;
+        trace_stage("stored", self.admission.round, [id.bank]);
+        failpoint::trigger(match self.origin {
+            Origin::Bank => "body_stored",
+            Origin::Node => "replica_stored",
+        });
+        if !is_admitted {
+            self.ingest.admit_upload(&self.admission).await?;
+        }
+        (self.ingest.report_body(bodies, id, BodyReport::Stored)).await
+    }
+
+    /// Logs that the bank's bytes do not match its header. Another node's bytes say nothing about the bank.
+    async fn report_mismatch(&self, bodies: &RoundBodies, refusal: Refusal) -> Status {
+        let message = refusal.to_string();
+        if self.origin == Origin::Node {
+            return Status::data_loss(message);
+        }
+        let report = async {
+            self.ingest.admit_upload(&self.admission).await?;
+            let (id, report) = (
+                self.admission.submission,
+                BodyReport::Mismatch(refusal.into()),
+            );
+            self.ingest.report_body(bodies, id, report).await
+        };
+        (report.await.err()).unwrap_or_else(|| Status::invalid_argument(message))
+    }
+}
+
+impl Drop for OpenUpload {
+    fn drop(&mut self) {
+        self.ingest.transfers.open.lock().remove(&self.key);
     }
 }

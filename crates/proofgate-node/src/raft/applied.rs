@@ -226,13 +226,10 @@ impl AppliedState {
 /// Returns whether `command` can change only the ledger and the clock of an open round.
 fn is_routine(command: &Command) -> bool {
     match command {
-        Command::Commit(_) | Command::Submit { .. } => true,
+        Command::Commit(_) | Command::Submit { .. } | Command::ReportBodies(_) => true,
         Command::Round(_, command) => matches!(
             command,
-            RoundCommand::Tick(_)
-                | RoundCommand::Body { .. }
-                | RoundCommand::Decide(_)
-                | RoundCommand::Fold(_)
+            RoundCommand::Tick(_) | RoundCommand::Decide(_) | RoundCommand::Fold(_)
         ),
         Command::Endorse { signatures, .. } => signatures
             .iter()

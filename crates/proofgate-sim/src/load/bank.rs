@@ -299,7 +299,7 @@ impl SimulatedBank {
             commitment: None,
             min_log_index: 0,
             wait_ms: 0,
-            is_body_attached: false,
+            is_uploading: false,
         };
         let floods = committees
             .get_latest()

@@ -200,7 +200,7 @@ async fn isolated_leader_neither_accepts_nor_refuses() {
             commitment: Some(submission.commitment.clone()),
             min_log_index: 0,
             wait_ms: 0,
-            is_body_attached: false,
+            is_uploading: false,
         };
         let answer = cluster
             .get_session(1)

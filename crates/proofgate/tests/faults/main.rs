@@ -13,7 +13,6 @@ macro_rules! define_tests {
     )*};
 }
 
-mod attached_bodies;
 mod banks;
 mod clocks;
 mod committee_changes;
@@ -26,4 +25,5 @@ mod lost_disks;
 mod lying_raft;
 mod support;
 mod unmasking;
+mod uploads;
 mod verifiers;

@@ -6,8 +6,9 @@ use futures::future::join_all;
 use proofgate_core::{BankId, BankSigned, Digest, Header, Principal, Role};
 use proofgate_proto::bank::{
     AwaitCertificate, GetAnnouncement, GetOutcomes, GetRound, ListCertificates, ReadBlob,
-    ReadProof, Submit, Upload,
+    ReadProof, Submit,
 };
+use proofgate_proto::upload::Upload;
 use proofgate_transport::{
     Code,
     pki::{Authority, issue_identity},
@@ -209,7 +210,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                 proof: Digest::default(),
                 masked_update: Digest::default(),
             };
-            let signed_header = BankSigned::sign(header.clone(), signing_key).into();
+            let signed_header = std::sync::Arc::new(BankSigned::sign(header.clone(), signing_key));
             let (wait_ms, committee_version, min_log_index) = (0, u32::MAX, 0);
             let statuses = [
                 connection
@@ -246,17 +247,18 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                     .await,
                 connection
                     .send_request(&Submit {
-                        header: signed_header,
+                        header: signed_header.clone(),
                         commitment: None,
                         min_log_index,
                         wait_ms,
-                        is_body_attached: false,
+                        is_uploading: false,
                     })
                     .await,
                 connection
                     .send_request(&Upload {
-                        header,
+                        header: signed_header,
                         length: large,
+                        is_restart: false,
                     })
                     .await,
             ];

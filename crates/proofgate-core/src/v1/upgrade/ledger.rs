@@ -47,6 +47,7 @@ impl Upgrade for Attempt {
             mismatch_reporter: self.mismatch_reporter,
             header: self.header.upgrade(),
             holders: self.holders.upgrade(),
+            early_holders: Vec::new(),
             status: self.status.upgrade(),
         }
     }

@@ -1,10 +1,9 @@
-//! What only the leader does: keep round time, direct verification, repair bodies and seal. All of
+//! What only the leader does: keep round time, direct verification and seal. All of
 //! its state is soft, and a new leader rebuilds it from the log and from heartbeats.
 
 mod claims;
 mod endorsements;
 mod pool;
-mod repair;
 mod sealing;
 mod ticker;
 mod verification;
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Member, SubmissionId,
     closing::RoundWait,
-    state::{BodyReport, Command, Round, RoundCommand},
+    state::{Command, RoundCommand},
 };
 use proofgate_transport::{Endpoint, Peer, Router, Status};
 use tokio::time::sleep;
@@ -23,8 +22,9 @@ use tokio::time::sleep;
 use self::{pool::Pool, verification::Verification};
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
+    ingest::{check_admission, log_reports},
     node::{Tasks, to_retry},
-    rpc::{Heartbeat, HeartbeatResponse, ListAccepted, ReportBodies},
+    rpc::{Admission, AdmitUpload, Heartbeat, HeartbeatResponse, ListAccepted, ReportBodies},
 };
 
 pub(super) struct Leader {
@@ -38,6 +38,7 @@ pub(super) struct Leader {
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .route(coordinator, handle_heartbeat)
+        .route(coordinator, handle_admission)
         .route(coordinator, handle_body_reports)
         .route(coordinator, handle_list_accepted)
         .route(coordinator, verification::handle_lease)
@@ -81,7 +82,6 @@ impl Coordinator {
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
         tasks.spawn(endorsements::collect_signatures(self.clone()));
-        tasks.spawn(leader.clone().repair_bodies());
         tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);
         tasks.wait_for_failure().await
@@ -147,39 +147,19 @@ async fn handle_heartbeat(
 async fn handle_body_reports(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    ReportBodies(mut reports): ReportBodies,
+    reports: ReportBodies,
 ) -> Result<u64, Status> {
     coordinator.get_leader()?;
-    // A verifier can make a node look for any body. Only a holder's loss is worth a log entry.
-    reports.retain(|(number, id, report)| {
-        let is_holder = |round: &Round| {
-            let holders = round
-                .ledger
-                .find_attempt(*id)
-                .map_or(&[][..], |attempt| &attempt.holders);
-            holders.iter().any(|holder| holder.node == peer.principal)
-        };
-        !matches!(report, BodyReport::Lost)
-            || coordinator.applied.inspect_round(*number, is_holder) == Some(true)
-    });
-    if reports.is_empty() {
-        return Ok(0);
-    }
-    let commands = reports.into_iter().map(|(round, submission, report)| {
-        let node = peer.principal;
-        Command::Round(
-            round,
-            RoundCommand::Body {
-                node,
-                submission,
-                report,
-            },
-        )
-    });
-    coordinator
-        .replica
-        .propose(commands.collect::<Vec<_>>())
-        .await
+    log_reports(&coordinator.replica, peer.principal, reports).await
+}
+
+async fn handle_admission(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    request: AdmitUpload,
+) -> Result<Admission, Status> {
+    coordinator.get_leader()?;
+    check_admission(&coordinator.replica, &coordinator.link, &request).await
 }
 
 async fn handle_list_accepted(

@@ -45,7 +45,7 @@ impl Pool {
             let load = IngestLoad {
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
-                receive_ms: ingest.receive_ms,
+                copy_delays: ingest.copy_delays.clone(),
                 ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {
@@ -168,7 +168,7 @@ impl Leader {
                         endpoint,
                         incarnation: heartbeat.incarnation,
                         upload_count: load.upload_count,
-                        receive_ms: load.receive_ms,
+                        copy_delays: load.copy_delays.clone(),
                         silent_ms,
                         is_drained,
                     }));

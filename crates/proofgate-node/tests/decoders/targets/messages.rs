@@ -17,10 +17,10 @@ macro_rules! list_rpcs {
 /// The path of each RPC, with the checks of its request and of its response.
 pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::AwaitCertificate,
-    bank::ListCertificates, bank::GetAnnouncement, bank::Upload, bank::ReadBlob, bank::ReadProof,
+    bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload, bank::ReadBlob, bank::ReadProof,
     operator::Operate, operator::LoadModel, operator::GetStatus, operator::GetAdministration,
     rpc::Heartbeat, rpc::ReportBodies, rpc::ListAccepted, rpc::LeaseWork, rpc::ReportVerdicts,
-    rpc::StoreReplica, rpc::RepairBody, rpc::FetchProofs, rpc::SumBodies, rpc::Propose,
+    rpc::AdmitUpload, rpc::FetchProofs, rpc::SumBodies, rpc::Propose,
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::SignLogged,

@@ -241,7 +241,7 @@ impl Round<'_> {
         let (session, Submission { header, body, .. }) =
             (self.cluster.get_session(proven.bank), &proven.submission);
         session
-            .upload_body(&header.statement, body.clone(), targets, Default::default())
+            .upload_body(header, body.clone(), targets, Default::default())
             .await
             .is_ok()
     }

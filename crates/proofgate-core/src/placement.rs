@@ -1,0 +1,202 @@
+//! Where bodies go. Every node derives the same placement from the leader's view.
+//!
+//! The nodes that take bodies form a ring in which neighbors are at different sites. A bank uploads to the
+//! node that its id selects, and that node copies to its successors. So a bank can connect in advance, and a
+//! node exchanges copies with few others, over connections that stay warm.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{BankId, Principal, Role, SiteId};
+
+/// A node is slow if copies reach it this many times later than the median, and at least by the minimum.
+const SLOW_FACTOR: u32 = 4;
+const MIN_SLOW_DELAY_MS: u32 = 1_000;
+
+/// An ingest role that is up and not drained.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate<'a> {
+    /// The node.
+    pub node: Principal,
+    /// Its site.
+    pub site: SiteId,
+    /// For each node that it has recently copied to, by how many milliseconds that node was behind it.
+    pub copy_delays: &'a [(Principal, u32)],
+}
+
+/// The nodes that take new bodies.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    ring: Vec<(Principal, SiteId)>,
+    slow_nodes: BTreeSet<Principal>,
+}
+
+impl Placement {
+    /// Places bodies of `copy_count` copies on `candidates`. Coordinators and slow nodes are left out if
+    /// the others have a node to spare and enough sites.
+    pub fn new(mut candidates: Vec<Candidate>, copy_count: usize) -> Self {
+        let mut slow_nodes = find_slow_nodes(&candidates);
+        let site_count = count_sites(&candidates).min(copy_count);
+        let mut retain_if_spare = |is_preferred: &dyn Fn(&Candidate) -> bool| {
+            let preferred: Vec<_> = candidates.iter().copied().filter(is_preferred).collect();
+            if preferred.len() > copy_count && count_sites(&preferred) >= site_count {
+                candidates = preferred;
+            }
+        };
+        retain_if_spare(&|candidate| !slow_nodes.contains(&candidate.node));
+        retain_if_spare(&|candidate| candidate.node.role == Role::Ingest);
+        let mut ring: Vec<_> = (candidates.iter().map(|it| (it.node, it.site))).collect();
+        ring.sort_unstable();
+        let mut node_counts = BTreeMap::new();
+        ring.sort_by_cached_key(|&(_, site)| {
+            let rank = node_counts.entry(site).or_insert(0);
+            *rank += 1;
+            (*rank, site)
+        });
+        slow_nodes.retain(|slow_node| ring.iter().all(|(node, _)| node != slow_node));
+        Self { ring, slow_nodes }
+    }
+
+    /// Lists the nodes that take new bodies.
+    pub fn list_nodes(&self) -> impl Iterator<Item = Principal> {
+        self.ring.iter().map(|&(node, _)| node)
+    }
+
+    /// Returns whether `node` is left out for being slow. It hands its unfinished uploads to other nodes.
+    pub fn is_slow(&self, node: Principal) -> bool {
+        self.slow_nodes.contains(&node)
+    }
+
+    /// Lists the nodes in the order in which `bank` tries them, with different sites first. The banks of one
+    /// node have different second choices, so its failure overloads no other.
+    pub fn list_targets(&self, bank: BankId) -> Vec<Principal> {
+        // Multiples of the golden ratio spread any arithmetic sequence of ids evenly.
+        let mut fraction = u64::from(bank.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (mut remaining, mut targets) = (self.ring.clone(), Vec::<(Principal, SiteId)>::new());
+        while !remaining.is_empty() {
+            let is_new_site = |site| targets.iter().all(|target| target.1 != site);
+            let has_new_site = remaining.iter().any(|&(_, site)| is_new_site(site));
+            let choices: Vec<_> = (0..remaining.len())
+                .filter(|&index| !has_new_site || is_new_site(remaining[index].1))
+                .collect();
+            let product = u128::from(fraction) * choices.len() as u128;
+            fraction = product as u64;
+            targets.push(remaining.remove(choices[(product >> 64) as usize]));
+        }
+        targets.into_iter().map(|(node, _)| node).collect()
+    }
+
+    /// Lists the other nodes in the order in which `node` copies to them, as long as their sites differ.
+    pub fn list_successors(&self, node: Principal) -> Vec<Principal> {
+        let mut successors: Vec<_> = self.list_nodes().collect();
+        let own_index = successors.iter().position(|&successor| successor == node);
+        successors.rotate_left(own_index.unwrap_or(0));
+        successors.retain(|&successor| successor != node);
+        successors
+    }
+}
+
+fn count_sites(candidates: &[Candidate]) -> usize {
+    let sites = candidates.iter().map(|candidate| candidate.site);
+    sites.collect::<BTreeSet<_>>().len()
+}
+
+/// A late copy is blamed on its receiver, unless the sender is slow itself: it is blamed by another node,
+/// or finds several nodes slow. When most copies are late, the service is saturated and no node is slow.
+fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
+    let get_worst_ms = |candidate: &Candidate| candidate.copy_delays.iter().map(|it| it.1).max();
+    let mut worst_ms: Vec<_> = candidates.iter().map(get_worst_ms).collect();
+    worst_ms.sort_unstable();
+    let median_ms = worst_ms.get(worst_ms.len() / 2).copied().flatten();
+    let threshold_ms = (median_ms.unwrap_or(0).saturating_mul(SLOW_FACTOR)).max(MIN_SLOW_DELAY_MS);
+    let find_blamed = |sender: &Candidate| {
+        let mut late = (sender.copy_delays.iter()).filter(|delay| delay.1 > threshold_ms);
+        let receiver = late.next()?.0;
+        Some((sender.node, late.next().map_or(receiver, |_| sender.node)))
+    };
+    let blames: Vec<_> = candidates.iter().filter_map(find_blamed).collect();
+    let is_blamed =
+        |node| (blames.iter()).any(|&(sender, blamed)| blamed == node && sender != node);
+    (blames.iter().filter(|&&(sender, _)| !is_blamed(sender)))
+        .map(|&(_, blamed)| blamed)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_ingest(id: u32) -> Principal {
+        Principal::new(Role::Ingest, id)
+    }
+
+    /// Four coordinators and `ingest_count` ingest nodes, dealt to `site_count` sites.
+    fn list_candidates(ingest_count: u32, site_count: u32) -> Vec<Candidate<'static>> {
+        let coordinators = (0..4).map(|id| (Principal::new(Role::Coordinator, id), id));
+        let ingest_nodes = (0..ingest_count).map(|id| (get_ingest(id), id % site_count));
+        let create_candidate = |(node, site)| Candidate {
+            node,
+            site: SiteId(site),
+            copy_delays: &[],
+        };
+        (coordinators.chain(ingest_nodes).map(create_candidate)).collect()
+    }
+
+    fn count_occurrences(nodes: impl Iterator<Item = Principal>) -> Vec<usize> {
+        let mut counts = BTreeMap::new();
+        nodes.for_each(|node| *counts.entry(node).or_insert(0) += 1);
+        counts.into_values().collect()
+    }
+
+    #[test]
+    fn banks_and_copies_are_spread_evenly_over_different_sites() {
+        let placement = Placement::new(list_candidates(12, 4), 2);
+        for id_step in [1, 12, 100] {
+            let lists: Vec<_> = (0..3_000)
+                .map(|index| placement.list_targets(BankId(index * id_step)))
+                .collect();
+            assert!(lists.iter().all(|list| list[0].id % 4 != list[1].id % 4));
+            let first_counts = count_occurrences(lists.iter().map(|list| list[0]));
+            assert!(first_counts.iter().all(|count| (240..=260).contains(count)));
+            let of_one_node = lists.iter().filter(|list| list[0] == get_ingest(0));
+            assert_eq!(count_occurrences(of_one_node.map(|list| list[1])).len(), 9);
+        }
+        let find_partner = |id| {
+            let partner = placement.list_successors(get_ingest(id))[0];
+            assert_ne!(partner.id % 4, id % 4);
+            partner
+        };
+        assert_eq!(count_occurrences((0..12).map(find_partner)), [1; 12]);
+    }
+
+    #[test]
+    fn coordinators_take_bodies_when_ingest_nodes_lack_a_spare_or_a_second_site() {
+        for (ingest_count, site_count, expected_count) in [(3, 3, 3), (2, 2, 6), (6, 1, 10)] {
+            let placement = Placement::new(list_candidates(ingest_count, site_count), 2);
+            assert_eq!(placement.list_nodes().count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn only_the_slow_end_of_a_late_copy_is_left_out() {
+        let list_slow_ids = |delays: &[(u32, &[u32])]| {
+            let to_delays = |ids: &[u32]| ids.iter().map(|&id| (get_ingest(id), 3_000)).collect();
+            let delays: Vec<(u32, Vec<_>)> =
+                (delays.iter().map(|it| (it.0, to_delays(it.1)))).collect();
+            let mut candidates = list_candidates(8, 4).split_off(4);
+            for (sender, delays) in &delays {
+                candidates[*sender as usize].copy_delays = delays;
+            }
+            let placement = Placement::new(candidates, 2);
+            let slow_ids: Vec<_> = (0..8)
+                .filter(|&id| placement.is_slow(get_ingest(id)))
+                .collect();
+            assert_eq!(placement.list_nodes().count(), 8 - slow_ids.len());
+            slow_ids
+        };
+        assert_eq!(list_slow_ids(&[(0, &[1])]), [1]);
+        assert_eq!(list_slow_ids(&[(0, &[1]), (1, &[2])]), [1]);
+        assert_eq!(list_slow_ids(&[(0, &[1, 2])]), [0]);
+        let saturated: [(_, &[_]); 5] = [(0, &[1]), (1, &[2]), (3, &[4]), (4, &[5]), (6, &[7])];
+        assert!(list_slow_ids(&saturated).is_empty());
+    }
+}

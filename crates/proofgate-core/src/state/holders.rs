@@ -1,0 +1,132 @@
+//! Which nodes store each body. A node speaks only of its own copy, and signs what it says.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AttemptStatus, Changes, ClusterState, Ledger, Phase, ledger::find_attempt_mut};
+use crate::{Digest, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId};
+
+/// An ingest role that stores a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The node.
+    pub node: Principal,
+    /// Changes whenever the node starts.
+    pub incarnation: u64,
+}
+
+/// What an ingest role found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BodyReport {
+    /// The body matches its header and is durable on the node. It counts as stored once it has as many such
+    /// reports as a subset has members, from two sites at least.
+    Stored,
+    /// The bank itself sent bytes that do not match its header. The reports of two sites refuse the submission.
+    Mismatch(Box<Refusal>),
+    /// The node's copy is missing or corrupt.
+    Lost,
+}
+
+/// A batch of one ingest role's reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BodyReports {
+    /// The digest of the announcement against which the node checked the bodies.
+    pub announcement: Digest,
+    /// The node's incarnation.
+    pub incarnation: u64,
+    /// The reports.
+    pub reports: Vec<(SubmissionId, BodyReport)>,
+}
+
+impl Statement for BodyReports {
+    const DOMAIN: &'static str = "proofgate/body-reports/v1";
+}
+
+impl ClusterState {
+    /// Applies `signed`, whose signature has been checked, if it is about the current round.
+    pub(super) fn apply_body_reports(
+        &mut self,
+        signed: Signed<BodyReports>,
+        changes: &mut Changes,
+    ) {
+        let (node, batch) = (signed.signer, signed.statement);
+        let is_revoked = self.roster.exclusions.revoked_principals.contains(&node);
+        let Some(round) = self.round.as_mut().filter(|round| {
+            matches!(round.phase, Phase::Open | Phase::Closed | Phase::Sealed)
+                && round.announcement.statement.compute_digest() == batch.announcement
+                && !is_revoked
+        }) else {
+            return;
+        };
+        let (ledger, registry) = (&mut round.ledger, &self.registry);
+        let (incarnation, copy_count) = (batch.incarnation, round.committee.get_subset_size());
+        for (id, report) in batch.reports {
+            match report {
+                BodyReport::Stored => {
+                    ledger.add_holder(id, Holder { node, incarnation }, copy_count, registry)
+                }
+                BodyReport::Mismatch(refusal) => {
+                    ledger.record_mismatch(id, node, *refusal, registry, changes)
+                }
+                BodyReport::Lost => ledger.remove_holder(id, node, changes),
+            }
+        }
+    }
+}
+
+impl Ledger {
+    fn add_holder(
+        &mut self,
+        id: SubmissionId,
+        holder: Holder,
+        copy_count: usize,
+        registry: &NodeRegistry,
+    ) {
+        let Some(attempt) = find_attempt_mut(&mut self.banks, id)
+            .filter(|attempt| !matches!(attempt.status, AttemptStatus::Refused(_)))
+        else {
+            return;
+        };
+        let holders = match attempt.holders.is_empty() {
+            true => &mut attempt.early_holders,
+            false => &mut attempt.holders,
+        };
+        match holders.iter_mut().find(|known| known.node == holder.node) {
+            Some(known) => *known = holder,
+            None => holders.push(holder),
+        }
+        let nodes = attempt.early_holders.iter().map(|holder| holder.node);
+        if nodes.len() >= copy_count && registry.count_sites(nodes) >= 2 {
+            attempt.holders = std::mem::take(&mut attempt.early_holders);
+            self.stored.push(id);
+        }
+    }
+
+    pub(super) fn remove_holder(
+        &mut self,
+        id: SubmissionId,
+        node: Principal,
+        changes: &mut Changes,
+    ) {
+        if let Some(attempt) = find_attempt_mut(&mut self.banks, id) {
+            attempt.holders.retain(|holder| holder.node != node);
+            attempt.early_holders.retain(|holder| holder.node != node);
+            changes.banks.push(id.bank);
+        }
+    }
+
+    fn record_mismatch(
+        &mut self,
+        id: SubmissionId,
+        node: Principal,
+        refusal: Refusal,
+        registry: &NodeRegistry,
+        changes: &mut Changes,
+    ) {
+        if let Some(attempt) = find_attempt_mut(&mut self.banks, id)
+            && attempt.holders.is_empty()
+            && registry.count_sites([*attempt.mismatch_reporter.get_or_insert(node), node]) == 2
+        {
+            self.refuse(id, refusal, changes);
+        }
+    }
+}

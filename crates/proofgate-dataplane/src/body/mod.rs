@@ -1,0 +1,30 @@
+//! The path of a body, from a bank or from another holder to the disk.
+//!
+//! ```text
+//! send_body --Upload--> Receiver --block--> Digester (hash, projection)
+//!                          |------block--> Segment (disk)
+//!                          '------block--> RecordReader --> send_body --Upload--> the next holder
+//! ```
+//!
+//! A transfer holds one block in memory. The blocks on disk are its only other state, so any later
+//! transfer of the same body continues after them, whoever sends it.
+
+mod budget;
+mod digester;
+mod layout;
+mod receiver;
+mod record;
+mod round;
+mod segment;
+mod sender;
+mod store;
+mod transfer;
+
+pub use digester::{Digester, Mismatch};
+pub use layout::BLOCK_BYTES;
+pub use receiver::{Origin, ReceiveError, Received, Receiver};
+pub use record::{Record, RecordReader};
+pub use round::RoundBodies;
+pub use sender::{BodyReader, UploadPlan, send_body};
+pub use store::{BodyStore, StoreObserver};
+pub use transfer::{Transfer, TransferSample};

@@ -1,0 +1,367 @@
+//! Receives one body. Each block is forwarded, hashed, projected and written when it is complete.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use proofgate_core::{Body, Header};
+use proofgate_proto::upload::{Credit, EAGER_BYTES};
+use proofgate_transport::{ChunkReader, Status};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard, watch},
+    time::{Instant, sleep},
+};
+
+use super::{
+    BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer, budget::Reservation,
+    layout::PREFIX_BYTES, round::CheckedBody,
+};
+use crate::{
+    disk::{PAGE_BYTES, allocate_aligned},
+    run_blocking,
+};
+
+/// A bank's upload ends after this long without a byte. It can be resumed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same while other transfers wait for its memory.
+const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A bank's upload gives way to a copy of the same body after this long without a byte.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Who sends a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Its bank.
+    Bank,
+    /// Another holder.
+    Node,
+}
+
+/// Why a transfer did not yield the body.
+#[derive(Debug)]
+pub enum ReceiveError {
+    /// The sender sent every byte itself, and they do not match the header.
+    Mismatch(Mismatch),
+    /// Nothing is known about the sender's bytes, and it may try again.
+    Interrupted(Status),
+}
+
+impl From<Status> for ReceiveError {
+    fn from(status: Status) -> Self {
+        Self::Interrupted(status)
+    }
+}
+
+/// What the transfers of one body share. One of them writes at a time.
+#[derive(Default)]
+pub(super) struct Entry {
+    partial: Arc<Mutex<Partial>>,
+    /// The number of transfers so far, and the origin of the newest.
+    newest_claim: watch::Sender<(u64, Option<Origin>)>,
+}
+
+#[derive(Default)]
+struct Partial {
+    /// A body keeps its slot, so repeated uploads take no more space.
+    slot: Option<u64>,
+    /// The blocks at which the next transfer continues.
+    record: Option<Arc<Record>>,
+}
+
+/// A transfer that may write its body.
+pub struct Receiver {
+    record: Arc<Record>,
+    origin: Origin,
+    claim_number: u64,
+    /// The round's table of entries keeps the sender alive.
+    claims: watch::Receiver<(u64, Option<Origin>)>,
+    /// `None` if the body is durable already.
+    writer: Option<Box<Writer>>,
+}
+
+/// The state that moves to a blocking thread with each block. It keeps the lock until that block is
+/// written, even if the transfer is cancelled.
+struct Writer {
+    bodies: Arc<RoundBodies>,
+    record: Arc<Record>,
+    digester: Digester,
+    /// The bytes that share the pages of the prefix, and so are written last.
+    payload_start: Bytes,
+    partial: OwnedMutexGuard<Partial>,
+    reservation: Reservation,
+}
+
+/// A whole body that matches its header.
+pub struct Received(Option<PendingCommit>);
+
+struct PendingCommit {
+    bodies: Arc<RoundBodies>,
+    body: CheckedBody,
+    payload_start: Bytes,
+    _locks: (OwnedMutexGuard<Partial>, Reservation),
+}
+
+impl Receiver {
+    /// Takes the body of `header` over from any earlier transfer, and waits for memory. Unless `is_restart`
+    /// is set, the blocks on disk are hashed again instead of being sent again.
+    pub async fn open(
+        bodies: &Arc<RoundBodies>,
+        header: &Header,
+        origin: Origin,
+        is_restart: bool,
+    ) -> Self {
+        let id = header.compute_id();
+        let entry = bodies.entries.lock().entry(id).or_default().clone();
+        let mut claim_number = 0;
+        entry.newest_claim.send_modify(|claim| {
+            claim_number = claim.0 + 1;
+            *claim = (claim_number, Some(origin));
+        });
+        let claims = entry.newest_claim.subscribe();
+        let create_receiver = |record, writer| Self {
+            record,
+            origin,
+            claim_number,
+            claims,
+            writer,
+        };
+        let mut partial = entry.partial.clone().lock_owned().await;
+        let owner = bodies.clone();
+        if bodies.contains(id)
+            && let Some(record) = run_blocking(move || owner.find_record(id)).await
+        {
+            return create_receiver(record, None);
+        }
+        let (parameters, segment) = (&bodies.context.parameters, &bodies.segment);
+        let reservation = (bodies.resources.budget)
+            .reserve(
+                Body::get_proof_end(parameters),
+                Body::get_length(parameters),
+            )
+            .await;
+        let mut resumed = None;
+        if let Some(record) = partial.record.clone().filter(|_| !is_restart) {
+            let owner = bodies.clone();
+            resumed = run_blocking(move || resume_record(&owner, record)).await;
+        }
+        let (record, digester, payload_start) = resumed.unwrap_or_else(|| {
+            let slot = *partial.slot.get_or_insert_with(|| segment.allocate_slot());
+            let digester = Digester::new(bodies.context.clone(), header.clone());
+            let record = Record::new(segment, header.clone(), slot);
+            (record, digester, Bytes::new())
+        });
+        partial.record = Some(record.clone());
+        let writer = Writer {
+            bodies: bodies.clone(),
+            record: record.clone(),
+            digester,
+            payload_start,
+            partial,
+            reservation,
+        };
+        create_receiver(record, Some(Box::new(writer)))
+    }
+
+    /// Returns the record that this transfer fills.
+    pub fn get_record(&self) -> &Arc<Record> {
+        &self.record
+    }
+
+    /// Reads the remainder of the body from `chunks`, and grants the sender credit through `transfer`.
+    pub async fn receive(
+        mut self,
+        chunks: &mut ChunkReader,
+        transfer: &Transfer,
+    ) -> Result<Received, ReceiveError> {
+        let start_offset = self.record.count_written_bytes() as u64;
+        let mut credit = Credit {
+            start_offset,
+            written_bytes: start_offset,
+            limit: start_offset,
+        };
+        let Some(mut writer) = self.writer.take() else {
+            transfer.set_credit(credit);
+            return Ok(Received(None));
+        };
+        let bodies = writer.bodies.clone();
+        let (layout, length) = (bodies.segment.layout, bodies.segment.layout.payload_length);
+        // The sender has sent its eager bytes without knowing that they are on disk.
+        let mut duplicate_count = EAGER_BYTES.min(start_offset as usize);
+        let mut unread = Bytes::new();
+        for index in self.record.count_written_blocks()..layout.count_blocks() {
+            let (range, window) = (
+                layout.get_payload_range(index),
+                writer.reservation.get_window(),
+            );
+            let limit = length.min(range.end + window) as u64;
+            let is_due = credit.limit < length.min(range.end + window / 2) as u64;
+            credit.written_bytes = range.start as u64;
+            credit.limit = if is_due { limit } else { credit.limit };
+            transfer.set_credit(credit);
+            if is_due && length > EAGER_BYTES {
+                transfer.send_status();
+            }
+            let payload_offset = if index == 0 { PREFIX_BYTES } else { 0 };
+            let payload_end = payload_offset + range.len();
+            let mut pages = allocate_aligned(payload_end.next_multiple_of(PAGE_BYTES));
+            pages.resize(payload_offset, 0);
+            while pages.len() < payload_end {
+                if unread.is_empty() {
+                    transfer.begin_read();
+                    unread = self.read_piece(&bodies, chunks).await?;
+                    let skipped_count = duplicate_count.min(unread.len());
+                    unread.advance(skipped_count);
+                    duplicate_count -= skipped_count;
+                    transfer.end_read(unread.len());
+                }
+                pages.extend_from_slice(
+                    &unread.split_to(unread.len().min(payload_end - pages.len())),
+                );
+            }
+            pages.resize(payload_end.next_multiple_of(PAGE_BYTES), 0);
+            let pages = pages.freeze();
+            let payload = pages.slice(payload_offset..payload_end);
+            self.record.offer_block(&payload, window);
+            let result = if layout.count_blocks() == 1 {
+                // Hashing one block costs less than two thread switches, and the commit writes it.
+                writer.payload_start = payload.clone();
+                writer.digest_block(&payload).map(|()| writer)
+            } else {
+                let write = move || writer.write_block(&pages, &payload).map(|()| writer);
+                bodies.resources.disk.run_write(write).await
+            };
+            writer = result.map_err(|error| excuse_if_resumed(error, start_offset))?;
+        }
+        if !unread.is_empty() {
+            let message = format!("the body is longer than the announced {length} bytes");
+            return Err(Status::out_of_range(message).into());
+        }
+        credit.written_bytes = self.record.count_written_bytes() as u64;
+        transfer.set_credit(credit);
+        (writer.finish()).map_err(|error| excuse_if_resumed(error, start_offset))
+    }
+
+    /// Waits for the sender's next bytes, unless a newer transfer takes over or the bank stays silent.
+    async fn read_piece(
+        &mut self,
+        bodies: &RoundBodies,
+        chunks: &mut ChunkReader,
+    ) -> Result<Bytes, Status> {
+        let start = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                piece = chunks.read_piece() => {
+                    return piece?.ok_or_else(|| Status::out_of_range("the body is shorter than announced"));
+                }
+                Ok(()) = self.claims.changed() => {}
+                () = sleep(TAKEOVER_TIMEOUT) => {}
+            }
+            let ((newest_number, newest_origin), silence) =
+                (*self.claims.borrow(), start.elapsed());
+            let has_precedence = self.origin == Origin::Bank
+                && newest_origin == Some(Origin::Node)
+                && silence < TAKEOVER_TIMEOUT;
+            if newest_number != self.claim_number && !has_precedence {
+                return Err(Status::aborted("a newer upload of this body took over"));
+            }
+            let idle_timeout = match bodies.resources.budget.is_exhausted() {
+                true => CONTENDED_IDLE_TIMEOUT,
+                false => IDLE_TIMEOUT,
+            };
+            // A copy is as slow as its bank, and ends with that bank's upload.
+            if self.origin == Origin::Bank && silence >= idle_timeout {
+                let message = format!("no byte of the body arrived for {idle_timeout:?}");
+                return Err(Status::deadline_exceeded(message));
+            }
+        }
+    }
+}
+
+impl Received {
+    /// Makes the body durable. Do not cancel this.
+    pub async fn commit(self) -> Result<(), Status> {
+        match self.0 {
+            Some(pending) => {
+                (pending
+                    .bodies
+                    .commit_body(pending.body, pending.payload_start))
+                .await
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Writer {
+    fn digest_block(&mut self, payload: &[u8]) -> Result<(), ReceiveError> {
+        self.digester.update(payload).map_err(|mismatch| {
+            self.partial.record = None;
+            ReceiveError::Mismatch(mismatch)
+        })
+    }
+
+    fn write_block(&mut self, pages: &[u8], payload: &[u8]) -> Result<(), ReceiveError> {
+        self.digest_block(payload)?;
+        let (segment, record) = (&self.bodies.segment, &self.record);
+        let index = record.count_written_blocks();
+        if index == 0 {
+            self.payload_start = copy_payload_start(payload);
+            segment.preallocate_slot(record.slot);
+        }
+        (segment.write_pages(record.slot, index * BLOCK_BYTES, pages))
+            .map_err(|error| self.bodies.resources.report_disk_error(&error))?;
+        record.add_written_block(payload);
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Received, ReceiveError> {
+        // Whatever follows, no transfer continues this record.
+        self.partial.record = None;
+        let body = CheckedBody {
+            record: self.record,
+            projection: self.digester.finish().map_err(ReceiveError::Mismatch)?,
+        };
+        Ok(Received(Some(PendingCommit {
+            bodies: self.bodies,
+            body,
+            payload_start: self.payload_start,
+            _locks: (self.partial, self.reservation),
+        })))
+    }
+}
+
+/// Hashes the written blocks of `record`, and returns the state after them, unless they are unusable.
+fn resume_record(
+    bodies: &RoundBodies,
+    record: Arc<Record>,
+) -> Option<(Arc<Record>, Digester, Bytes)> {
+    if record.failed_sync_count != bodies.segment.count_failed_syncs() {
+        return None;
+    }
+    let mut digester = Digester::new(bodies.context.clone(), record.header.clone());
+    let mut payload_start = Bytes::new();
+    for index in 0..record.count_written_blocks() {
+        let range = bodies.segment.layout.get_payload_range(index);
+        let payload = record.read_range(range).ok()?;
+        digester.update(&payload).ok()?;
+        if index == 0 {
+            payload_start = copy_payload_start(&payload);
+        }
+    }
+    Some((record, digester, payload_start))
+}
+
+fn copy_payload_start(first_payload: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&first_payload[..PAGE_BYTES - PREFIX_BYTES])
+}
+
+/// The bytes before `start_offset` may be another sender's, so a mismatch says nothing about this one.
+fn excuse_if_resumed(error: ReceiveError, start_offset: u64) -> ReceiveError {
+    match error {
+        ReceiveError::Mismatch(_) if start_offset > 0 => Status::aborted(format!(
+            "the body that was resumed at byte {start_offset} does not match its header, and was discarded"
+        ))
+        .into(),
+        error => error,
+    }
+}

@@ -1,0 +1,154 @@
+//! The blocks of one body on this node, and a reader that follows them while they arrive.
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use proofgate_core::Header;
+use tokio::{
+    sync::{
+        broadcast::{self, error::TryRecvError},
+        watch,
+    },
+    time::Instant,
+};
+
+use super::{BLOCK_BYTES, BodyReader, RoundBodies, budget::MAX_WINDOW_BYTES, segment::Segment};
+use crate::run_blocking;
+
+/// A whole or partial body on disk.
+pub struct Record {
+    pub(super) header: Header,
+    pub(super) slot: u64,
+    /// [`Segment::count_failed_syncs`] before the first write.
+    pub(super) failed_sync_count: u64,
+    segment: Arc<Segment>,
+    written: watch::Sender<Vec<WrittenBlock>>,
+    /// The index and the payload of new blocks. A block stays in memory until every reader has taken it.
+    arrivals: broadcast::Sender<(usize, Bytes)>,
+}
+
+struct WrittenBlock {
+    /// The CRC-32 of the payload as it was hashed, so that a later read needs no second hash.
+    checksum: u32,
+    written_at: Instant,
+}
+
+impl Record {
+    pub(super) fn new(segment: &Arc<Segment>, header: Header, slot: u64) -> Arc<Self> {
+        let capacity = (segment.layout.count_blocks()).min(MAX_WINDOW_BYTES / BLOCK_BYTES);
+        Arc::new(Self {
+            header,
+            slot,
+            failed_sync_count: segment.count_failed_syncs(),
+            segment: segment.clone(),
+            written: watch::Sender::default(),
+            arrivals: broadcast::Sender::new(capacity),
+        })
+    }
+
+    /// Returns the number of bytes of the body that are on disk.
+    pub fn count_written_bytes(&self) -> usize {
+        (self.segment.layout).count_payload_bytes(self.count_written_blocks())
+    }
+
+    /// Returns for how long the byte at `offset` has been on disk.
+    pub fn get_age(&self, offset: u64) -> Duration {
+        let (layout, written) = (self.segment.layout, self.written.borrow());
+        let offset = Some(offset as usize).filter(|&offset| offset < layout.payload_length);
+        let block = offset.and_then(|offset| written.get(layout.find_block(offset)));
+        block.map_or(Duration::ZERO, |block| block.written_at.elapsed())
+    }
+
+    pub(super) fn count_written_blocks(&self) -> usize {
+        self.written.borrow().len()
+    }
+
+    /// Hands the next block to the readers, unless they are `window` bytes behind. They then read it from disk.
+    pub(super) fn offer_block(&self, payload: &Bytes, window: usize) {
+        if self.arrivals.len() * BLOCK_BYTES < window {
+            _ = (self.arrivals).send((self.count_written_blocks(), payload.clone()));
+        }
+    }
+
+    /// Notes that the next block is on disk.
+    pub(super) fn add_written_block(&self, payload: &[u8]) {
+        let block = WrittenBlock {
+            checksum: crc32fast::hash(payload),
+            written_at: Instant::now(),
+        };
+        self.written.send_modify(|written| written.push(block));
+    }
+
+    /// Reads `range` of the body, which is on disk and not empty, and verifies the blocks that hold it.
+    pub(super) fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let layout = self.segment.layout;
+        let blocks = layout.find_block(range.start)..layout.find_block(range.end - 1) + 1;
+        let start = layout.count_payload_bytes(blocks.start);
+        let end = layout.count_payload_bytes(blocks.end);
+        let bytes = self.segment.read_payload(self.slot, start..end)?;
+        for index in blocks {
+            let block = layout.get_payload_range(index);
+            let checksum = crc32fast::hash(&bytes[block.start - start..block.end - start]);
+            if checksum != self.written.borrow()[index].checksum {
+                return Err(io::Error::other(format!("block {index} has changed")));
+            }
+        }
+        Ok(bytes.slice(range.start - start..range.end - start))
+    }
+}
+
+/// Reads a body for the next holder: from memory while it keeps up with the arriving blocks, and otherwise from disk.
+pub struct RecordReader {
+    bodies: Arc<RoundBodies>,
+    record: Arc<Record>,
+    written: watch::Receiver<Vec<WrittenBlock>>,
+    arrivals: broadcast::Receiver<(usize, Bytes)>,
+    latest_arrival: Option<(usize, Bytes)>,
+}
+
+impl RecordReader {
+    /// Opens `record`, which belongs to `bodies`.
+    pub fn new(bodies: &Arc<RoundBodies>, record: &Arc<Record>) -> Self {
+        Self {
+            bodies: bodies.clone(),
+            record: record.clone(),
+            written: record.written.subscribe(),
+            arrivals: record.arrivals.subscribe(),
+            latest_arrival: None,
+        }
+    }
+
+    fn has_reached(&self, index: usize) -> bool {
+        (self.latest_arrival.as_ref()).is_some_and(|arrival| arrival.0 >= index)
+    }
+}
+
+impl BodyReader for RecordReader {
+    async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
+        let layout = self.record.segment.layout;
+        let index = layout.find_block(offset);
+        let block = layout.get_payload_range(index);
+        loop {
+            // A block is offered before it is written, so in this order none that was offered is read from disk.
+            let is_written = self.written.borrow_and_update().len() > index;
+            while !self.has_reached(index) {
+                match self.arrivals.try_recv() {
+                    Ok(arrival) => self.latest_arrival = Some(arrival),
+                    Err(TryRecvError::Lagged(_)) => {}
+                    Err(TryRecvError::Empty | TryRecvError::Closed) => break,
+                }
+            }
+            if let Some((_, payload)) = self.latest_arrival.take_if(|arrival| arrival.0 == index) {
+                return Some(payload.slice(offset - block.start..));
+            }
+            if is_written {
+                let (bodies, record) = (self.bodies.clone(), self.record.clone());
+                return run_blocking(move || bodies.read_record(&record, offset..block.end)).await;
+            }
+            tokio::select! {
+                Ok(arrival) = self.arrivals.recv() => self.latest_arrival = Some(arrival),
+                _ = self.written.changed() => {}
+            }
+        }
+    }
+}

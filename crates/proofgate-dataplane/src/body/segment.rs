@@ -1,0 +1,197 @@
+//! One file of equally long records.
+//!
+//! Records have fixed offsets, so a torn or corrupt one never hides another. The prefix of a record is
+//! written last, so an incomplete record is not found after a restart. Records carry no checksum of
+//! their own: after a restart, a reader checks the bytes against the header's digests.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use bytes::{BufMut, Bytes};
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{Header, SubmissionId, encoding};
+
+use super::{
+    StoreObserver,
+    layout::{Layout, PREFIX_BYTES},
+};
+use crate::disk::{PAGE_BYTES, allocate_aligned, drop_cached_pages, sync_parent};
+
+const FORMAT_VERSION: u8 = 1;
+/// Records of at least this size bypass the page cache, which a round of them would only fill and evict.
+#[cfg(target_os = "linux")]
+const MIN_DIRECT_BYTES: usize = 1 << 20;
+
+pub(super) struct Segment {
+    pub path: PathBuf,
+    pub layout: Layout,
+    file: File,
+    /// The slot of each durable record.
+    slots: RwLock<BTreeMap<SubmissionId, u64>>,
+    next_slot: AtomicU64,
+    /// Linux reports a failed writeback to one sync per descriptor, whichever record it concerns. So syncs
+    /// take turns, and a record is durable only if none has failed since before its first write.
+    sync_lock: Mutex<()>,
+    failed_sync_count: AtomicU64,
+    observer: Arc<dyn StoreObserver>,
+}
+
+/// The last write of a record.
+pub(super) struct Commit {
+    pub header: Header,
+    pub slot: u64,
+    /// The start of the payload. The record has the remainder already.
+    pub payload_start: Bytes,
+    /// [`Segment::count_failed_syncs`] before the first write of the record.
+    pub failed_sync_count: u64,
+}
+
+impl Segment {
+    /// Opens or creates the file, and indexes its records.
+    pub fn open(
+        path: &Path,
+        payload_length: usize,
+        observer: Arc<dyn StoreObserver>,
+    ) -> io::Result<Self> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)?;
+        #[cfg(target_os = "linux")]
+        if payload_length >= MIN_DIRECT_BYTES {
+            // A file system without direct I/O refuses the flag, and keeps using the page cache.
+            _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        }
+        drop_cached_pages(&file)?;
+        sync_parent(path)?;
+        let layout = Layout { payload_length };
+        let slot_count = file.metadata()?.len() / layout.get_record_length() as u64;
+        let segment = Self {
+            path: path.to_owned(),
+            layout,
+            file,
+            slots: RwLock::default(),
+            next_slot: slot_count.into(),
+            sync_lock: Mutex::default(),
+            failed_sync_count: AtomicU64::default(),
+            observer,
+        };
+        for slot in 0..slot_count {
+            let entry = (segment.read_header(slot)?).map(|header| (header.compute_id(), slot));
+            segment.slots.write().extend(entry);
+        }
+        Ok(segment)
+    }
+
+    pub fn find_slot(&self, id: SubmissionId) -> Option<u64> {
+        self.slots.read().get(&id).copied()
+    }
+
+    pub fn list_slots(&self) -> Vec<(SubmissionId, u64)> {
+        self.slots.read().clone().into_iter().collect()
+    }
+
+    /// Stops serving a corrupt record. Returns whether it was indexed.
+    pub fn discard(&self, id: SubmissionId) -> bool {
+        self.slots.write().remove(&id).is_some()
+    }
+
+    pub fn allocate_slot(&self) -> u64 {
+        self.next_slot.fetch_add(1, SeqCst)
+    }
+
+    pub fn count_failed_syncs(&self) -> u64 {
+        self.failed_sync_count.load(SeqCst)
+    }
+
+    /// Writes `pages`, which are aligned, at `offset` of the record in `slot`.
+    pub fn write_pages(&self, slot: u64, offset: usize, pages: &[u8]) -> io::Result<()> {
+        self.observer.inject_fault("body_write")?;
+        self.file
+            .write_all_at(pages, self.get_position(slot, offset))
+    }
+
+    /// Allocates the record in `slot`, because direct writes into a hole lock the whole file.
+    /// The writes report any lack of space themselves.
+    pub fn preallocate_slot(&self, slot: u64) {
+        let (start, length) = (self.get_position(slot, 0), self.layout.get_record_length());
+        let flags = rustix::fs::FallocateFlags::empty();
+        _ = rustix::fs::fallocate(&self.file, flags, start, length as u64);
+    }
+
+    /// Completes the records of `commits` with one sync, and returns whether each is durable and readable.
+    pub fn commit_records(&self, commits: &[Commit]) -> io::Result<Vec<bool>> {
+        for commit in commits {
+            self.write_pages(commit.slot, 0, &encode_start(commit))?;
+        }
+        let failed_sync_count = self.sync_file()?;
+        let index_if_durable = |commit: &Commit| {
+            let is_durable = commit.failed_sync_count == failed_sync_count;
+            let entry = is_durable.then(|| (commit.header.compute_id(), commit.slot));
+            self.slots.write().extend(entry);
+            is_durable
+        };
+        Ok(commits.iter().map(index_if_durable).collect())
+    }
+
+    /// Syncs the file, and returns the number of syncs that failed before.
+    fn sync_file(&self) -> io::Result<u64> {
+        let _turn = self.sync_lock.lock();
+        (self.observer.inject_fault("body_sync"))
+            .and_then(|()| self.file.sync_data())
+            .inspect_err(|_| _ = self.failed_sync_count.fetch_add(1, SeqCst))?;
+        Ok(self.count_failed_syncs())
+    }
+
+    /// Returns the header in `slot`, if its prefix is intact.
+    pub fn read_header(&self, slot: u64) -> io::Result<Option<Header>> {
+        let prefix = self.read_record(slot, 0..PREFIX_BYTES)?;
+        let encoded = &prefix[1..=usize::from(prefix[0])];
+        Ok(encoding::decode_versioned(FORMAT_VERSION, encoded).ok())
+    }
+
+    /// Returns `range` of the payload in `slot`, unchecked.
+    pub fn read_payload(&self, slot: u64, range: Range<usize>) -> io::Result<Bytes> {
+        self.read_record(slot, PREFIX_BYTES + range.start..PREFIX_BYTES + range.end)
+    }
+
+    fn read_record(&self, slot: u64, range: Range<usize>) -> io::Result<Bytes> {
+        let start = range.start - range.start % PAGE_BYTES;
+        let length = range.end.next_multiple_of(PAGE_BYTES) - start;
+        let mut pages = allocate_aligned(length);
+        pages.resize(length, 0);
+        self.file
+            .read_exact_at(&mut pages, self.get_position(slot, start))?;
+        Ok(pages.freeze().slice(range.start - start..range.end - start))
+    }
+
+    fn get_position(&self, slot: u64, offset: usize) -> u64 {
+        slot * self.layout.get_record_length() as u64 + offset as u64
+    }
+}
+
+/// Returns the first pages of the record of `commit`.
+fn encode_start(commit: &Commit) -> Bytes {
+    let header = encoding::encode_versioned(FORMAT_VERSION, &commit.header);
+    let length = (PREFIX_BYTES + commit.payload_start.len()).next_multiple_of(PAGE_BYTES);
+    let mut pages = allocate_aligned(length);
+    pages.put_u8(header.len() as u8);
+    pages.put_slice(&header);
+    pages.resize(PREFIX_BYTES, 0);
+    pages.put_slice(&commit.payload_start);
+    pages.resize(length, 0);
+    pages.freeze()
+}

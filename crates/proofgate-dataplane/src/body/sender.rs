@@ -1,0 +1,206 @@
+//! Sends a body to a number of nodes, and replaces those that fail. Banks and holders both use it.
+//!
+//! A node sends a status every [`STATUS_INTERVAL`](proofgate_proto::upload::STATUS_INTERVAL), however slowly
+//! the bytes reach it. Only its silence starts a hedge, so a slow link of the sender never does. A hedge
+//! sends no more than the eager bytes until its node answers, and that answer cancels the silent call:
+//! two calls never share the sender's link for one copy.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use proofgate_core::Principal;
+use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
+use proofgate_transport::{Client, Endpoint, Status, run_hedged};
+use tokio::{
+    sync::{oneshot, watch},
+    time::{Instant, sleep},
+};
+
+/// A node that has answered before is stalled after this long without a status.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once no other node is left to try, stalled calls get this much longer.
+const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A body that may still be arriving.
+pub trait BodyReader: Send {
+    /// Returns some of the bytes from `offset` on, or `None` if they cannot be read.
+    fn read_from(&mut self, offset: usize) -> impl Future<Output = Option<Bytes>> + Send;
+}
+
+/// What to send, and where.
+pub trait UploadPlan: Sync {
+    /// Returns the next node to try. `holders` receive the body or have stored it, and `tried` includes them.
+    fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint>;
+
+    /// Returns the request of a new call, and the reader of its bytes.
+    fn start_call(&self) -> (Upload, impl BodyReader);
+
+    /// Returns the time that `target` gets for its first status. It doubles with every hedge.
+    fn get_first_status_timeout(&self, target: Principal) -> Duration;
+
+    /// Is told each status of the call to `target` that began at `started_at`, and why the call failed if it did.
+    fn observe_call(
+        &self,
+        target: &Endpoint,
+        started_at: Instant,
+        status: Result<&UploadStatus, &Status>,
+    );
+}
+
+/// Sends a body until `copy_count` nodes have stored it, and returns the log index at which the log says so.
+pub async fn send_body(
+    client: &Client,
+    plan: &impl UploadPlan,
+    copy_count: usize,
+) -> Result<u64, Status> {
+    let calls = &Mutex::new(Calls {
+        copy_count,
+        calls: Vec::new(),
+    });
+    let attempts = std::iter::from_fn(|| {
+        let (index, target, cancellation) = calls.lock().start_if_needed(plan)?;
+        Some(run_call(client, plan, calls, (index, target), cancellation))
+    });
+    let triggers = stream::repeat(STALL_CHECK_INTERVAL).then(sleep);
+    let log_indexes = run_hedged(attempts, copy_count, triggers).await?;
+    Ok(log_indexes.into_iter().max().unwrap_or(0))
+}
+
+/// Every call so far, in order.
+struct Calls {
+    copy_count: usize,
+    calls: Vec<Call>,
+}
+
+struct Call {
+    target: Principal,
+    /// Dropping it cancels the call. It is `None` once the call has failed or been cancelled.
+    cancellation: Option<oneshot::Sender<()>>,
+    /// When the call is stalled, unless a status arrives. It is `None` once the body is stored.
+    stalls_at: Option<Instant>,
+    has_status: bool,
+}
+
+impl Call {
+    fn is_healthy(&self, now: Instant) -> bool {
+        self.cancellation.is_some() && self.stalls_at.is_none_or(|time| now < time)
+    }
+}
+
+impl Calls {
+    /// Adds a call if too few are healthy. If no node is left for it, calls that stay stalled are cancelled.
+    fn start_if_needed(
+        &mut self,
+        plan: &impl UploadPlan,
+    ) -> Option<(usize, Endpoint, oneshot::Receiver<()>)> {
+        let now = Instant::now();
+        let healthy = self.calls.iter().filter(|call| call.is_healthy(now));
+        let holders: Vec<_> = healthy.map(|call| call.target).collect();
+        if holders.len() >= self.copy_count {
+            return None;
+        }
+        let tried: Vec<_> = self.calls.iter().map(|call| call.target).collect();
+        let Some(target) = plan.choose_target(&holders, &tried) else {
+            for call in &mut self.calls {
+                if (call.stalls_at).is_some_and(|time| now > time + LAST_RESORT_TIMEOUT) {
+                    call.cancellation = None;
+                }
+            }
+            return None;
+        };
+        let running = self.calls.iter().filter(|call| call.cancellation.is_some());
+        let stalled_count = (running.count() - holders.len()).min(3);
+        let (cancellation, cancelled) = oneshot::channel();
+        self.calls.push(Call {
+            target: target.principal,
+            cancellation: Some(cancellation),
+            stalls_at: Some(
+                now + plan.get_first_status_timeout(target.principal) * (1 << stalled_count),
+            ),
+            has_status: false,
+        });
+        Some((self.calls.len() - 1, target, cancelled))
+    }
+
+    /// Notes a status of call `index`. Once enough nodes answer, the other calls are cancelled.
+    fn record_status(&mut self, index: usize, status: &UploadStatus) {
+        let now = Instant::now();
+        let is_stored = matches!(status, UploadStatus::Stored { .. });
+        self.calls[index].stalls_at = (!is_stored).then(|| now + STALL_TIMEOUT);
+        self.calls[index].has_status = true;
+        let is_answering = |call: &Call| call.has_status && call.is_healthy(now);
+        if self.calls.iter().filter(|call| is_answering(call)).count() >= self.copy_count {
+            let others = self.calls.iter_mut().filter(|call| !is_answering(call));
+            others.for_each(|call| call.cancellation = None);
+        }
+    }
+}
+
+async fn run_call(
+    client: &Client,
+    plan: &impl UploadPlan,
+    calls: &Mutex<Calls>,
+    (index, target): (usize, Endpoint),
+    cancellation: oneshot::Receiver<()>,
+) -> Result<u64, Status> {
+    let ((request, reader), started_at) = (plan.start_call(), Instant::now());
+    let (credit_sender, credits) = watch::channel(None);
+    let chunks = stream_chunks(reader, request.length as usize, credits);
+    let observe = |status: &UploadStatus| {
+        calls.lock().record_status(index, status);
+        if let UploadStatus::InProgress { credit, .. } = status {
+            credit_sender.send_replace(*credit);
+        }
+        plan.observe_call(&target, started_at, Ok(status));
+    };
+    let result = tokio::select! {
+        biased;
+        _ = cancellation => Err(Status::deadline_exceeded(format!("{target} sent no status of the upload in time"))),
+        result = client.exchange(&target, request, chunks, Duration::MAX, observe) => result,
+    };
+    let status = match result {
+        Ok(UploadStatus::Stored { log_index }) => return Ok(log_index),
+        Ok(_) => Status::unavailable(format!("{target} ended the upload without a result")),
+        Err(status) => status,
+    };
+    calls.lock().calls[index].cancellation = None;
+    plan.observe_call(&target, started_at, Err(&status));
+    Err(status)
+}
+
+/// Yields the eager bytes, and then the bytes that `credits` ask for.
+fn stream_chunks(
+    reader: impl BodyReader,
+    length: usize,
+    credits: watch::Receiver<Option<Credit>>,
+) -> impl Stream<Item = Bytes> + Send {
+    let state = (reader, credits, 0, Bytes::new());
+    stream::unfold(
+        state,
+        move |(mut reader, mut credits, mut offset, mut unsent)| async move {
+            let mut limit = EAGER_BYTES.min(length);
+            if (limit..length).contains(&offset) {
+                let is_open =
+                    |credit: &Credit| credit.limit > credit.start_offset.max(offset as u64);
+                let credit = credits.wait_for(|credit| credit.as_ref().is_some_and(is_open));
+                let credit = (*credit.await.ok()?)?;
+                limit = length.min(credit.limit as usize);
+                if credit.start_offset as usize > offset {
+                    (offset, unsent) = (credit.start_offset as usize, Bytes::new());
+                }
+            }
+            if offset >= limit {
+                return None;
+            }
+            if unsent.is_empty() {
+                unsent = reader.read_from(offset).await?;
+            }
+            let chunk = unsent.split_to(unsent.len().min(limit - offset));
+            offset += chunk.len();
+            Some((chunk, (reader, credits, offset, unsent)))
+        },
+    )
+}

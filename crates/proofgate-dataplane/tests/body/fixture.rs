@@ -1,0 +1,345 @@
+//! Nodes that admit every upload, and a bank whose sending a test controls.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::{BankId, Digest, Principal, Role, Submission, SubmissionId};
+use proofgate_dataplane::body::*;
+use proofgate_proof::{Parameters, ProvenUpdate, RoundContext, SecretKey, prove};
+use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
+use proofgate_transport::{pki::Authority, *};
+use tempfile::TempDir;
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+/// A body of this dimension has several blocks, and is written with direct I/O.
+pub const LARGE_DIMENSION: usize = 400_000;
+pub const AMPLE_MEMORY_BYTES: usize = 64 << 20;
+const BANK: Principal = Principal::new(Role::Bank, 1);
+
+pub struct Fixture {
+    pub context: Arc<RoundContext>,
+    directory: TempDir,
+    authority: Authority,
+    bank: Identity,
+    client: Client,
+    servers: Mutex<JoinSet<()>>,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    pub is_sync_failing: AtomicBool,
+    pub alarms: Mutex<Vec<&'static str>>,
+}
+
+pub struct Node {
+    pub endpoint: Endpoint,
+    pub directory: PathBuf,
+    pub store: Arc<BodyStore>,
+    pub bodies: Arc<RoundBodies>,
+    pub faults: Arc<Faults>,
+    pub is_silent: AtomicBool,
+    pub call_count: AtomicUsize,
+    /// The record of the latest transfer.
+    pub record: Mutex<Option<Arc<Record>>>,
+    partner: Option<Endpoint>,
+    client: Client,
+}
+
+/// Sends one body to the first of `targets` that takes it.
+pub struct Plan<F> {
+    upload: Upload,
+    targets: Vec<Endpoint>,
+    open_reader: F,
+}
+
+/// A body of which the bytes before `limit` may be sent.
+#[derive(Clone)]
+pub struct GatedBody {
+    body: Bytes,
+    pub limit: watch::Sender<usize>,
+    pub sent_count: Arc<AtomicUsize>,
+}
+
+impl Fixture {
+    pub fn new(dimension: usize) -> Self {
+        let directory = TempDir::new().unwrap();
+        let authority = Authority::create(&directory.path().join("ca")).unwrap();
+        let bank = issue_identity(&authority, &directory, BANK);
+        let context = RoundContext {
+            cluster_id: [1; 32],
+            round: 1,
+            model_hash: [2; 32],
+            parameters: Parameters::new(dimension, 1_000, 1_000_000, 100, 1).unwrap(),
+            subset_keys: vec![SecretKey::generate().get_public_key()],
+        };
+        Self {
+            context: Arc::new(context),
+            client: Client::new(&bank, None),
+            directory,
+            authority,
+            bank,
+            servers: Mutex::default(),
+        }
+    }
+
+    pub fn prove_submission(&self) -> (ProvenUpdate, Submission) {
+        let update = vec![1; self.context.parameters.get_dimension()];
+        let proven = prove(&self.context, BANK.id, &update).unwrap();
+        let submission = self.sign_update(&proven);
+        (proven, submission)
+    }
+
+    /// Returns a submission of random bytes, which match their header.
+    pub fn create_submission(&self) -> Submission {
+        let parameters = &self.context.parameters;
+        let generate = |length| rand::random_iter().take(length).collect();
+        self.sign_update(&ProvenUpdate {
+            commitment: generate(parameters.get_commitment_len()),
+            proof: generate(parameters.get_proof_len()),
+            masked_update: generate(parameters.get_masked_update_len()),
+        })
+    }
+
+    fn sign_update(&self, update: &ProvenUpdate) -> Submission {
+        Submission::sign(
+            &self.context,
+            BankId(BANK.id),
+            update,
+            self.bank.get_signing_key(),
+        )
+    }
+
+    pub async fn open_store(
+        &self,
+        directory: &std::path::Path,
+        memory_bytes: usize,
+        faults: &Arc<Faults>,
+    ) -> (Arc<BodyStore>, Arc<RoundBodies>) {
+        let store = BodyStore::open(directory, memory_bytes, faults.clone()).unwrap();
+        let bodies = store
+            .open_round(self.context.clone(), Digest::default)
+            .await;
+        (store, bodies.unwrap())
+    }
+
+    /// Starts a node that copies the bodies of banks to `partner`.
+    pub async fn start_node(&self, memory_bytes: usize, partner: Option<&Node>) -> Arc<Node> {
+        let principal = Principal::new(Role::Ingest, self.servers.lock().len() as u32);
+        let identity = issue_identity(&self.authority, &self.directory, principal);
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let directory = self
+            .directory
+            .path()
+            .join(format!("bodies-{}", principal.id));
+        let faults = Arc::default();
+        let (store, bodies) = self.open_store(&directory, memory_bytes, &faults).await;
+        let address = listener.local_addr().unwrap().to_string();
+        let node = Arc::new(Node {
+            endpoint: Endpoint { principal, address },
+            directory,
+            store,
+            bodies,
+            faults,
+            is_silent: false.into(),
+            call_count: 0.into(),
+            record: Mutex::default(),
+            partner: partner.map(|partner| partner.endpoint.clone()),
+            client: Client::new(&identity, None),
+        });
+        let router = Router::new().route_upload(&node, handle_upload);
+        let server = serve(
+            listener,
+            identity,
+            router,
+            BankLimits::default(),
+            Arc::new(|_, _| Ok(())),
+        );
+        self.servers.lock().spawn(server);
+        node
+    }
+
+    pub async fn upload(&self, submission: &Submission, targets: &[&Node]) -> Result<u64, Status> {
+        let body = GatedBody::new(&submission.body, usize::MAX);
+        self.upload_gated(submission, &body, targets).await
+    }
+
+    pub async fn upload_gated(
+        &self,
+        submission: &Submission,
+        body: &GatedBody,
+        targets: &[&Node],
+    ) -> Result<u64, Status> {
+        let plan = Plan {
+            upload: Upload {
+                header: submission.header.clone(),
+                length: submission.body.len() as u64,
+                is_restart: false,
+            },
+            targets: targets.iter().map(|node| node.endpoint.clone()).collect(),
+            open_reader: || body.clone(),
+        };
+        send_body(&self.client, &plan, 1).await
+    }
+
+    /// Uploads the start of `body` to `node`, and disconnects once each of `holders` has written two blocks.
+    pub async fn upload_start(&self, submission: &Submission, body: &Bytes, holders: &[&Node]) {
+        let body = GatedBody::new(body, 2 * BLOCK_BYTES);
+        tokio::select! {
+            result = self.upload_gated(submission, &body, &holders[..1]) => panic!("{result:?}"),
+            () = wait_until(|| holders.iter().all(|node| node.has_two_blocks())) => {}
+        }
+    }
+}
+
+fn issue_identity(authority: &Authority, directory: &TempDir, principal: Principal) -> Identity {
+    let path = directory.path().join(principal.to_string());
+    pki::issue_identity(authority, &path, principal).unwrap();
+    Identity::load(&path).unwrap()
+}
+
+impl Node {
+    pub fn has_two_blocks(&self) -> bool {
+        (self.record.lock().as_ref())
+            .is_some_and(|record| record.count_written_bytes() > BLOCK_BYTES)
+    }
+
+    pub fn read_whole(&self, submission: &Submission) -> Option<Bytes> {
+        self.bodies.read_body(get_id(submission), 0..usize::MAX)
+    }
+}
+
+async fn handle_upload(
+    node: Arc<Node>,
+    peer: Peer,
+    upload: Upload,
+    mut chunks: ChunkReader,
+) -> Result<UploadStatus, Status> {
+    node.call_count.fetch_add(1, SeqCst);
+    let transfer = Transfer::new(&chunks);
+    let origin = if peer.principal == BANK {
+        Origin::Bank
+    } else {
+        Origin::Node
+    };
+    let receive = async {
+        let receiver = Receiver::open(&node.bodies, &upload.header.statement, origin, false).await;
+        let record = node
+            .record
+            .lock()
+            .insert(receiver.get_record().clone())
+            .clone();
+        let plan = Plan {
+            upload: upload.clone(),
+            targets: (node.partner.iter().filter(|_| origin == Origin::Bank))
+                .cloned()
+                .collect(),
+            open_reader: || RecordReader::new(&node.bodies, &record),
+        };
+        let store = async {
+            match receiver.receive(&mut chunks, &transfer).await {
+                Ok(received) => received.commit().await,
+                Err(ReceiveError::Interrupted(status)) => Err(status),
+                Err(ReceiveError::Mismatch(it)) => Err(Status::invalid_argument(it.0.to_string())),
+            }
+        };
+        tokio::try_join!(send_body(&node.client, &plan, plan.targets.len()), store)
+    };
+    let send_statuses = async {
+        while !node.is_silent.load(SeqCst) {
+            sleep(STATUS_INTERVAL).await;
+            transfer.send_status();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = send_statuses => {}
+        result = receive => return result.map(|_| UploadStatus::Stored { log_index: 0 }),
+    }
+    std::future::pending().await
+}
+
+impl StoreObserver for Faults {
+    fn raise_alarm(&self, kind: &'static str, _: String) {
+        self.alarms.lock().push(kind);
+    }
+
+    fn inject_fault(&self, step: &'static str) -> io::Result<()> {
+        match step == "body_sync" && self.is_sync_failing.load(SeqCst) {
+            true => Err(io::Error::other("injected")),
+            false => Ok(()),
+        }
+    }
+}
+
+impl<R: BodyReader, F: Fn() -> R + Sync> UploadPlan for Plan<F> {
+    fn choose_target(&self, _: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
+        self.targets.get(tried.len()).cloned()
+    }
+
+    fn start_call(&self) -> (Upload, impl BodyReader) {
+        (self.upload.clone(), (self.open_reader)())
+    }
+
+    fn get_first_status_timeout(&self, _: Principal) -> Duration {
+        Duration::from_secs(3)
+    }
+
+    fn observe_call(&self, _: &Endpoint, _: Instant, _: Result<&UploadStatus, &Status>) {}
+}
+
+impl GatedBody {
+    pub fn new(body: &Bytes, limit: usize) -> Self {
+        Self {
+            body: body.clone(),
+            limit: watch::Sender::new(limit),
+            sent_count: Arc::default(),
+        }
+    }
+}
+
+impl BodyReader for GatedBody {
+    async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
+        // An odd length keeps the chunks from lining up with anything.
+        const CHUNK_BYTES: usize = 10_007;
+        let limit = *self
+            .limit
+            .subscribe()
+            .wait_for(|&limit| limit > offset)
+            .await
+            .ok()?;
+        let end = self.body.len().min(limit).min(offset + CHUNK_BYTES);
+        self.sent_count.fetch_add(end - offset, SeqCst);
+        Some(self.body.slice(offset..end))
+    }
+}
+
+pub fn get_id(submission: &Submission) -> SubmissionId {
+    submission.header.statement.compute_id()
+}
+
+pub fn flip_bit(body: &Bytes, offset: usize) -> Bytes {
+    let mut bytes = body.to_vec();
+    bytes[offset] ^= 1;
+    bytes.into()
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(60), "timed out");
+        sleep(Duration::from_millis(5)).await;
+    }
+}

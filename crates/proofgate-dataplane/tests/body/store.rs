@@ -1,0 +1,168 @@
+//! What is durable, and what a read returns.
+
+use std::{fs, os::unix::fs::FileExt, sync::Arc, sync::atomic::Ordering::SeqCst};
+
+use proofgate_core::{Body, Submission, encoding};
+use proofgate_dataplane::body::{BLOCK_BYTES, RoundBodies};
+use proofgate_proof::project;
+use proofgate_transport::Code;
+
+use crate::fixture::*;
+
+fn get_segment_path(node: &Node) -> std::path::PathBuf {
+    let mut entries = fs::read_dir(&node.directory).unwrap();
+    entries.next().unwrap().unwrap().path()
+}
+
+/// Opens a copy of the segment of `node`, as a restarted process would find it.
+async fn reopen_store(fixture: &Fixture, node: &Node) -> Arc<RoundBodies> {
+    let (directory, segment) = (
+        node.directory.with_extension("copy"),
+        get_segment_path(node),
+    );
+    fs::create_dir(&directory).unwrap();
+    fs::copy(&segment, directory.join(segment.file_name().unwrap())).unwrap();
+    (fixture
+        .open_store(&directory, AMPLE_MEMORY_BYTES, &node.faults)
+        .await)
+        .1
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holders_return_the_bytes_and_the_projection_before_and_after_a_restart() {
+    for dimension in [1, 4_096, 40_000, 100_000, LARGE_DIMENSION] {
+        let fixture = Fixture::new(dimension);
+        let partner = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+        let node = fixture.start_node(AMPLE_MEMORY_BYTES, Some(&partner)).await;
+        let (proven, submission) = fixture.prove_submission();
+        fixture.upload(&submission, &[&node]).await.unwrap();
+        let (id, masked_update) = (get_id(&submission), &proven.masked_update);
+        let projection = project(
+            &fixture.context,
+            1,
+            &proven.commitment,
+            &proven.proof,
+            masked_update,
+        );
+        let proof = submission
+            .body
+            .slice(..Body::get_proof_end(&fixture.context.parameters));
+        let expected = Some((proof, Ok(projection.unwrap())));
+        for bodies in [
+            &node.bodies,
+            &partner.bodies,
+            &reopen_store(&fixture, &node).await,
+        ] {
+            assert!(bodies.read_proof(id) == expected, "dimension {dimension}");
+            let range = masked_update.len() / 3..masked_update.len() - 1;
+            assert!(bodies.read_masked_update(id, range.clone()).unwrap() == masked_update[range]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segment_keeps_the_layout_of_format_1() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let mut expected = Vec::new();
+    for submission in [fixture.create_submission(), fixture.create_submission()] {
+        fixture.upload(&submission, &[&node]).await.unwrap();
+        let header = encoding::encode_versioned(1, &submission.header.statement);
+        expected.push(header.len() as u8);
+        expected.extend(header);
+        expected.resize(expected.len().next_multiple_of(256), 0);
+        expected.extend(&submission.body);
+        expected.resize(expected.len().next_multiple_of(4_096), 0);
+    }
+    assert!(fs::read(get_segment_path(&node)).unwrap() == expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn incomplete_body_is_not_found_after_a_restart() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let (incomplete, whole) = (fixture.create_submission(), fixture.create_submission());
+    fixture
+        .upload_start(&incomplete, &incomplete.body, &[&node])
+        .await;
+    fixture.upload(&whole, &[&node]).await.unwrap();
+    let bodies = reopen_store(&fixture, &node).await;
+    assert!(!bodies.contains(get_id(&incomplete)));
+    assert!(bodies.read_body(get_id(&whole), 0..usize::MAX) == Some(whole.body));
+}
+
+/// Linux reports the failed writeback of one body's pages to whichever sync comes first.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_sync_fails_every_body_with_unsynced_writes() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let [interrupted, running, synced] = [(); 3].map(|()| fixture.create_submission());
+    fixture
+        .upload_start(&interrupted, &interrupted.body, &[&node])
+        .await;
+    *node.record.lock() = None;
+    let (gated, targets) = (GatedBody::new(&running.body, 2 * BLOCK_BYTES), [&*node]);
+    let fail_one_sync = async {
+        wait_until(|| node.has_two_blocks()).await;
+        node.faults.is_sync_failing.store(true, SeqCst);
+        fixture.upload(&synced, &targets).await.unwrap_err();
+        node.faults.is_sync_failing.store(false, SeqCst);
+        gated.limit.send_replace(usize::MAX);
+    };
+    let (result, ()) = tokio::join!(
+        fixture.upload_gated(&running, &gated, &targets),
+        fail_one_sync
+    );
+    assert_eq!(result.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+    for submission in [interrupted, running, synced] {
+        assert!(!node.bodies.contains(get_id(&submission)));
+        let body = GatedBody::new(&submission.body, usize::MAX);
+        fixture
+            .upload_gated(&submission, &body, &targets)
+            .await
+            .unwrap();
+        assert_eq!(body.sent_count.load(SeqCst), submission.body.len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_block_is_never_returned_and_can_be_replaced() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission: Submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let (id, offset) = (get_id(&submission), 3 * BLOCK_BYTES);
+    let file = fs::File::options()
+        .write(true)
+        .open(get_segment_path(&node))
+        .unwrap();
+    file.write_all_at(&[!submission.body[offset]], 256 + offset as u64)
+        .unwrap();
+
+    assert!(reopen_store(&fixture, &node).await.read_proof(id).is_none());
+    assert!(node.bodies.read_body(id, offset + 1..offset + 2).is_none());
+    assert_eq!(*node.faults.alarms.lock(), ["corrupt_body"; 2]);
+    assert!(node.bodies.read_proof(id).is_none());
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    assert!(node.read_whole(&submission) == Some(submission.body));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proofs_outlast_their_round_only_if_it_retains_them() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let proof = submission
+        .body
+        .slice(..Body::get_proof_end(&fixture.context.parameters));
+    for (proof_rounds, expected) in [(&[1][..], Some(proof)), (&[], None)] {
+        node.store.delete_ended(1, proof_rounds).await;
+        assert!(node.store.read_proof(1, get_id(&submission)).unwrap() == expected);
+        assert_eq!(
+            fs::read_dir(&node.directory).unwrap().count(),
+            proof_rounds.len()
+        );
+    }
+}

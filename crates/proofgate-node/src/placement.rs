@@ -1,0 +1,49 @@
+//! Applies [`Placement`] to the leader's view.
+
+use proofgate_core::{
+    BankId, Principal,
+    placement::{Candidate, Placement},
+};
+use proofgate_transport::Endpoint;
+use rand::seq::SliceRandom;
+
+use crate::view::{IngestView, View, is_up};
+
+/// Enough for a bank to get past a failed site without asking a coordinator again.
+const MAX_BANK_TARGETS: usize = 4;
+
+impl View {
+    pub(crate) fn to_placement(&self) -> Placement {
+        let available = (self.ingest.iter()).filter(|it| is_up(it.silent_ms) && !it.is_drained);
+        let candidates = available.filter_map(|ingest| {
+            Some(Candidate {
+                node: ingest.endpoint.principal,
+                site: self.registry.get_site(ingest.endpoint.principal)?,
+                copy_delays: &ingest.copy_delays,
+            })
+        });
+        Placement::new(candidates.collect(), self.get_copy_count())
+    }
+
+    /// Lists the ingest roles that take new bodies, in random order.
+    pub(crate) fn list_upload_targets(&self) -> Vec<&IngestView> {
+        let placement = self.to_placement();
+        let mut targets: Vec<_> = (placement.list_nodes())
+            .filter_map(|node| self.find_ingest(node))
+            .collect();
+        targets.shuffle(&mut rand::rng());
+        targets
+    }
+
+    /// Lists the nodes to which `bank` should upload, best first. The list changes only with the nodes.
+    pub(crate) fn list_upload_targets_for(&self, bank: BankId) -> Vec<Endpoint> {
+        let targets = self.to_placement().list_targets(bank).into_iter();
+        (targets.filter_map(|node| self.find_endpoint(node)))
+            .take(MAX_BANK_TARGETS)
+            .collect()
+    }
+
+    pub(crate) fn find_endpoint(&self, node: Principal) -> Option<Endpoint> {
+        self.find_ingest(node).map(|ingest| ingest.endpoint.clone())
+    }
+}

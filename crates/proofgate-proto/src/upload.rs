@@ -1,0 +1,57 @@
+//! The RPC that moves a body, from its bank to a node or from one node to another.
+
+use std::{sync::Arc, time::Duration};
+
+use proofgate_core::{BankSigned, Header};
+use proofgate_transport::Endpoint;
+use serde::{Deserialize, Serialize};
+
+/// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
+/// length needs no round trip.
+pub const EAGER_BYTES: usize = 120 * 1_024;
+/// The interval at which a node that can make progress sends an [`UploadStatus`].
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Starts or resumes the upload of a body to an ingest role. The chunks that follow are the first
+/// [`EAGER_BYTES`] of the body, and then the bytes that the node's [`Credit`] asks for.
+///
+/// A bank calls this while it logs the header; the node waits for that. A body that does not match the
+/// header gets `InvalidArgument`, and the submission is refused once nodes of two sites have found that.
+/// `FailedPrecondition` means that no node would take the body: the round does not need it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// The header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The length of the body.
+    pub length: u64,
+    /// Whether to discard the part of the body that the node has.
+    pub is_restart: bool,
+}
+
+/// A response to an [`Upload`]. The last one is [`UploadStatus::Stored`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UploadStatus {
+    /// The node is working on the upload, or waits for the sender.
+    InProgress {
+        /// What the sender may send, or `None` while the node waits for the header or for memory.
+        credit: Option<Credit>,
+        /// The nodes to which it forwards the body. If it fails, the upload can resume there.
+        partners: Vec<Endpoint>,
+    },
+    /// The body is durable on the node and, if its bank sent it, on the partners.
+    Stored {
+        /// The index of the log entry from which the log says so.
+        log_index: u64,
+    },
+}
+
+/// The flow control of an [`Upload`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Credit {
+    /// The number of bytes that the node had before this call. The sender skips them.
+    pub start_offset: u64,
+    /// The number of bytes that the node has written.
+    pub written_bytes: u64,
+    /// The sender may send the bytes before this offset.
+    pub limit: u64,
+}
