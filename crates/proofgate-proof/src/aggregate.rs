@@ -1,5 +1,6 @@
 //! The unmasked sum of the updates, and its audit against the commitments.
 
+use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::IsIdentity;
 
 use crate::combine::combine_rows;
@@ -162,6 +163,18 @@ pub fn audit(
     if commitments.parameters != *parameters || aggregate.parameters != *parameters {
         return Err(AuditError::ParameterMismatch);
     }
+    if !compute_residual(commitments, aggregate).is_identity() {
+        return Err(AuditError::Mismatch);
+    }
+    Ok(())
+}
+
+/// Returns the difference between the opened and the committed rows, under fresh random weights.
+pub(crate) fn compute_residual(
+    commitments: &CommitmentSum,
+    aggregate: &Aggregate,
+) -> RistrettoPoint {
+    let parameters = &aggregate.parameters;
     let generators = Generators::get(parameters.get_widest_segment());
     let weights = draw_weights(parameters.get_end().row);
     let mut columns = vec![Scalar::default(); generators.columns.len()];
@@ -181,8 +194,5 @@ pub fn audit(
             .zip(&generators.columns)
             .chain([(&blinder, &generators.blinding)]),
     );
-    if !(opened - sum_multiples(weights.iter().zip(&commitments.list_rows()))).is_identity() {
-        return Err(AuditError::Mismatch);
-    }
-    Ok(())
+    opened - sum_multiples(weights.iter().zip(&commitments.list_rows()))
 }

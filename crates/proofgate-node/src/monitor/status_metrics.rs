@@ -104,13 +104,14 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
     let nodes = cluster
         .nodes
         .iter()
-        .map(|node| (vec![("node", node.node.to_string())], node.is_up.into()));
+        .map(|node| (vec![("node", node.node.to_string())], node.is_up));
     register_family(
         registry,
         "node_up",
         "Whether the leader has heard from the node recently",
         nodes,
     );
+    register_training(registry, cluster);
     let Some(round) = cluster.rounds.first() else {
         return;
     };
@@ -147,6 +148,39 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
     register_family(registry, "round_refused", "Its logged refusals", refusals);
 }
 
+fn register_training(registry: &mut Registry, cluster: &ClusterStatus) {
+    if let Some(bounds) = cluster.bounds {
+        register_gauges(
+            registry,
+            [("l2_bound", "The L2 bound in force", bounds.l2_bound)],
+        );
+    }
+    let mut rounds = cluster.rounds.iter();
+    let Some((round, report)) = rounds.find_map(|round| Some((round, round.report.as_ref()?)))
+    else {
+        return;
+    };
+    let clipped_ratio = f64::from(report.clipped_count) / f64::from(round.accepted_count);
+    register_gauges(
+        registry,
+        [
+            (
+                "median_l2_norm",
+                "The median norm in the latest report",
+                report.median_l2_norm,
+            ),
+            (
+                "clipped_ratio",
+                "The share of its banks that were clipped",
+                clipped_ratio,
+            ),
+        ],
+    );
+    let means = (report.metrics.iter())
+        .filter_map(|metric| Some((vec![("name", metric.name.clone())], metric.mean?)));
+    register_family(registry, "metric_mean", "Its declared metrics", means);
+}
+
 fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, f64); N]) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
@@ -157,7 +191,7 @@ fn register_family(
     registry: &mut Registry,
     name: &str,
     help: &str,
-    samples: impl Iterator<Item = (Vec<(&'static str, String)>, u32)>,
+    samples: impl Iterator<Item = (Vec<(&'static str, String)>, impl Into<f64>)>,
 ) {
     let family = Family::<_, Gauge<f64, AtomicU64>>::default();
     for (labels, value) in samples {

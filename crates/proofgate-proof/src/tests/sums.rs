@@ -83,6 +83,23 @@ fn audit_fails_when_one_term_is_dropped_doubled_or_replaced() {
     }
 }
 
+/// Whoever could predict the weights could choose errors in the rows that cancel.
+#[test]
+fn audit_draws_fresh_weights_for_every_row() {
+    let (round, updates) = create_updates();
+    let parameters = &round.context.parameters;
+    let (masked_sum, mask_sums, commitments) = round.sum_updates(&updates);
+    for row in 0..parameters.get_row_count() {
+        let mut altered = masked_sum.clone();
+        parameters
+            .modulus
+            .add_vector(&mut altered.residues[row * parameters.column_count..], &[1]);
+        let altered = unmask(parameters, &altered, &mask_sums).unwrap();
+        let [first, second] = [(); 2].map(|()| aggregate::compute_residual(&commitments, &altered));
+        assert_ne!(first, second, "row {row}");
+    }
+}
+
 #[test]
 fn partial_sums_merge_and_subtract() {
     let (round, updates) = create_updates();

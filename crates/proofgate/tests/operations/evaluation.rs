@@ -6,7 +6,7 @@ use proofgate_model::{Dtype, Model, TensorView, TrainingSettings};
 use crate::support::{
     assert_contains,
     cluster::{TestCluster, create_settings},
-    read_model,
+    fetch_path, parse_principal, read_model, wait_until,
 };
 
 /// Returns a model with one weight and one channel of running statistics.
@@ -101,6 +101,17 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
         );
         weight = next_weight;
     }
+    let monitor_address = cluster.get_monitor_address(parse_principal("coordinator-1"));
+    let expected = [
+        "proofgate_clipped_ratio 0.0\n",
+        "proofgate_median_l2_norm 9.5\n",
+        "proofgate_metric_mean{name=\"auc\"} 0.",
+    ];
+    wait_until("the monitor shows the second report", async || {
+        let text = fetch_path(monitor_address, "/metrics");
+        expected.iter().all(|line| text.contains(line))
+    })
+    .await;
     let moments = read_model(&shells[0].directory.join("next.safetensors")).get_statistics()[0];
     assert!(
         (moments.mean / 2e5 - 1.0).abs() < 0.01 && (moments.variance / 2e10 - 1.0).abs() < 0.01,
