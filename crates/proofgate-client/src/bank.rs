@@ -357,9 +357,13 @@ impl Bank {
     async fn await_certificate(&self, round: &Round) -> Result<CertifiedRound, Error> {
         let prepared = self.ensure_outcome(round.get_number()).await?;
         let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
-        (self.0.session)
+        let certified = (self.0.session)
             .await_end(round.get_number(), Some(round.deadline), outgoing)
-            .await
+            .await?;
+        let base = round.announcement.statement.base;
+        crate::chain::check_abort(&certified.certificate.statement, base)
+            .map_err(Error::Inconsistent)?;
+        Ok(certified)
     }
 
     /// Returns the stored receipt of `round`, if there is a valid one.

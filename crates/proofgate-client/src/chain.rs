@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proofgate_core::{
-    Announcement, Certificate, Committee, CommitteeChain, Digest, Endorsed, Header, Outcome,
+    Certificate, Committee, CommitteeChain, Digest, Endorsed, Header, ModelState, Outcome,
     Statement,
 };
 use proofgate_proto::bank::RoundInfo;
@@ -55,6 +55,9 @@ impl Chain {
                 received.round, head.round
             ));
         }
+        if received.round == head.round + 1 {
+            check_abort(received, head.state)?;
+        }
         Ok(())
     }
 
@@ -82,7 +85,7 @@ impl Chain {
             .verify_announcement(&current.announcement)
             .map_err(|error| format!("invalid announcement: {error}"))?;
         let announcement = &current.announcement.statement;
-        if !is_next_announcement(announcement, latest) {
+        if !announcement.follows(latest) {
             return Err(format!(
                 "the announcement of round {} does not follow the certificate of round {ended_round}",
                 announcement.round
@@ -121,16 +124,15 @@ impl Chain {
     }
 }
 
-/// Returns whether `announcement` opens the round after `previous`, from the model that it certifies.
-pub(crate) fn is_next_announcement(
-    announcement: &Announcement,
-    previous: Option<&Certificate>,
-) -> bool {
-    is_successor(
-        announcement.round,
-        announcement.previous_certificate,
-        previous,
-    ) && previous.is_none_or(|previous| previous.state == announcement.base)
+/// Checks that `certificate` names `base`, the model from which its round started, if it is an abort.
+pub(crate) fn check_abort(certificate: &Certificate, base: ModelState) -> Result<(), String> {
+    if certificate.get_publication().is_none() && certificate.state != base {
+        return Err(format!(
+            "round {} was aborted, but its certificate names another model than the round started from",
+            certificate.round
+        ));
+    }
+    Ok(())
 }
 
 /// Returns whether a statement of `round` that names `previous_digest` directly follows `previous`.

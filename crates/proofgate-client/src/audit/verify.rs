@@ -13,10 +13,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{AuditBundle, AuditError, PublishedData};
-use crate::{
-    chain::{is_next_announcement, is_successor},
-    delivery::derive_state,
-};
+use crate::{chain::is_successor, delivery::derive_state};
 
 /// What a successful audit has established.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -136,7 +133,7 @@ fn verify_chain<'a>(
         AuditError::WrongAnnouncement { round },
     )?;
     check_condition(
-        is_next_announcement(announcement, previous),
+        announcement.follows(previous),
         AuditError::WrongBase { round },
     )?;
     Ok(certificate)

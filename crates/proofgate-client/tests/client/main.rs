@@ -1,5 +1,6 @@
 //! Tests of the client against scripted coordinators, over real sockets, TLS and proofs.
 
+mod aborts;
 mod audit;
 mod bank;
 mod config;

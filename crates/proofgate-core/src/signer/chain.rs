@@ -101,7 +101,7 @@ impl Chain {
             };
             rules.check(Rule::BatchContent, *batch == expected)?;
             let evidence = state.check_batch_evidence(round, self.head.batch_count);
-            rules.check(Rule::BatchContent, evidence.is_ok())?;
+            rules.check(Rule::AcceptanceEvidence, evidence.is_ok())?;
             let banks = participants.iter().map(|entry| entry.header.statement.bank);
             let banks: BTreeSet<_> = banks.collect();
             let is_unique = banks.len() == leaves.len() && banks.is_disjoint(&self.banks);

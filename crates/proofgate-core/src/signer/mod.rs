@@ -36,8 +36,8 @@ pub use tally::Tally;
 
 use self::{record::Promises, round::OpenRound, rule::Rules};
 use crate::{
-    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, Signed,
-    Statement,
+    Certificate, Charter, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed,
+    Signed, Statement,
     state::{ClusterState, Subject},
 };
 
@@ -58,6 +58,8 @@ pub struct Signer {
     record: Record,
     /// The record of the latest output, and the number of changes until then.
     issued: (Record, u64),
+    /// From this coordinator's own `consortium.toml`, which no log can change.
+    charter: Option<Charter>,
     founding_committees: CommitteeChain,
     /// Verified by the signer itself, like `predecessor` and `round`.
     committees: CommitteeChain,
@@ -83,6 +85,7 @@ impl Signer {
             rules: Rules::default(),
             issued: (record.clone(), 0),
             record,
+            charter: consortium.get_charter(),
             founding_committees: CommitteeChain::new(consortium),
             committees: CommitteeChain::new(consortium),
             predecessor: None,

@@ -132,6 +132,14 @@ impl Signer {
         let continues_model =
             announcement.cluster_id == committee.cluster_id && announcement.follows(predecessor);
         rules.check(Rule::ContinuesModel, continues_model)?;
+        let floor = self
+            .charter
+            .as_ref()
+            .map_or(1, |charter| charter.get_floor(announcement.round));
+        rules.check(
+            Rule::ParticipantFloor,
+            announcement.min_participants >= floor,
+        )?;
         // An honest signer of a majority has checked the offers. Version 1 did not sign them.
         if round.is_endorsed(&round.announcement) {
             let is_signed = round.announcement.verify(committee).is_ok();

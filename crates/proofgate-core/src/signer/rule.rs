@@ -14,6 +14,8 @@ pub enum Rule {
     SignedPredecessor,
     #[error("the announcement does not continue the previous certificate and its model")]
     ContinuesModel,
+    #[error("min_participants of the announcement is below the floor in consortium.toml")]
+    ParticipantFloor,
     #[error("the signer has accepted another announcement for this round")]
     OneAnnouncement,
     #[error("the signatures on the announcement are invalid")]
@@ -24,6 +26,8 @@ pub enum Rule {
     ExtendsHead,
     #[error("a batch does not match its acceptances and their headers")]
     BatchContent,
+    #[error("an acceptance lacks the verdicts of two sites, a mask check or its bank's signature")]
+    AcceptanceEvidence,
     #[error("a bank has two acceptances")]
     OneAcceptancePerBank,
     #[error("a batch follows the seal")]

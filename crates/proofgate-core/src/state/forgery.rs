@@ -3,9 +3,24 @@
 use std::sync::Arc;
 
 use super::{Batch, Ledger};
-use crate::{BankSigned, Commitment, Endorsed};
+use crate::{Announcement, BankSigned, Commitment, Endorsed, SubmissionId, decision::Decisions};
 
 impl Ledger {
+    /// Accepts the pending submission `id`, whatever the evidence in `decisions` shows.
+    pub fn accept_unchecked(
+        &mut self,
+        announcement: &Announcement,
+        id: SubmissionId,
+        decisions: Decisions,
+    ) {
+        self.decide(
+            announcement,
+            vec![(id, Ok(()))],
+            decisions,
+            &mut Default::default(),
+        );
+    }
+
     /// Appends a second batch with the acceptances of the first.
     pub fn repeat_first_batch(&mut self) {
         let mut batch = self.batches[0].clone();

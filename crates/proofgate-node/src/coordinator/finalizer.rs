@@ -329,7 +329,10 @@ impl Finalizer<'_> {
         let load_masks = async {
             let seal = seal.await;
             tracing::debug!(round = number, "a majority has signed the seal");
-            let sums = coordinator.mask_sums.open_sums(&seal).await?;
+            let sums = coordinator
+                .mask_sums
+                .open_sums(coordinator.node.principal, &seal)
+                .await?;
             let (subsets, holders) = (sums.list_foreign_subsets(), self.order_holders(&seal));
             let releases = coordinator
                 .mask_sums

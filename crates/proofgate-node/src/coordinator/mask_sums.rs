@@ -6,13 +6,13 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::try_join_all};
 use proofgate_core::{
-    Committee, CoordinatorId, Endorsed,
+    Committee, CoordinatorId, Endorsed, Principal,
     signer::{AdditionError, RoundKeys, RunningSums, Seal, SealedSums, assign_releases},
     state::{ClusterState, Phase},
 };
 use proofgate_proof::{Parameters, prepare_verifier};
 use proofgate_proto::{call_hedged, get_endpoint};
-use proofgate_transport::Status;
+use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -77,19 +77,28 @@ impl MaskSums {
     }
 
     /// Returns the sums of `seal` if the signer permits it.
-    pub async fn open_sums(&self, seal: &Endorsed<Seal>) -> Result<SealedSums, Status> {
+    pub async fn open_sums(
+        &self,
+        requester: Principal,
+        seal: &Endorsed<Seal>,
+    ) -> Result<SealedSums, Status> {
         let round = seal.statement.round;
         let sums = timeout(SUMS_TIMEOUT, self.wait_for_complete(round)).await;
         let principal = self.node.principal;
         let sums =
             sums.map_err(|_| to_retry(format!("{principal} has no sums of round {round}")))?;
         self.signer
+            .attribute_to(requester)
             .commit_step(|signer, state| signer.open_sums(state, seal, sums))
             .await
     }
 
-    pub async fn release_sum(&self, request: ReleaseMaskSum) -> Result<Bytes, Status> {
-        let sums = self.open_sums(&request.seal).await?;
+    pub async fn release_sum(
+        self: Arc<Self>,
+        peer: Peer,
+        request: ReleaseMaskSum,
+    ) -> Result<Bytes, Status> {
+        let sums = self.open_sums(peer.principal, &request.seal).await?;
         failpoint::trigger("mask_release");
         let encoded = run_blocking(move || sums.encode_release(&request.subsets)).await;
         let encoded = encoded.ok_or_else(|| to_retry("this coordinator lacks a subset's key"))?;

@@ -164,16 +164,10 @@ impl Coordinator {
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(self, claim_checks::handle_claims)
-            .route(self, |coordinator: Arc<Self>, _, request| async move {
-                coordinator.signer.sign_logged(request).await
-            })
-            .route(
-                &self.mask_sums,
-                |sums: Arc<MaskSums>, _, request| async move { sums.release_sum(request).await },
-            )
+            .route(&self.mask_sums, MaskSums::release_sum)
             .route(self, blobs::handle_read)
             .route(self, blobs::handle_store);
-        let router = self.results.add_routes(router);
+        let router = self.results.add_routes(self.signer.add_routes(router));
         let router = bank_api::add_routes(router, self);
         let router = operator_api::add_routes(router, self);
         leader::add_routes(router, self)

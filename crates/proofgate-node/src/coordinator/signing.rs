@@ -12,12 +12,12 @@ use anyhow::{Context, ensure};
 use ed25519_dalek::Signature;
 use parking_lot::Mutex;
 use proofgate_core::{
-    Committee, CoordinatorId, PublicKey, Signed,
+    Committee, CoordinatorId, Principal, PublicKey, Signed,
     signer::{Denial, Record, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{ClusterState, Subject},
 };
 use proofgate_proof::{KeyError, SecretKey};
-use proofgate_transport::Status;
+use proofgate_transport::{Peer, Router, Status};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -139,14 +139,25 @@ pub(super) struct LocalSigner {
     stored: Arc<StoredSigner>,
     node: Arc<Node>,
     applied: Arc<AppliedState>,
+    /// The coordinator whose request is being served.
+    requester: Principal,
 }
 
 impl LocalSigner {
     pub fn new(stored: StoredSigner, node: Arc<Node>, applied: Arc<AppliedState>) -> Self {
         Self {
             stored: Arc::new(stored),
+            requester: node.principal,
             node,
             applied,
+        }
+    }
+
+    /// Returns the same signer, whose denials and alarms name `requester`.
+    pub fn attribute_to(&self, requester: Principal) -> Self {
+        Self {
+            requester,
+            ..self.clone()
         }
     }
 
@@ -189,6 +200,18 @@ impl LocalSigner {
         })
     }
 
+    pub fn add_routes(&self, router: Router) -> Router {
+        router.route(
+            &Arc::new(self.clone()),
+            |signer: Arc<Self>, peer: Peer, request| async move {
+                signer
+                    .attribute_to(peer.principal)
+                    .sign_logged(request)
+                    .await
+            },
+        )
+    }
+
     pub async fn sign_logged(
         &self,
         SignLogged { min_log_index }: SignLogged,
@@ -207,7 +230,10 @@ impl LocalSigner {
     }
 
     fn report_denial(&self, denial: Denial) -> Status {
-        let message = format!("the signer of {} refuses: {denial}", self.node.principal);
+        let message = format!(
+            "the signer of {} refuses a request of {}: {denial}",
+            self.node.principal, self.requester
+        );
         if denial.is_evidence_of_lie() {
             self.node
                 .monitor

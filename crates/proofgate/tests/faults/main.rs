@@ -23,6 +23,7 @@ mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
 mod lying_raft;
+mod lying_signers;
 mod support;
 mod unmasking;
 mod uploads;

@@ -186,6 +186,18 @@ impl HonestLeader {
     /// The lying follower proposes a forged command, which even a leader that checks nothing logs
     /// without effect, or asks node `index` for a mask sum.
     fn propose_forgery(&mut self, index: usize) {
+        let mut fork = Cluster {
+            state: self.cluster.state.clone(),
+            log: Vec::new(),
+        };
+        if let Some((_, decisions)) = self.world.forge_acceptance(&mut fork) {
+            let before = fork.state.clone();
+            fork.apply_to_round(RoundCommand::Decide(decisions));
+            assert!(
+                fork.state == before,
+                "evidence_on_commands: one site has decided"
+            );
+        }
         let (world, state) = (&mut self.world, &self.cluster.state);
         let offer = world.forge_offer(state.committees.get_latest(), state.get_next_round_number());
         let mut commands = vec![Command::OfferSubsetKey(offer)];

@@ -152,22 +152,31 @@ impl LyingLeader {
 
     /// Changes the state as no command can.
     fn forge_snapshot(&mut self, cluster: &mut Cluster) -> Option<()> {
-        let (world, state) = (&mut self.world, &mut cluster.state);
-        let round = state.round.as_mut()?;
+        let world = &mut self.world;
+        if world.rng.random_bool(0.1) {
+            let (id, decisions) = world.forge_acceptance(cluster)?;
+            let round = cluster.state.round.as_mut()?;
+            round
+                .ledger
+                .accept_unchecked(&round.announcement.statement, id, decisions);
+            return Some(());
+        }
+        let round = cluster.state.round.as_mut()?;
         let (mut announcement, other_model) =
             (round.announcement.statement.clone(), create_blob(&666));
         let has_acceptance = round.ledger.get_accepted_count() > 0;
         let kind = match round.phase {
             Phase::Open if !has_acceptance => world.rng.random_range(0..4),
             Phase::Open | Phase::Closed | Phase::Sealed if has_acceptance => {
-                world.rng.random_range(4..13)
+                world.rng.random_range(4..12)
             }
             _ => return None,
         };
         match kind {
             0 => announcement.duration_ms += world.rng.random_range(1..4),
             1 if announcement.round > 1 => announcement.base.optimizer_state = other_model,
-            1..4 => {
+            1 => announcement.min_participants = 0,
+            2 | 3 => {
                 let offer = world.forge_offer(&round.committee, announcement.round);
                 let subset = offer.statement.subset as usize;
                 announcement.subset_keys[subset] = offer.statement.public_key;
@@ -198,12 +207,11 @@ impl LyingLeader {
                 round.ledger.truncate_batches();
                 round.phase = Phase::Sealed;
             }
-            11 => {
+            _ => {
                 let bank = round.ledger.list_accepted(0).next()?.id.bank;
                 let (_, other) = prepare_submission(round, bank.0, ProofKind::Valid(1));
                 round.ledger.replace_commitment(other.commitment);
             }
-            _ => return None,
         }
         if kind < 4 {
             round.announcement = Arc::new(match kind {

@@ -140,6 +140,10 @@ impl Oracle {
             announcement.base,
         );
         assert_eq!(found, expected, "strict_order");
+        assert!(
+            announcement.min_participants > 0,
+            "min_participants: below the floor"
+        );
         for (subset, members) in self.committee.list_subsets().iter().enumerate() {
             assert!(
                 members.iter().any(|member| Some(member.id) == self.liar)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{signer::*, state::*, *};
+use proofgate_core::{decision::Decisions, signer::*, state::*, *};
 use proofgate_proof::MaskSum;
 use rand::{
     RngExt, SeedableRng,
@@ -207,6 +207,33 @@ impl World {
             offer.signer = members[0].id.into();
         }
         offer
+    }
+
+    /// Logs the header of an update over the bound, if a bank has sent none. Returns the decision to accept it
+    /// on the false verdict of the liar's verifier, with the matching mask claims of a valid proof.
+    pub fn forge_acceptance(&mut self, cluster: &mut Cluster) -> Option<(SubmissionId, Decisions)> {
+        let round = cluster
+            .state
+            .round
+            .as_ref()
+            .filter(|round| round.phase == Phase::Open)?;
+        let bank =
+            (0..BANK_COUNT).find(|&bank| round.ledger.get_attempts(BankId(bank)).is_empty())?;
+        let (valid, _) = prepare_submission(round, bank, ProofKind::Valid(0));
+        let (_, cheat) = prepare_submission(round, bank, ProofKind::OverBound);
+        let mut agreement = create_agreement(round, valid, get_id(&cheat));
+        agreement.statements[1] = agreement.statements[0].clone();
+        cluster.submit(&cheat);
+        let holders: Vec<_> = self
+            .committee
+            .members
+            .iter()
+            .map(|member| member.id)
+            .collect();
+        Some((
+            get_id(&cheat),
+            decide_agreements(&cluster.state, vec![agreement], &holders),
+        ))
     }
 
     /// Returns a certificate of `round` that publishes a model of the liar's choice.
