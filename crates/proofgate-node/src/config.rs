@@ -56,7 +56,7 @@ impl Default for NodeConfig {
             proxy: None,
             verifier_threads: None,
             upload_memory_mib: 512,
-            election_timeout: Duration::from_millis(600),
+            election_timeout: Duration::from_millis(900),
             bank_limits: BankLimits::default(),
         }
     }

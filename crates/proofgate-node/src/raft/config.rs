@@ -7,11 +7,12 @@ use openraft::{Config, SnapshotPolicy};
 use super::{network::SNAPSHOT_TIMEOUT, replica::SNAPSHOT_ENTRIES};
 
 pub(super) fn create_config(election_timeout: Duration) -> Config {
-    // A follower waits for the leader's lease, `election_timeout_max`, and then for a random election timeout.
+    // `election_timeout_max` is also the leader's lease. It counts from the sending of a heartbeat, and
+    // one is in flight at a time, so it must exceed two round trips.
     let election_timeout_ms = election_timeout.as_millis() as u64;
     Config {
         cluster_name: "proofgate".into(),
-        heartbeat_interval: election_timeout_ms / 6,
+        heartbeat_interval: election_timeout_ms / 9,
         election_timeout_min: election_timeout_ms * 2 / 3,
         election_timeout_max: election_timeout_ms,
         enable_pre_vote: Some(true),

@@ -3,6 +3,7 @@
 mod applied;
 mod config;
 mod disk;
+mod election;
 mod forwarder;
 mod leadership;
 mod log_store;

@@ -38,6 +38,8 @@ pub(crate) struct Replica {
     pub(super) raft: Raft,
     pub(super) node: Arc<Node>,
     pub(super) claims: Arc<WriteClaims>,
+    /// Changes with every AppendEntries that this replica has handled.
+    pub(super) appends: tokio::sync::watch::Sender<()>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
@@ -103,6 +105,7 @@ impl Replica {
             raft,
             node: node.clone(),
             claims,
+            appends: tokio::sync::watch::Sender::new(()),
             proposals,
             reads,
             membership_change: tokio::sync::Mutex::default(),

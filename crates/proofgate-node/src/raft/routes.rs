@@ -57,6 +57,7 @@ async fn handle_append(
     check_append(&request, replica.get_committed_for(&request.vote))
         .map_err(|error| replica.refuse_message(&peer, error))?;
     let result = replica.raft.append_entries(request).await;
+    replica.appends.send_replace(());
     replica.add_claim(result.map(|result| match result {
         Ok(log_id) => AppendResponse::Matched(log_id),
         Err(AppendError::Conflict { log_id, .. }) => AppendResponse::Conflict(log_id),
