@@ -1,6 +1,7 @@
 //! The final answers to a submission.
 
 use serde::{Deserialize, Serialize};
+use strum::{IntoStaticStr, VariantNames};
 
 use crate::{BankId, CommitteeChain, Digest, Principal, Receipt, Signed, Statement, Violation};
 
@@ -15,8 +16,19 @@ pub enum Outcome {
 }
 
 /// Why one submission will never be accepted. A condition that may pass is a retry, never a refusal.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+    IntoStaticStr,
+    VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum Refusal {
     #[error("late: the header arrived after round {round} had closed")]
@@ -80,29 +92,12 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The names of all reasons.
+    pub const REASONS: &[&str] = Self::VARIANTS;
+
     /// Returns the stable name of the reason, as used in reports and metrics.
     pub fn get_reason(&self) -> &'static str {
-        match self {
-            Self::Late { .. } => "late",
-            Self::Replayed { .. } => "replayed",
-            Self::WrongRound { .. } => "wrong_round",
-            Self::Expired { .. } => "expired",
-            Self::ModelMismatch { .. } => "model_mismatch",
-            Self::NoCommitment { .. } => "no_commitment",
-            Self::CommitmentConflict { .. } => "commitment_conflict",
-            Self::UpdateMismatch { .. } => "update_mismatch",
-            Self::InvalidProof { .. } => "invalid_proof",
-            Self::MaskMismatch { .. } => "mask_mismatch",
-            Self::BodyMissing { .. } => "body_missing",
-            Self::Malformed { .. } => "malformed",
-            Self::TooLarge { .. } => "too_large",
-            Self::UnknownBank { .. } => "unknown_bank",
-            Self::RevokedBank { .. } => "revoked_bank",
-            Self::TooManyAttempts { .. } => "too_many_attempts",
-            Self::AlreadyAccepted { .. } => "already_accepted",
-            Self::RoundAborted { .. } => "round_aborted",
-            Self::Unverifiable => "unverifiable",
-        }
+        self.into()
     }
 
     /// Returns whether the reason says that the bank broke the protocol, rather than that it was

@@ -9,10 +9,12 @@ use crate::RoundSettings;
 pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause between the answer to a node's heartbeat and its next one.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A node that has been silent for this long gets no new work.
+/// A node that has been silent for this long is down: it gets no new work, and extends no deadline.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// A node that has been silent for this long is known to be down, and nothing waits for it.
+/// A node that has been silent for this long is lost: its copies of bodies no longer count.
 pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
+pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after the deadline during which the service's backlog can pause the body window.
@@ -21,6 +23,9 @@ pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+/// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
+const MIN_SUM_RATE: f64 = 50e6;
+const MIN_TRANSFER_RATE: f64 = 10e6;
 /// The least wait for an ingest role that can store bodies, however short the rounds are.
 const MIN_STORAGE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -61,6 +66,15 @@ impl Timeouts {
         };
         timeouts.assert_relations();
         timeouts
+    }
+
+    /// Returns the time that a holder gets to add `body_count` masked updates of `sum_length` bytes.
+    pub fn compute_share_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
+        let seconds_per_byte = body_count as f64 / MIN_SUM_RATE + 1.0 / MIN_TRANSFER_RATE;
+        // The call may have to open a connection.
+        NODE_DOWN_TIMEOUT
+            + self.round_trip * 4
+            + Duration::from_secs_f64(sum_length as f64 * seconds_per_byte)
     }
 
     fn assert_relations(&self) {

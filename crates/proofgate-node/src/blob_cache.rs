@@ -38,6 +38,10 @@ impl BlobCache {
         bytes
     }
 
+    pub fn remove(&self, blob: BlobRef) {
+        self.0.lock().retain(|(cached, _)| *cached != blob);
+    }
+
     fn get_cell(&self, blob: BlobRef) -> Arc<OnceCell<Bytes>> {
         let mut entries = self.0.lock();
         let index = entries.iter().position(|(cached, _)| *cached == blob);

@@ -17,6 +17,7 @@ mod recent_event;
 pub mod rpc;
 mod scheduling_probe;
 mod stage;
+mod sums;
 mod verifier;
 mod view;
 

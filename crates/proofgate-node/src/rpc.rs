@@ -11,7 +11,7 @@ use openraft::raft::{
 use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
     Signed, SubmissionId,
-    closing::UploadProgress,
+    closing::{FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, Verdicts},
     signer::Seal,
     state::{BodyReports, Command, Exclusions, Subject},
@@ -21,6 +21,8 @@ use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 use serde::{Deserialize, Serialize};
 
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
+use crate::sums::MAX_RANGE_BYTES;
+pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
 pub use crate::view::{IngestView, View};
 
 /// The limit of a message that holds a sum or a batch of log entries.
@@ -30,13 +32,14 @@ define_rpcs! { "Node":
     GetCommitteeChanges -> Vec<Endorsed<Committee>>, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
-    ListAccepted -> (u32, Vec<SubmissionId>), [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ReportVerdicts -> (), [Coordinator, Verifier], 16 * MIB, SMALL_MESSAGE_BYTES;
 
     FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
     ReadBody -> Bytes, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
-    SumBodies -> Result<Bytes, Vec<SubmissionId>>, [Coordinator], 64 * MIB, LARGE_MESSAGE_BYTES;
+    SumRange -> Bytes, [Coordinator, Ingest], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    ReduceRange -> Result<Bytes, FoldError>, [Coordinator], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    StoreFold -> Result<BlobRef, FoldError>, [Coordinator], 64 * MIB, SMALL_MESSAGE_BYTES;
 
     Propose -> u64, [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -131,16 +134,6 @@ pub enum Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportBodies(pub Vec<Signed<BodyReports>>);
 
-/// Asks which newly accepted bodies the caller should add to its partial sum. The response
-/// starts with the next cursor.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListAccepted {
-    /// The round.
-    pub round: u64,
-    /// The number of acceptances that the caller has seen.
-    pub cursor: u32,
-}
-
 /// Waits briefly for submissions to verify.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaseWork {
@@ -215,17 +208,6 @@ pub struct FetchedProof {
     pub bytes: Bytes,
     /// The projection of the masked update, unless the body is malformed.
     pub projection: Result<Projection, Refusal>,
-}
-
-/// Asks a holder for the sum of exactly these masked updates. The error lists those that it lacks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SumBodies {
-    /// The round.
-    pub round: u64,
-    /// The submissions.
-    pub submissions: Vec<SubmissionId>,
-    /// Whether to discard the partial sum and read every body again.
-    pub is_recount: bool,
 }
 
 /// Asks the leader to commit commands. The response is the log index.

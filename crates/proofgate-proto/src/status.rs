@@ -89,6 +89,8 @@ pub struct RoundStatus {
     pub pending_count: u32,
     /// The accepted submissions.
     pub accepted_count: u32,
+    /// The accepted submissions that are in a sum on a majority of coordinators, and need no body.
+    pub folded_count: u32,
     /// The logged refusals by reason. A header that is late or for another round is not logged.
     pub refusals: BTreeMap<String, u32>,
     /// The model hash after the round, once it has ended.

@@ -35,6 +35,8 @@ pub struct NodeHealth {
     pub is_overloaded: bool,
     /// Whether uploads wait for the service.
     pub is_backlogged: bool,
+    /// Whether placement sends it new bodies: it is not drained, slow or a spare coordinator.
+    pub is_upload_target: bool,
     /// The uploads from banks that the node has open.
     pub uploads: Vec<UploadProgress>,
 }
@@ -62,7 +64,12 @@ impl ClusterHealth {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
     }
 
-    /// Returns whether `node` is known to be down.
+    /// Returns whether `node` has missed several heartbeats.
+    pub fn is_suspect(&self, node: Principal) -> bool {
+        self.get_silence(node) >= self.timeouts.node_suspect
+    }
+
+    /// Returns whether the copies on `node` no longer count.
     pub fn is_lost(&self, node: Principal) -> bool {
         self.get_silence(node) >= NODE_LOST_TIMEOUT
     }

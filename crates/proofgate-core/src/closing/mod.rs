@@ -1,4 +1,4 @@
-//! The leader's decisions on when a round closes and what it waits for, as pure state machines.
+//! The leader's decisions on when a round closes, what it waits for and how it is summed, as pure state machines.
 //!
 //! Their state is soft: a new leader starts new ones from the log and from heartbeats. Times are
 //! durations since an arbitrary instant of the leader's monotonic clock.
@@ -6,11 +6,13 @@
 mod body_wait;
 mod deadline;
 mod driver;
+mod folding;
 mod health;
 mod upload_rate;
 mod waits;
 
 pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
+pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};
 pub use health::{ClusterHealth, NodeHealth, UploadProgress};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

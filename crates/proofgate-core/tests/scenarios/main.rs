@@ -5,6 +5,7 @@ mod body_wait;
 mod clock;
 mod closing;
 mod evidence;
+mod folding;
 mod formats;
 mod lease_queue;
 mod operations;

@@ -83,6 +83,16 @@ impl BlobStore {
         .await
     }
 
+    /// Deletes a blob that nothing refers to. If that fails, a later collection deletes it.
+    pub async fn remove_blob(self: Arc<Self>, blob: BlobRef) {
+        self.cache.remove(blob);
+        run_blocking(move || {
+            self.garbage.lock().remove(&blob.hash);
+            _ = fs::remove_file(self.get_path(blob.hash));
+        })
+        .await
+    }
+
     /// Deletes the files of `stored` that this call and the previous one both find unreferenced.
     /// A whole round lies between two calls, so a blob whose log entry is still on its way survives.
     fn collect_garbage(&self, stored: Vec<Digest>, referenced: &HashSet<Digest>) -> io::Result<()> {
@@ -242,7 +252,8 @@ impl Coordinator {
         let (essential, retained) = {
             let state = self.applied.read();
             let round = state.round.as_ref();
-            let sealed_sum = round.and_then(|round| round.masked_sum);
+            let durable_sum =
+                round.and_then(|round| round.masked_sum.or(round.fold.map(|fold| fold.masked_sum)));
             // The log may already hold this coordinator's signature on a result that is not yet certified.
             let next_model =
                 round.and_then(|round| Some(round.certificate.as_ref()?.statement.state));
@@ -252,7 +263,7 @@ impl Coordinator {
                 .into_iter()
                 .chain(next_model)
                 .flat_map(|model| model.list_blobs())
-                .chain(sealed_sum)
+                .chain(durable_sum)
                 .collect();
             (essential, state.list_public_blobs().collect::<Vec<_>>())
         };

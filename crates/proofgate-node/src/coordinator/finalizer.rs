@@ -322,7 +322,14 @@ impl Finalizer<'_> {
         let (coordinator, number, parameters) = (self.coordinator, self.number, self.parameters);
         let load_masked_sum = async {
             let blob = self.wait_for_masked_sum(None).await;
-            let bytes = coordinator.get_blob(blob).await?;
+            let bytes = match coordinator.get_blob(blob).await {
+                // A majority stored the sum, so if a leader's majority lacks it, it must be recounted.
+                Err(status) if coordinator.replica.has_quorum() => {
+                    let error = anyhow::anyhow!("the masked sum is lost: {}", status.message());
+                    return Err(Failure::Audit(blob, error));
+                }
+                result => result?,
+            };
             let decoded = run_blocking(move || MaskedSum::decode(&parameters, &bytes)).await;
             Ok((blob, decoded))
         };
@@ -338,7 +345,7 @@ impl Finalizer<'_> {
                 .mask_sums
                 .fetch_releases((&self.committee, &parameters), &seal, &subsets, &holders)
                 .await?;
-            Ok::<_, Status>((seal.statement.head.participant_count, sums, releases))
+            Ok::<_, Failure>((seal.statement.head.participant_count, sums, releases))
         };
         let ((blob, masked_sum), (participant_count, sums, releases)) =
             tokio::try_join!(load_masked_sum, load_masks)?;

@@ -6,6 +6,7 @@ mod blobs;
 mod claim_checks;
 mod exchange;
 mod finalizer;
+mod folds;
 mod header_queue;
 mod intake;
 mod keys;
@@ -31,6 +32,7 @@ use tokio::sync::watch;
 use self::{
     blobs::BlobStore,
     exchange::Results,
+    folds::FoldStore,
     header_queue::HeaderQueue,
     leader::Leader,
     mask_sums::MaskSums,
@@ -108,7 +110,10 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(finalizer::finalize_rounds(coordinator.clone()));
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(coordinator.clone().supervise_stand_in());
-    let router = coordinator.headers.probes.add_tasks(Router::new());
+    let folds = FoldStore::new(coordinator.clone());
+    tasks.spawn(folds.clone().delete_superseded());
+    let router = Router::new().route(&folds, FoldStore::handle_store);
+    let router = coordinator.headers.probes.add_tasks(router);
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
     tasks.serve(&node, listener, router, move |peer| {

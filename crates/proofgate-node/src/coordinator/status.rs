@@ -98,6 +98,7 @@ impl Coordinator {
             extension_ms: round.clock.get_extension_ms(),
             pending_count: round.ledger.get_pending_count(),
             accepted_count: round.ledger.get_accepted_count(),
+            folded_count: round.get_folded_count(),
             refusals: round.ledger.get_refusal_counts().clone(),
             model_hash: certificate.map(|certificate| certificate.state.model.hash),
             report: certificate.and_then(|certificate| certificate.get_report().cloned()),

@@ -26,7 +26,7 @@ pub(crate) use self::{
     admission::{check_admission, needs_upload},
     reports::log_reports,
 };
-use self::{partial_sum::PartialSum, replication::Partners, reports::Report, upload::Transfers};
+use self::{replication::Partners, reports::Report, upload::Transfers};
 use crate::{
     batcher::Batcher,
     blob_cache::BlobCache,
@@ -38,6 +38,7 @@ use crate::{
     raft::Replica,
     rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
+    sums::Reducer,
 };
 
 const MAX_REPORT_BATCH: usize = 256;
@@ -76,7 +77,6 @@ pub(crate) struct Ingest {
     transfers: Transfers,
     partners: Partners,
     readers: Arc<Semaphore>,
-    partial_sum: Arc<tokio::sync::Mutex<Option<PartialSum>>>,
     blobs: BlobCache,
 }
 
@@ -111,21 +111,21 @@ impl Ingest {
             transfers: Transfers::default(),
             partners: Partners::new(node),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
-            partial_sum: Arc::default(),
             blobs: BlobCache::default(),
         });
-        tasks.spawn(ingest.clone().sum_accepted());
         tasks.spawn(ingest.clone().delete_ended_rounds());
         Ok(ingest)
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        let reducer = Reducer::new(self.node.client.clone(), self.link.clone());
         router
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
             .route(self, reads::handle_read_proof)
             .route(self, partial_sum::handle_sum)
+            .route(&reducer, Reducer::handle_reduce)
     }
 
     /// Has a coordinator's ingest role read and write the log through `replica`. Call it before serving.

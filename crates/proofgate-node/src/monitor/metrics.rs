@@ -26,8 +26,13 @@ impl Metrics {
     pub(super) fn new() -> Self {
         // From 1 ms to 65 s.
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 17));
+        // `increase` sees no change in a series that starts at 1, so each starts at 0.
+        let outcomes = Family::default();
+        for &outcome in Refusal::REASONS.iter().chain(&["accepted"]) {
+            drop(outcomes.get_or_create(&[("outcome", outcome)]));
+        }
         Self {
-            outcomes: Family::default(),
+            outcomes,
             header_seconds: create_histogram(),
             upload_bytes: Counter::default(),
             store_seconds: create_histogram(),

@@ -1,4 +1,4 @@
-//! Every copy of the accepted bodies is lost between the deadline and the seal.
+//! Every copy of the accepted bodies is lost after the deadline, before any is folded.
 
 use proofgate_core::{AbortReason, Role};
 
@@ -10,10 +10,9 @@ define_tests! {
 }
 
 async fn close_and_delete_bodies(cluster: &Cluster, round: &Round<'_>) {
-    cluster.arm_failpoint(ANY_NODE, "seal", "fail");
     round.close().await;
     cluster.nodes.kill_nodes();
-    cluster.disarm_failpoint(ANY_NODE, "seal");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
     for node in cluster
         .list_all_nodes()
         .into_iter()
@@ -27,6 +26,7 @@ async fn close_and_delete_bodies(cluster: &Cluster, round: &Round<'_>) {
 async fn upload_again(setup: Setup) {
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
     round.submit_all().await;
     close_and_delete_bodies(&cluster, &round).await;
     round.expect_publication().await;
@@ -38,6 +38,7 @@ async fn upload_again(setup: Setup) {
 async fn round_is_aborted_if_one_bank_is_gone() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
     let honest = round.submit_all().await;
     close_and_delete_bodies(&cluster, &round).await;
     let targets: Vec<_> = cluster

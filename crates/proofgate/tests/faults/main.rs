@@ -15,10 +15,12 @@ macro_rules! define_tests {
 
 mod banks;
 mod clocks;
+mod closing;
 mod committee_changes;
 mod corruption;
 mod crashes;
 mod failing_disks;
+mod folds;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;

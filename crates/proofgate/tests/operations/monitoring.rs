@@ -53,6 +53,7 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         "proofgate_aborted_round 1.0\n",
         "proofgate_banks 5.0\n",
         "proofgate_node_up{node=\"coordinator-1\"} 1.0\n",
+        "proofgate_outcomes_total{outcome=\"mask_mismatch\"} 0\n",
         "proofgate_alarm{node=\"verifier-1\",kind=\"certificate_expiring\"} 1.0\n",
     ] {
         assert_contains(&metrics, expected);

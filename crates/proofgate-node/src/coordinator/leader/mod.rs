@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Member, SubmissionId,
+    Member,
     closing::RoundWait,
     state::{Command, RoundCommand},
 };
@@ -24,7 +24,7 @@ use super::{Coordinator, RETRY_DELAY};
 use crate::{
     ingest::{check_admission, log_reports},
     node::{Tasks, to_retry},
-    rpc::{Admission, AdmitUpload, Heartbeat, HeartbeatResponse, ListAccepted, ReportBodies},
+    rpc::{Admission, AdmitUpload, Heartbeat, HeartbeatResponse, ReportBodies},
 };
 
 pub(super) struct Leader {
@@ -40,7 +40,6 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route(coordinator, handle_heartbeat)
         .route(coordinator, handle_admission)
         .route(coordinator, handle_body_reports)
-        .route(coordinator, handle_list_accepted)
         .route(coordinator, verification::handle_lease)
         .route(coordinator, verification::handle_verdicts)
 }
@@ -160,30 +159,4 @@ async fn handle_admission(
 ) -> Result<Admission, Status> {
     coordinator.get_leader()?;
     check_admission(&coordinator.replica, &coordinator.link, &request).await
-}
-
-async fn handle_list_accepted(
-    coordinator: Arc<Coordinator>,
-    peer: Peer,
-    request: ListAccepted,
-) -> Result<(u32, Vec<SubmissionId>), Status> {
-    coordinator.get_leader()?;
-    let link_state = coordinator.link.get_state();
-    let listed = coordinator.applied.inspect_round(request.round, |round| {
-        let assigned = round
-            .ledger
-            .list_accepted(request.cursor as usize)
-            .filter(|attempt| {
-                link_state
-                    .view
-                    .list_live_holders(&attempt.holders)
-                    .next()
-                    .is_some_and(|holder| holder.endpoint.principal == peer.principal)
-            });
-        (
-            round.ledger.get_accepted_count(),
-            assigned.map(|attempt| attempt.id).collect(),
-        )
-    });
-    listed.ok_or_else(|| to_retry(format!("round {} is not in progress", request.round)))
 }

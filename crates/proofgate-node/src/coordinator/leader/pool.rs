@@ -93,7 +93,7 @@ impl Pool {
             .retain(|_, (heard_at, _)| heard_at.elapsed() < FORGET_AFTER);
     }
 
-    fn list_ingest_roles(&self) -> impl Iterator<Item = NodeHealth> {
+    fn list_ingest_roles(&self, upload_targets: &[Principal]) -> impl Iterator<Item = NodeHealth> {
         let nodes = self.nodes.iter();
         nodes.filter_map(|(&(node, _), (heard_at, heartbeat))| {
             let load = heartbeat.ingest.as_ref()?;
@@ -103,6 +103,7 @@ impl Pool {
                 silence: heard_at.elapsed(),
                 is_overloaded: heartbeat.is_overloaded,
                 is_backlogged: load.is_backlogged,
+                is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
             })
         })
@@ -196,15 +197,18 @@ impl Leader {
     /// Describes the ingest roles that the view lists.
     pub(super) fn build_health(&self) -> ClusterHealth {
         let view = self.build_view();
+        let targets: Vec<_> = (view.list_upload_targets().iter())
+            .map(|target| target.endpoint.principal)
+            .collect();
         let pool = self.pool.lock();
         let listed = pool
-            .list_ingest_roles()
+            .list_ingest_roles(&targets)
             .filter(|health| view.find_ingest(health.node).is_some());
         ClusterHealth {
             timeouts: view.get_timeouts(),
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
-            can_store_bodies: view.list_upload_targets().len() >= view.get_copy_count(),
+            can_store_bodies: targets.len() >= view.get_copy_count(),
         }
     }
 }
@@ -233,7 +237,7 @@ mod tests {
                 ..Heartbeat::default()
             };
             pool.record_heartbeat(Principal { role, id: 1 }, heartbeat);
-            let is_backlogged = pool.list_ingest_roles().any(|node| node.is_backlogged);
+            let is_backlogged = pool.list_ingest_roles(&[]).any(|node| node.is_backlogged);
             assert_eq!(is_backlogged, expected, "{role:?}");
         }
     }

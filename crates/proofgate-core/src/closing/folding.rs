@@ -1,0 +1,321 @@
+//! Decides when and where accepted bodies are folded into the durable sum, and seals the round.
+//!
+//! Each fold adds the bodies accepted since the previous one. The bodies that a node's loss can
+//! affect, and the work that follows the deadline, are therefore those of the last moments only.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::ClusterHealth;
+use crate::{
+    BlobRef, NodeRegistry, Principal, SiteId, SubmissionId,
+    state::{Fold, Phase, Round, RoundCommand},
+    timeouts::{FOLD_INTERVAL, TICK_INTERVAL},
+};
+
+/// The pause after a failed fold. It doubles with each further failure, as the fold's timeout does.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_DOUBLING_COUNT: u32 = 5;
+/// Shares are balanced in steps of this many bodies.
+const SHARE_STEP: usize = 8;
+
+/// The folds of one round, on the leader.
+#[derive(Default)]
+pub struct FoldScheduler {
+    running: Option<RunningFold>,
+    /// A fold that is durable, and not yet in the log.
+    stored: Option<Fold>,
+    /// The end and the duration of the latest fold that succeeded.
+    previous: Option<(Duration, Duration)>,
+    retry_at: Duration,
+    consecutive_failure_count: u32,
+    failure_counts: BTreeMap<Principal, u32>,
+    /// Set when the durable sum is wrong or unavailable, so that the next fold starts from the bodies.
+    needs_recount: bool,
+    /// The number of recounts after failed audits.
+    recount_count: usize,
+    handled_audit_failure_count: usize,
+}
+
+struct RunningFold {
+    started_at: Duration,
+    participant_count: u32,
+    /// Its holders that were not suspect at the start.
+    responsive_holders: Vec<Principal>,
+}
+
+/// What the leader knows besides the round.
+#[derive(Clone, Copy)]
+pub struct FoldInputs<'a> {
+    /// The nodes' health.
+    pub health: &'a ClusterHealth,
+    /// The nodes' sites.
+    pub registry: &'a NodeRegistry,
+    /// The number of failed audits in this round, if the sealed sum is the one that failed last.
+    pub audit_failure_count: Option<usize>,
+}
+
+/// One fold: `base` plus the bodies of `shares`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FoldPlan {
+    /// The previous fold's sum, or `None` to start from zero.
+    pub base: Option<BlobRef>,
+    /// The bodies that each holder adds.
+    pub shares: BTreeMap<Principal, Vec<SubmissionId>>,
+    /// The number of acceptances in the result.
+    pub participant_count: u32,
+    /// The time that a holder gets for its share.
+    pub timeout: Duration,
+}
+
+/// Why a fold failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FoldError {
+    /// This holder did not return its share in time, or lacks a body.
+    Holder(Principal),
+    /// No coordinator that is up has the previous sum.
+    BaseMissing,
+    /// No majority of the coordinators stored the same sum.
+    NoMajority,
+}
+
+/// What the leader does before the next step.
+#[derive(Clone, Debug)]
+pub enum FoldAction {
+    /// Waits for the running fold, for a change of [`FoldScheduler::get_trigger`], or until this time.
+    Wait(Option<Duration>),
+    /// Starts this fold, and cancels the running one.
+    Start(FoldPlan),
+    /// Commits this command.
+    Commit(RoundCommand),
+}
+
+impl FoldScheduler {
+    /// Returns a value that changes whenever a change of `round` may need a step.
+    pub fn get_trigger(round: &Round) -> impl PartialEq + use<> {
+        let has_unfolded = round.ledger.get_accepted_count() > round.get_folded_count();
+        let remaining_ms = round.clock.get_remaining_ms();
+        (
+            round.phase,
+            round.is_ready_to_seal(),
+            has_unfolded,
+            remaining_ms,
+        )
+    }
+
+    /// Returns the next action. `result` is that of the running fold, if it has ended.
+    pub fn step(
+        &mut self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        result: Option<Result<BlobRef, FoldError>>,
+        now: Duration,
+    ) -> FoldAction {
+        self.forget_logged_fold(round);
+        // An audit that fails during a recount has seen the sum that is being replaced.
+        let failure_count = inputs.audit_failure_count.unwrap_or(0);
+        if failure_count > self.handled_audit_failure_count {
+            self.handled_audit_failure_count = failure_count;
+            if !self.needs_recount && self.stored.is_none() {
+                self.needs_recount = true;
+                self.recount_count += 1;
+            }
+        }
+        if let Some(result) = result {
+            self.record_result(result, now);
+            self.forget_logged_fold(round);
+        }
+        if let Some(command) = self.find_command(round) {
+            return FoldAction::Commit(command);
+        }
+        let has_unfolded = round.ledger.get_accepted_count() > round.get_folded_count();
+        let has_work = match round.phase {
+            Phase::Open | Phase::Closed => has_unfolded || self.needs_recount,
+            Phase::Sealed => self.needs_recount,
+            Phase::Published | Phase::Aborted => false,
+        };
+        if !has_work {
+            return FoldAction::Wait(None);
+        }
+        let start_at = self.compute_start_time(round, inputs.health, now);
+        if now < start_at {
+            return FoldAction::Wait(Some(start_at));
+        }
+        let Some(plan) = self.create_plan(round, inputs) else {
+            // Without the bodies, only the previous sum is left, and its coordinators may return.
+            self.needs_recount &= round.phase == Phase::Sealed;
+            return FoldAction::Wait(Some(now + TICK_INTERVAL));
+        };
+        let (holders, participant_count) = (plan.shares.keys().copied(), plan.participant_count);
+        let running = RunningFold {
+            started_at: now,
+            participant_count,
+            responsive_holders: holders
+                .filter(|&node| !inputs.health.is_suspect(node))
+                .collect(),
+        };
+        let is_no_better = |current: &RunningFold| {
+            current.participant_count >= participant_count && !current.has_suspect(inputs.health)
+        };
+        if self.running.as_ref().is_some_and(is_no_better) {
+            return FoldAction::Wait(Some(now + TICK_INTERVAL));
+        }
+        self.running = Some(running);
+        FoldAction::Start(plan)
+    }
+
+    fn record_result(&mut self, result: Result<BlobRef, FoldError>, now: Duration) {
+        let Some(running) = self.running.take() else {
+            return;
+        };
+        match result {
+            Ok(masked_sum) => {
+                self.stored = Some(Fold {
+                    participant_count: running.participant_count,
+                    masked_sum,
+                });
+                self.previous = Some((now, now - running.started_at));
+                (self.consecutive_failure_count, self.needs_recount) = (0, false);
+            }
+            Err(error) => {
+                match error {
+                    FoldError::Holder(node) => *self.failure_counts.entry(node).or_default() += 1,
+                    FoldError::BaseMissing => self.needs_recount = true,
+                    FoldError::NoMajority => {}
+                }
+                self.retry_at = now + RETRY_DELAY * self.get_backoff_factor();
+                self.consecutive_failure_count += 1;
+            }
+        }
+    }
+
+    fn get_backoff_factor(&self) -> u32 {
+        1 << self.consecutive_failure_count.min(MAX_DOUBLING_COUNT)
+    }
+
+    /// Drops the durable fold once the log has it, or has no more use for it.
+    fn forget_logged_fold(&mut self, round: &Round) {
+        let is_sealed = round.phase == Phase::Sealed;
+        self.stored.take_if(|fold| {
+            if is_sealed {
+                round.masked_sum == Some(fold.masked_sum)
+                    || fold.participant_count != round.ledger.get_accepted_count()
+            } else {
+                !round.is_deciding()
+                    || round.fold == Some(*fold)
+                    || fold.participant_count < round.get_folded_count()
+            }
+        });
+    }
+
+    /// Returns the command that logs the latest durable sum, as the seal if it is complete.
+    fn find_command(&self, round: &Round) -> Option<RoundCommand> {
+        let is_sealed = round.phase == Phase::Sealed;
+        let latest = self.stored.or(round.fold.filter(|_| !is_sealed))?;
+        let is_complete = (is_sealed || round.is_ready_to_seal())
+            && latest.participant_count == round.ledger.get_accepted_count();
+        if is_complete {
+            return Some(RoundCommand::Seal {
+                participant_count: latest.participant_count,
+                masked_sum: latest.masked_sum,
+            });
+        }
+        self.stored.map(RoundCommand::Fold)
+    }
+
+    fn compute_start_time(&self, round: &Round, health: &ClusterHealth, now: Duration) -> Duration {
+        let is_final = round.is_ready_to_seal() || round.phase == Phase::Sealed;
+        if let Some(running) = &self.running {
+            let is_replaceable = is_final || running.has_suspect(health);
+            return now + TICK_INTERVAL * u32::from(!is_replaceable);
+        }
+        let is_near_deadline =
+            Duration::from_millis(round.clock.get_remaining_ms()) < FOLD_INTERVAL;
+        let due_at = match self.previous {
+            Some(_) if is_final => Duration::ZERO,
+            // Folds then take half of the time at most, and leave the last one little to add.
+            Some((ended_at, duration)) if is_near_deadline => {
+                ended_at + duration.clamp(TICK_INTERVAL, FOLD_INTERVAL)
+            }
+            Some((ended_at, _)) => ended_at + FOLD_INTERVAL,
+            None => Duration::ZERO,
+        };
+        due_at.max(self.retry_at)
+    }
+
+    /// Plans the unfolded acceptances, up to the first that has no holder that is up.
+    fn create_plan(&self, round: &Round, inputs: FoldInputs<'_>) -> Option<FoldPlan> {
+        let FoldInputs {
+            health, registry, ..
+        } = inputs;
+        let base = round.fold.filter(|_| !self.needs_recount);
+        let base_count = base.map_or(0, |fold| fold.participant_count);
+        let avoided_site = self.select_avoided_site(round, registry);
+        let ranks: BTreeMap<_, _> = health
+            .list_live_nodes()
+            .map(|health_of_node| {
+                let node = health_of_node.node;
+                let rank = (
+                    avoided_site.is_some() && registry.get_site(node) == avoided_site,
+                    self.failure_counts.get(&node).copied().unwrap_or(0),
+                    health.is_suspect(node),
+                    !health_of_node.is_upload_target,
+                );
+                (node, rank)
+            })
+            .collect();
+        let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut participant_count = base_count;
+        for attempt in round.ledger.list_accepted(base_count as usize) {
+            let holders = attempt.holders.iter().map(|holder| holder.node);
+            let live_holders = holders.filter_map(|node| Some((node, ranks.get(&node)?)));
+            let best = live_holders.min_by_key(|&(node, rank)| {
+                // Each further holder costs the transfer of a sum, so a share is filled before another starts.
+                let length = shares.get(&node).map_or(0, Vec::len);
+                (rank, length / SHARE_STEP, length == 0)
+            });
+            let Some((node, _)) = best else {
+                break;
+            };
+            shares.entry(node).or_default().push(attempt.id);
+            participant_count += 1;
+        }
+        let required_count = match round.phase {
+            Phase::Sealed => round.ledger.get_accepted_count(),
+            _ => round.get_folded_count().max(base_count + 1),
+        };
+        let largest_share = shares.values().map(Vec::len).max().unwrap_or(0);
+        let sum_length = round.to_context().parameters.get_masked_update_len();
+        let plan = FoldPlan {
+            base: base.map(|fold| fold.masked_sum),
+            shares,
+            participant_count,
+            timeout: health
+                .timeouts
+                .compute_share_timeout(largest_share, sum_length)
+                * self.get_backoff_factor(),
+        };
+        (participant_count >= required_count).then_some(plan)
+    }
+
+    /// Each recount avoids another site. A body's copies are at different sites, so one recount
+    /// leaves out every node of a site whose sums are wrong.
+    fn select_avoided_site(&self, round: &Round, registry: &NodeRegistry) -> Option<SiteId> {
+        let index = self.recount_count.checked_sub(1)?;
+        let holders = (round.ledger.list_accepted(0)).flat_map(|attempt| &attempt.holders);
+        let sites: BTreeSet<_> = holders
+            .filter_map(|holder| registry.get_site(holder.node))
+            .collect();
+        sites.iter().nth(index.checked_rem(sites.len())?).copied()
+    }
+}
+
+impl RunningFold {
+    fn has_suspect(&self, health: &ClusterHealth) -> bool {
+        (self.responsive_holders.iter()).any(|&node| health.is_suspect(node))
+    }
+}

@@ -1,0 +1,108 @@
+//! Makes the folds of the current round durable on this coordinator, and deletes superseded ones.
+
+use std::{convert::Infallible, sync::Arc};
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use proofgate_core::{
+    BlobRef,
+    closing::FoldError,
+    state::{ClusterState, Round},
+};
+use proofgate_proof::{MaskedSum, Parameters};
+use proofgate_transport::{Peer, Status};
+
+use super::Coordinator;
+use crate::{
+    failpoint,
+    node::{run_computation, to_retry},
+    sums::{StoreFold, fetch_increment},
+};
+
+pub(super) struct FoldStore {
+    coordinator: Arc<Coordinator>,
+    /// The sums that this process has stored and not yet deleted, each with its round and participant count.
+    stored: Mutex<Vec<((u64, u32), BlobRef)>>,
+}
+
+impl FoldStore {
+    pub fn new(coordinator: Arc<Coordinator>) -> Arc<Self> {
+        Arc::new(Self {
+            coordinator,
+            stored: Mutex::default(),
+        })
+    }
+
+    pub async fn handle_store(
+        self: Arc<Self>,
+        _: Peer,
+        request: StoreFold,
+    ) -> Result<Result<BlobRef, FoldError>, Status> {
+        if request.job.shares.is_empty() {
+            return Err(Status::invalid_argument("a fold needs a share"));
+        }
+        let context = self.coordinator.link.get_context(request.job.round).await?;
+        // It completes even after the leader has its majority, since this coordinator needs the sum too.
+        let store = tokio::spawn(async move { self.store_fold(context.parameters, request).await });
+        store.await.map_err(to_retry)
+    }
+
+    async fn store_fold(
+        &self,
+        parameters: Parameters,
+        StoreFold {
+            job,
+            base,
+            participant_count,
+        }: StoreFold,
+    ) -> Result<BlobRef, FoldError> {
+        let (coordinator, length) = (&self.coordinator, parameters.get_masked_update_len());
+        let load_base = async {
+            let bytes = OptionFuture::from(base.map(|base| coordinator.get_blob(base))).await;
+            let bytes = bytes.transpose().map_err(|_| FoldError::BaseMissing)?;
+            let decode = move || match bytes {
+                Some(bytes) => MaskedSum::decode(&parameters, &bytes),
+                None => Ok(MaskedSum::new(&parameters)),
+            };
+            let sum = run_computation(length, decode).await;
+            sum.map_err(|_| FoldError::BaseMissing)
+        };
+        let increment = fetch_increment(&coordinator.node.client, parameters, &job);
+        let (mut sum, parts) = tokio::try_join!(load_base, increment)?;
+        let encoded = run_computation(length, move || {
+            parts.iter().for_each(|part| sum.merge(part));
+            sum.encode()
+        });
+        let stored = coordinator.store_blob(encoded.await.into()).await;
+        let blob = stored.map_err(|_| FoldError::NoMajority)?;
+        self.stored
+            .lock()
+            .push(((job.round, participant_count), blob));
+        failpoint::trigger("fold_stored");
+        Ok(blob)
+    }
+
+    /// Deletes the sums with fewer participants than the one in the log, and those of ended rounds.
+    /// Two of them differ by few masked updates, and masked updates are never kept.
+    pub async fn delete_superseded(self: Arc<Self>) -> Infallible {
+        let count_summed = |round: &Round| match round.masked_sum {
+            Some(_) => round.ledger.get_accepted_count(),
+            None => round.get_folded_count(),
+        };
+        let mut latest = (0, 0);
+        loop {
+            let find_later = |state: &ClusterState| {
+                let number = state.certificates.len() as u64 + 1;
+                let position = (number, state.round.as_ref().map_or(0, count_summed));
+                (position > latest).then_some(position)
+            };
+            latest = self.coordinator.applied.wait_for_ledger(find_later).await;
+            let superseded: Vec<_> = (self.stored.lock())
+                .extract_if(.., |(position, _)| *position < latest)
+                .collect();
+            for (_, blob) in superseded {
+                self.coordinator.blobs.clone().remove_blob(blob).await;
+            }
+        }
+    }
+}

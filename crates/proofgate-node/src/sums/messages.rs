@@ -1,0 +1,51 @@
+//! The RPCs of a fold.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use proofgate_core::{BlobRef, SubmissionId};
+use proofgate_transport::Endpoint;
+use serde::{Deserialize, Serialize};
+
+/// The bodies that one fold adds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FoldJob {
+    /// The round.
+    pub round: u64,
+    /// Differs between attempts, so that none gets the cached ranges of another.
+    pub nonce: u64,
+    /// The holders, each with the bodies that it adds.
+    pub shares: Vec<(Endpoint, Vec<SubmissionId>)>,
+    /// The time that a holder gets for its share.
+    pub timeout: Duration,
+}
+
+/// Asks a coordinator to make `base` plus the bodies of `job` durable. The response names the sum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreFold {
+    /// The bodies.
+    pub job: Arc<FoldJob>,
+    /// The previous fold's sum.
+    pub base: Option<BlobRef>,
+    /// The number of acceptances in the result.
+    pub participant_count: u32,
+}
+
+/// Asks a reducer for some blocks of the sum of all bodies of `job`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReduceRange {
+    /// The bodies.
+    pub job: Arc<FoldJob>,
+    /// The blocks.
+    pub blocks: Range<usize>,
+}
+
+/// Asks a holder for some blocks of the sum of these masked updates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumRange {
+    /// The round.
+    pub round: u64,
+    /// The submissions.
+    pub submissions: Vec<SubmissionId>,
+    /// The blocks.
+    pub blocks: Range<usize>,
+}

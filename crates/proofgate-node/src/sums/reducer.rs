@@ -1,0 +1,96 @@
+//! Adds one range of every holder's share, once for all coordinators.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, try_join_all},
+};
+use parking_lot::Mutex;
+use proofgate_core::{Digest, closing::FoldError, encoding, timeouts::FOLD_INTERVAL};
+use proofgate_proof::{MaskedSum, Parameters};
+use proofgate_transport::{Client, Peer, Status};
+use tokio::time::sleep;
+
+use super::{ReduceRange, SumRange, check_blocks};
+use crate::{link::Link, node::run_computation};
+
+type Reduction = Shared<BoxFuture<'static, Result<Bytes, FoldError>>>;
+
+pub(crate) struct Reducer {
+    client: Client,
+    link: Arc<Link>,
+    /// The running and the recent reductions, by the digest of their requests.
+    reductions: Mutex<HashMap<Digest, Reduction>>,
+}
+
+impl Reducer {
+    pub fn new(client: Client, link: Arc<Link>) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            link,
+            reductions: Mutex::default(),
+        })
+    }
+
+    pub async fn handle_reduce(
+        self: Arc<Self>,
+        _: Peer,
+        request: ReduceRange,
+    ) -> Result<Result<Bytes, FoldError>, Status> {
+        let context = self.link.get_context(request.job.round).await?;
+        check_blocks(&context.parameters, &request.blocks)?;
+        let key = Digest::compute(&encoding::encode(&request));
+        let start_reduction = || {
+            let reducer = self.clone();
+            let (client, parameters) = (self.client.clone(), context.parameters);
+            let reduction = reduce_range(client, parameters, request).boxed().shared();
+            let running = reduction.clone();
+            tokio::spawn(async move {
+                _ = running.await;
+                sleep(FOLD_INTERVAL).await;
+                reducer.reductions.lock().remove(&key);
+            });
+            reduction
+        };
+        let reduction = (self.reductions.lock().entry(key))
+            .or_insert_with(start_reduction)
+            .clone();
+        Ok(reduction.await)
+    }
+}
+
+async fn reduce_range(
+    client: Client,
+    parameters: Parameters,
+    ReduceRange { job, blocks }: ReduceRange,
+) -> Result<Bytes, FoldError> {
+    let mut calls = Vec::new();
+    for (holder, submissions) in &job.shares {
+        let request = SumRange {
+            round: job.round,
+            submissions: submissions.clone(),
+            blocks: blocks.clone(),
+        };
+        let call = client.call(holder, request, job.timeout);
+        calls.push(call.map(move |result| {
+            let part = result.map_err(|status| {
+                tracing::warn!(%holder, cause = status.message(), "cannot fetch a share of a fold");
+                FoldError::Holder(holder.principal)
+            })?;
+            Ok((holder.principal, part))
+        }));
+    }
+    let parts: Vec<(_, Bytes)> = try_join_all(calls).await?;
+    let byte_count = parts.iter().map(|(_, part)| part.len()).sum();
+    run_computation(byte_count, move || {
+        let mut sum = MaskedSum::new_range(&parameters, blocks.clone());
+        for (holder, part) in parts {
+            let part = MaskedSum::decode_range(&parameters, blocks.clone(), &part);
+            sum.merge(&part.map_err(|_| FoldError::Holder(holder))?);
+        }
+        Ok(sum.encode().into())
+    })
+    .await
+}

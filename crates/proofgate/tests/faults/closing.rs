@@ -1,0 +1,153 @@
+//! What delays the end of a round, and what must not: slow and distant coordinators, and slow or
+//! silent banks.
+
+use std::time::{Duration, Instant};
+
+use proofgate_client::SendOptions;
+use proofgate_core::{BankId, Principal, closing::RoundWait, state::Phase};
+use tokio::time::sleep;
+
+use crate::support::{Cluster, Setup};
+
+const RECOVERY_WINDOW: Duration = Duration::from_secs(2);
+
+fn create_setup(duration_s: u64) -> Setup {
+    let mut setup = Setup::default();
+    setup.settings.duration = Duration::from_secs(duration_s);
+    setup.settings.recovery_window = RECOVERY_WINDOW;
+    setup
+}
+
+/// Runs checked rounds until one is extended by `limit` at most. A loaded machine can overload a
+/// majority, which rightly extends a round; the fault under test is present in all of them.
+async fn expect_round_with_extension_up_to(cluster: &Cluster, limit: Duration) {
+    let mut extensions_ms = Vec::new();
+    for _ in 0..3 {
+        cluster.run_round().await;
+        let status = cluster.operator.get_status().await.unwrap();
+        extensions_ms.push(status.rounds[0].extension_ms);
+        if Duration::from_millis(status.rounds[0].extension_ms) <= limit {
+            return;
+        }
+    }
+    panic!("the extensions are {extensions_ms:?} ms; expected {limit:?} at most");
+}
+
+async fn find_follower(cluster: &Cluster) -> Principal {
+    cluster.list_leader_first().await[1]
+}
+
+#[tokio::test]
+async fn stuttering_follower_costs_one_recovery_window_at_most_and_raises_an_alarm() {
+    let cluster = Cluster::start(create_setup(15)).await;
+    let follower = find_follower(&cluster).await;
+    let stutter = async {
+        loop {
+            cluster.nodes.pause_node(follower);
+            sleep(Duration::from_millis(400)).await;
+            cluster.nodes.resume_node(follower);
+            sleep(Duration::from_millis(600)).await;
+        }
+    };
+    tokio::select! {
+        () = expect_round_with_extension_up_to(&cluster, RECOVERY_WINDOW) => {}
+        _ = stutter => {}
+    }
+    cluster.nodes.resume_node(follower);
+    cluster.wait_for_alarm("slow_coordinator", None).await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn follower_that_is_known_to_be_down_costs_nothing() {
+    let cluster = Cluster::start(create_setup(5)).await;
+    cluster.kill_nodes(&[find_follower(&cluster).await]);
+    expect_round_with_extension_up_to(&cluster, Duration::ZERO).await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn coordinators_350_ms_apart_need_no_extension_and_replace_their_leader() {
+    let mut setup = create_setup(6);
+    setup.topology.site_round_trip_ms = 350.0;
+    let topology = setup.topology.clone();
+    let shape_network =
+        |cluster: &Cluster| cluster.nodes.enable_network(topology, |_| false).unwrap();
+    let cluster = Cluster::start_with(setup, shape_network).await;
+    expect_round_with_extension_up_to(&cluster, Duration::ZERO).await;
+    cluster.kill_nodes(&[cluster.wait_for_leader().await]);
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn bank_that_went_silent_before_the_deadline_is_not_awaited() {
+    const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+    let cluster = Cluster::start(create_setup(8)).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[1..]).await;
+    round.send_header(&honest[0]).await;
+    cluster.arm_failpoint("coordinator", "seal", "fail");
+    cluster.release_clock();
+    round.wait_for_phase(Phase::Closed).await;
+    let (closed_at, leader) = (Instant::now(), cluster.wait_for_leader().await);
+    cluster
+        .wait_for_status(leader, "the refusal", |status| {
+            status.rounds[0].refusals.contains_key("body_missing")
+        })
+        .await;
+    assert!(closed_at.elapsed() < BASE_BODY_WINDOW);
+    cluster.disarm_failpoint("coordinator", "seal");
+    round.expect_refusal(&honest[0], "body_missing").await;
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn trickling_bank_is_named_and_awaited_past_the_deadline() {
+    let mut setup = create_setup(3);
+    setup.settings.min_upload_rate = 10_000;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[1..]).await;
+    round.send_header(&honest[0]).await;
+    let leader = cluster.wait_for_leader().await;
+    let options = SendOptions {
+        upload_duration: Duration::from_secs(5),
+        ..SendOptions::default()
+    };
+    let is_named = |wait: &RoundWait| match *wait {
+        RoundWait::Upload {
+            bank, is_trickling, ..
+        } => bank == BankId(honest[0].bank) && is_trickling,
+        _ => false,
+    };
+    cluster.release_clock();
+    tokio::join!(
+        round.expect_receipt(&honest[0], options),
+        cluster.wait_for_status(leader, "the bank's name", |status| {
+            status.waits.iter().any(is_named)
+        })
+    );
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn loss_of_the_majority_raises_an_alarm() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_coordinators();
+    cluster.kill_nodes(&coordinators[1..]);
+    cluster
+        .wait_for_status(coordinators[0], "the alarm", |status| {
+            status.alarms.iter().any(|alarm| alarm.kind == "no_leader")
+        })
+        .await;
+    cluster.start_nodes(&coordinators[1..]);
+    round.finish().await;
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,139 @@
+//! Ingest nodes and whole sites are lost, before and after their bodies are folded into the durable sum.
+
+use proofgate_core::{AbortReason, Role, closing::RoundWait};
+
+use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+
+async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
+    wait_until("a fold", async || {
+        let status = cluster.operator.get_status().await.unwrap();
+        status.rounds[0].folded_count == participant_count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn folded_receipts_survive_the_loss_of_every_ingest_node_and_of_the_leader() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    for (submissions, folded_count) in honest.chunks(3).zip([3, 6]) {
+        round.expect_receipts(submissions).await;
+        wait_for_fold(&cluster, folded_count).await;
+    }
+    // No bank can upload again.
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
+    cluster.kill_nodes(&[cluster.wait_for_leader().await]);
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn later_bodies_are_added_to_a_fold_whose_holders_are_gone() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    wait_for_fold(&cluster, 3).await;
+    cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
+    round.expect_receipts(&honest[3..]).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn loss_of_unfolded_bodies_raises_an_alarm_and_ends_the_round() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    round.submit_all().await;
+    cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    cluster.release_clock();
+    let is_lost = |wait: &RoundWait| matches!(wait, RoundWait::LostBody { holders, .. } if holders.len() == 2);
+    cluster
+        .wait_for_status(cluster.wait_for_leader().await, "the holders", |status| {
+            status.waits.iter().any(is_lost)
+        })
+        .await;
+    cluster.wait_for_alarm("bodies_lost", None).await;
+    assert_eq!(
+        round.expect_abort().await,
+        AbortReason::DataLost { lost_count: 6 }
+    );
+    cluster.hold_clock();
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn wrong_fold_fails_the_audit_and_is_recomputed_from_the_bodies() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    cluster.arm_failpoint(ANY_NODE, "wrong_sum", "fail");
+    round.expect_receipts(&honest[..1]).await;
+    wait_for_fold(&cluster, 1).await;
+    cluster.disarm_failpoint(ANY_NODE, "wrong_sum");
+    round.expect_receipts(&honest[1..]).await;
+    round.finish().await;
+    cluster.wait_for_alarm("audit_failed", None).await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn fold_that_every_coordinator_has_lost_is_recomputed_from_the_bodies() {
+    for later_count in [0, 3] {
+        let cluster = Cluster::start(Setup::new(3, 3)).await;
+        let round = cluster.open_round().await;
+        let (honest, coordinators) = (round.prove_honest(), cluster.list_coordinators());
+        let list_blobs = || {
+            let directories = (coordinators.iter())
+                .map(|&node| std::fs::read_dir(cluster.get_data_path(node).join("blobs")).unwrap());
+            let paths = directories.flatten().map(|entry| entry.unwrap().path());
+            paths.collect::<Vec<_>>()
+        };
+        let kept_names: Vec<_> = (list_blobs().iter())
+            .map(|path| path.file_name().unwrap().to_owned())
+            .collect();
+        round.expect_receipts(&honest[..3]).await;
+        wait_for_fold(&cluster, 3).await;
+        cluster.kill_nodes(&coordinators);
+        let mut folds = list_blobs();
+        folds.retain(|path| !kept_names.iter().any(|name| path.ends_with(name)));
+        assert!(folds.len() >= 2, "a majority stores the fold: {folds:?}");
+        folds.iter().try_for_each(std::fs::remove_file).unwrap();
+        cluster.start_nodes(&coordinators);
+        round.expect_receipts(&honest[3..3 + later_count]).await;
+        round.finish().await;
+        cluster.assert_no_exits();
+    }
+}
+
+#[tokio::test]
+async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
+    let mut setup = Setup::new(4, 8);
+    (setup.topology.sites, setup.topology.verifiers) = (4, 4);
+    let topology = setup.topology.clone();
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..2]).await;
+    wait_for_fold(&cluster, 2).await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    round.expect_receipts(&honest[2..4]).await;
+    round.store_bodies(&honest[4..]).await;
+    let site = topology.get_site(cluster.wait_for_leader().await);
+    let mut nodes = cluster.list_all_nodes();
+    nodes.retain(|&node| topology.get_site(node) == site);
+    // No body is copied or uploaded again.
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.kill_nodes(&nodes);
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest[4..]).await;
+    round.finish().await;
+    cluster.disarm_failpoint(ANY_NODE, "body_write");
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
