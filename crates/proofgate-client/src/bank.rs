@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -27,6 +27,10 @@ use crate::{
 
 /// A larger body stays on disk until a node asks for it.
 const MAX_RESIDENT_BODY_BYTES: usize = 256 * 1_024;
+
+/// A bank that has no outcome this many seconds before the deadline checks its coordinator. The
+/// deadline does not wait for one that has been down for longer.
+const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
 
 /// A member bank. Clones share their state. Every call may be cancelled and repeated.
 #[derive(Clone)]
@@ -139,7 +143,9 @@ impl Bank {
         if let Ok(context) = announcement.statement.to_context() {
             tokio::spawn(run_computation(move || prepare_prover(&context.parameters)));
         }
-        self.0.history.lock().joined = Some((announcement.statement.round, deadline));
+        let number = announcement.statement.round;
+        self.0.history.lock().joined = Some((number, deadline));
+        tokio::spawn(check_coordinator(Arc::downgrade(&self.0), number, deadline));
         Round {
             announcement,
             model,
@@ -229,6 +235,7 @@ impl Bank {
         update: impl Into<Update>,
     ) -> Result<PreparedSubmission, Error> {
         self.0.session.connect_for_upload();
+        self.0.models.connect_to_source();
         let (number, update) = (round.get_number(), update.into());
         let (fingerprint, update) =
             run_computation(move || (UpdateFingerprint::compute(&update), update)).await;
@@ -357,9 +364,9 @@ impl Bank {
     async fn await_certificate(&self, round: &Round) -> Result<CertifiedRound, Error> {
         let prepared = self.ensure_outcome(round.get_number()).await?;
         let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
-        let certified = (self.0.session)
-            .await_end(round.get_number(), Some(round.deadline), outgoing)
-            .await?;
+        let (number, deadline) = (round.get_number(), Some(round.deadline));
+        let end = Box::pin(self.0.session.await_end(number, deadline, outgoing));
+        let certified = self.0.models.await_certificate(number, end).await?;
         let base = round.announcement.statement.base;
         crate::chain::check_abort(&certified.certificate.statement, base)
             .map_err(Error::Inconsistent)?;
@@ -388,7 +395,8 @@ impl Bank {
                     .filter(|(joined, _)| *joined == round)
                     .map(|(_, deadline)| deadline);
                 let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
-                Box::pin(self.0.session.await_end(round, deadline, outgoing)).await?;
+                let end = Box::pin(self.0.session.await_end(round, deadline, outgoing));
+                self.0.models.await_certificate(round, end).await?;
             }
             self.0.session.save_chain().await?;
             self.access_store(move |store| store.remove_submission(round))
@@ -475,5 +483,25 @@ impl Bank {
     ) -> T {
         let bank = self.clone();
         run_blocking(move || access(&bank.0.store)).await
+    }
+}
+
+/// Makes a call shortly before `deadline`, so that a header at the last moment goes to a coordinator
+/// that is up, on a connection that works.
+async fn check_coordinator(bank: Weak<BankState>, round: u64, deadline: Instant) {
+    let lead_time = Duration::from_secs_f64(rand::random_range(COORDINATOR_CHECK_SECONDS));
+    let Some(delay) = deadline
+        .saturating_duration_since(Instant::now())
+        .checked_sub(lead_time)
+    else {
+        return;
+    };
+    tokio::time::sleep(delay).await;
+    let is_undecided = |bank: &Arc<BankState>| {
+        (bank.history.lock().decided.as_ref())
+            .is_none_or(|decided| decided.get_header().round < round)
+    };
+    if let Some(bank) = bank.upgrade().filter(is_undecided) {
+        _ = tokio::time::timeout(lead_time, Box::pin(bank.session.get_round())).await;
     }
 }

@@ -10,12 +10,15 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, RoundResult, Statement,
 };
+use proofgate_dataplane::blob::OpeningStream;
 use proofgate_model::{Model, OptimizerState, apply_aggregate};
 use proofgate_proof::Aggregate;
-use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
+use proofgate_proto::{bank::MAX_INLINE_MODEL_BYTES, blob::SubscribeToResult};
 use proofgate_transport::Endpoint;
 
-use crate::{Error, ModelDelivery, Session, run_computation};
+use crate::{
+    CertifiedRound, Error, ModelDelivery, Session, run_computation, session::CONNECT_TIMEOUT,
+};
 
 /// The verified values that the banks of this process hold, by hash.
 struct Interner<T>(Mutex<BTreeMap<Digest, Weak<T>>>);
@@ -55,8 +58,15 @@ pub(crate) struct ModelHolder {
     delivery: ModelDelivery,
     model: Mutex<Held<Model>>,
     optimizer_state: Mutex<Held<OptimizerState>>,
-    /// The announcement of the latest round that the bank joined.
-    announcement: Mutex<Option<Arc<Endorsed<Announcement>>>>,
+    /// The latest round that the bank joined, unless its model comes with the certificate.
+    joined: Mutex<Option<Arc<JoinedRound>>>,
+    /// The stream that has followed the latest certificate, and its blob.
+    result_stream: Mutex<Option<(BlobRef, OpeningStream)>>,
+}
+
+struct JoinedRound {
+    announcement: Arc<Endorsed<Announcement>>,
+    sources: Vec<Endpoint>,
 }
 
 impl ModelHolder {
@@ -66,7 +76,8 @@ impl ModelHolder {
             delivery,
             model: Mutex::new(Held(None)),
             optimizer_state: Mutex::new(Held(None)),
-            announcement: Mutex::default(),
+            joined: Mutex::default(),
+            result_stream: Mutex::default(),
         })
     }
 
@@ -79,22 +90,87 @@ impl ModelHolder {
         inline_model: Option<Bytes>,
         sources: &[Endpoint],
     ) -> Result<Arc<Model>, Error> {
+        let mut stream = self.result_stream.lock().take();
         if let Some(model) = self.model.lock().find(state.model) {
             return Ok(model);
         }
         let model = if let Some(bytes) = inline_model {
             Model::decode(bytes)?
-        } else if let Some(model) = Box::pin(self.derive_model(certificate, sources)).await? {
+        } else if let Some(model) =
+            Box::pin(self.derive_model(certificate, sources, &mut stream)).await?
+        {
             model
         } else {
-            self.session.download_model(sources, state.model).await?
+            let bytes = self.download(sources, state.model, stream).await?;
+            run_computation(move || Model::decode(bytes)).await?
         };
         let mut held = self.model.lock();
         *held = MODELS.intern(state.model, model);
         Ok(held.find(state.model).expect("the model was just stored"))
     }
 
-    /// Prepares to derive the result of a round, and downloads its optimizer state in the background.
+    async fn download(
+        &self,
+        sources: &[Endpoint],
+        blob: BlobRef,
+        stream: Option<(BlobRef, OpeningStream)>,
+    ) -> Result<Bytes, Error> {
+        let opening = stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening));
+        Box::pin(self.session.continue_download(sources, blob, opening)).await
+    }
+
+    /// Connects to the node that will serve the result, so that no handshake follows the deadline.
+    pub fn connect_to_source(&self) {
+        if let Some(source) = self
+            .joined
+            .lock()
+            .as_ref()
+            .and_then(|joined| joined.sources.first().cloned())
+        {
+            let client = self.session.get_client().clone();
+            tokio::spawn(async move { client.connect(&source, CONNECT_TIMEOUT).await });
+        }
+    }
+
+    /// Returns the result of `coordinators`, or the same certificate from the node that serves the
+    /// result of `round`. The next [`Self::obtain_model`] continues with that node's stream.
+    pub async fn await_certificate(
+        &self,
+        round: u64,
+        coordinators: impl Future<Output = Result<CertifiedRound, Error>>,
+    ) -> Result<CertifiedRound, Error> {
+        let joined = self.joined.lock().clone().filter(|joined| {
+            joined.announcement.statement.round == round && self.session.get_ended_round() < round
+        });
+        let Some(joined) = joined else {
+            return coordinators.await;
+        };
+        let can_derive = self.find_base(&joined.announcement.statement).is_some();
+        let request = SubscribeToResult {
+            round,
+            announcement: joined.announcement.statement.compute_digest(),
+            can_derive,
+        };
+        let (certified, stream) = Box::pin(self.session.await_result(
+            request,
+            &joined.sources,
+            coordinators,
+        ))
+        .await?;
+        *self.result_stream.lock() = request
+            .select_blob(&certified.certificate.statement)
+            .zip(stream);
+        Ok(certified)
+    }
+
+    /// Returns the inputs of the server step of `announcement`, if the bank derives models and holds them.
+    fn find_base(&self, announcement: &Announcement) -> Option<(Arc<Model>, Arc<OptimizerState>)> {
+        let model = self.model.lock().find(announcement.base.model);
+        let base = model.zip(self.find_optimizer_state(announcement.base.optimizer_state));
+        base.filter(|_| self.delivery == ModelDelivery::Derive)
+    }
+
+    /// Prepares to receive the result of a round, and downloads its optimizer state in the background.
     pub fn begin_round(
         self: &Arc<Self>,
         announcement: &Arc<Endorsed<Announcement>>,
@@ -105,17 +181,19 @@ impl ModelHolder {
             optimizer_state: blob,
             ..
         } = announcement.statement.base;
-        if self.delivery == ModelDelivery::Download || model.length <= MAX_INLINE_MODEL_BYTES as u64
-        {
+        if model.length <= MAX_INLINE_MODEL_BYTES as u64 {
             return;
         }
-        let is_repeated = self
-            .announcement
-            .lock()
-            .replace(announcement.clone())
-            .as_ref()
-            == Some(announcement);
-        if is_repeated || self.find_optimizer_state(blob).is_some() {
+        let joined = JoinedRound {
+            announcement: announcement.clone(),
+            sources: sources.to_vec(),
+        };
+        let previous = self.joined.lock().replace(Arc::new(joined));
+        let is_repeated = previous.is_some_and(|previous| previous.announcement == *announcement);
+        if is_repeated
+            || self.delivery == ModelDelivery::Download
+            || self.find_optimizer_state(blob).is_some()
+        {
             return;
         }
         let (holder, sources) = (self.clone(), sources.to_vec());
@@ -148,8 +226,13 @@ impl ModelHolder {
         &self,
         certificate: Option<&Certificate>,
         sources: &[Endpoint],
+        stream: &mut Option<(BlobRef, OpeningStream)>,
     ) -> Result<Option<Model>, Error> {
-        let announcement = self.announcement.lock().clone();
+        let announcement = self
+            .joined
+            .lock()
+            .as_ref()
+            .map(|joined| joined.announcement.clone());
         let Some((certificate, announcement)) = certificate.zip(announcement) else {
             return Ok(None);
         };
@@ -160,18 +243,17 @@ impl ModelHolder {
         };
         if certificate.announcement != announcement.statement.compute_digest()
             || publication.aggregate.length >= expected.model.length
+            || stream
+                .as_ref()
+                .is_some_and(|(streamed, _)| *streamed == expected.model)
         {
             return Ok(None);
         }
-        let base = announcement.statement.base;
-        let model = self.model.lock().find(base.model);
-        let Some((model, state)) = model.zip(self.find_optimizer_state(base.optimizer_state))
-        else {
+        let Some((model, state)) = self.find_base(&announcement.statement) else {
             return Ok(None);
         };
         let bytes = self
-            .session
-            .download(sources, publication.aggregate)
+            .download(sources, publication.aggregate, stream.take())
             .await?;
         let derive = move || {
             let announcement = &announcement.statement;

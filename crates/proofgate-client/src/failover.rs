@@ -5,13 +5,13 @@
 //! must not cause many: the delay grows when the coordinators or this process are slow.
 
 use std::{
-    sync::atomic::Ordering::Relaxed,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, channel::mpsc, stream};
 use proofgate_core::CoordinatorId;
-use proofgate_transport::{Code, Endpoint, Status};
+use proofgate_transport::{Code, Endpoint, Status, run_hedged};
 use tokio::time::{sleep, sleep_until};
 
 use crate::{Error, Session, observation::Request};
@@ -94,13 +94,30 @@ fn compute_coordinator_backoff(failure_count: u32) -> Duration {
     compute_backoff(failure_count) * factor.min(MAX_BACKOFF_FACTOR)
 }
 
-/// Returns how many coordinators are called once `delay_count` hedge delays have passed.
-fn count_callees(delay_count: u32, coordinator_count: usize) -> usize {
-    match delay_count {
-        0 => 1,
-        1 => 2,
-        _ if delay_count < 2 + MINORITY_DELAY_COUNT => coordinator_count / 2 + 1,
-        _ => coordinator_count,
+/// Waits until the coordinator at `position` is due, counting from the one before it. `extension`
+/// applies once on the way to a majority, which a poll must reach within the body window.
+async fn wait_for_turn(
+    position: usize,
+    coordinator_count: usize,
+    schedule: Schedule,
+    extension: Duration,
+) {
+    if schedule.is_broadcast {
+        return;
+    }
+    let mut delay = match position {
+        1 => {
+            sleep(schedule.wait).await;
+            schedule.hedge_delay + extension
+        }
+        2 => schedule.hedge_delay,
+        _ => Duration::ZERO,
+    };
+    if position == coordinator_count / 2 + 1 {
+        delay += (schedule.hedge_delay + extension) * MINORITY_DELAY_COUNT;
+    }
+    for _ in 0..HEDGE_STEP_COUNT {
+        sleep(delay / HEDGE_STEP_COUNT).await;
     }
 }
 
@@ -135,67 +152,47 @@ impl Session {
         check: &impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
         let coordinators = self.list_coordinators(schedule.first_coordinator);
-        let start_attempt = |position: usize, failure_count: u32| {
-            let endpoint = &coordinators[position].1;
-            async move {
-                if failure_count > 0 {
-                    sleep(compute_coordinator_backoff(failure_count - 1)).await;
-                }
-                (
-                    position,
-                    failure_count,
-                    self.attempt_call(endpoint, request, schedule, check).await,
-                )
-            }
-        };
-        let mut running = FuturesUnordered::new();
-        let (mut started_count, mut rejection_count) = (0, 0);
-        let mut target_count = if schedule.is_broadcast {
-            coordinators.len()
-        } else {
-            1
-        };
-        let extended_delay = schedule.hedge_delay + *self.0.hedge_extension.lock();
-        let compute_step = |step_count: u32| match step_count / HEDGE_STEP_COUNT {
-            // A poll must reach a majority within the body window, which has time for one extension.
-            1 => schedule.hedge_delay / HEDGE_STEP_COUNT,
-            _ => extended_delay / HEDGE_STEP_COUNT,
-        };
-        let (mut step_time, mut step_count) = (Instant::now() + schedule.wait + compute_step(0), 0);
-        loop {
-            while started_count < target_count.min(coordinators.len()) {
-                running.push(start_attempt(started_count, 0));
-                started_count += 1;
-            }
-            tokio::select! {
-                biased;
-                Some((position, failure_count, result)) = running.next() => match result {
-                    Ok(response) => {
-                        // A broadcast is won by chance, unless the preferred coordinator is stale.
-                        if !(schedule.is_broadcast && request.to_answer(&response).is_pending()) {
-                            self.0.preferred_index.store(coordinators[position].0, Relaxed);
-                        }
-                        return Ok(response);
+        let (coordinator_count, rejection_count) = (coordinators.len(), &AtomicUsize::new(0));
+        let (failure_sender, failures) = mpsc::unbounded();
+        let failure_sender = &failure_sender;
+        // An attempt repeats its call. It ends the whole call with a response, or with the rejection of a majority.
+        let run_attempt = |(index, endpoint): (usize, Endpoint)| async move {
+            let mut failure_count = 0;
+            loop {
+                match self.attempt_call(&endpoint, request, schedule, check).await {
+                    Ok(response) => return Ok(Ok((index, response))),
+                    Err(status) if is_permanent(&status) => {
+                        let is_final =
+                            rejection_count.fetch_add(1, Relaxed) >= coordinator_count / 2;
+                        return if is_final {
+                            Ok(Err(status))
+                        } else {
+                            Err(status)
+                        };
                     }
-                    Err(status) => {
-                        target_count += 1;
-                        if !is_permanent(&status) {
-                            running.push(start_attempt(position, failure_count + 1));
-                            continue;
-                        }
-                        rejection_count += 1;
-                        if rejection_count > coordinators.len() / 2 {
-                            return Err(self.convert_rejection(&status));
-                        }
-                    }
-                },
-                () = sleep_until(step_time.into()), if started_count < coordinators.len() => {
-                    step_count += 1;
-                    step_time = Instant::now() + compute_step(step_count);
-                    target_count = target_count.max(count_callees(step_count / HEDGE_STEP_COUNT, coordinators.len()));
+                    Err(_) => _ = failure_sender.unbounded_send(()),
                 }
+                sleep(compute_coordinator_backoff(failure_count)).await;
+                failure_count += 1;
             }
+        };
+        let extension =
+            (*self.0.hedge_extension.lock()).max(self.0.client.get_round_trip(&coordinators[0].1));
+        let turns = stream::iter(1..coordinator_count)
+            .then(move |position| wait_for_turn(position, coordinator_count, schedule, extension));
+        let results = run_hedged(
+            coordinators.into_iter().map(run_attempt),
+            1,
+            stream::select(failures, turns),
+        )
+        .await;
+        let (index, response) = (results.and_then(|mut results| results.remove(0)))
+            .map_err(|status| self.convert_rejection(&status))?;
+        // A broadcast is won by chance, unless the preferred coordinator is stale.
+        if !(schedule.is_broadcast && request.to_answer(&response).is_pending()) {
+            self.0.preferred_index.store(index, Relaxed);
         }
+        Ok(response)
     }
 
     async fn attempt_call<R: Request>(

@@ -22,6 +22,7 @@ mod bank;
 mod chain;
 mod config;
 mod delivery;
+mod download;
 mod error;
 mod failover;
 mod fingerprint;
@@ -33,6 +34,7 @@ mod round;
 mod session;
 mod storage;
 mod submission;
+mod subscription;
 mod update;
 mod upload;
 

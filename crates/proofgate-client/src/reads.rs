@@ -1,4 +1,4 @@
-//! The verified reads of banks and operators: rounds, certificates and blobs.
+//! The verified reads of banks and operators: rounds and certificates.
 
 use std::{
     sync::Arc,
@@ -7,28 +7,18 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
-use proofgate_model::Model;
-use proofgate_proto::{
-    bank::{
-        AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_INLINE_MODEL_BYTES,
-        MAX_WAIT_MS, RoundEnd, RoundInfo,
-    },
-    download_blob,
+use proofgate_proto::bank::{
+    AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd, RoundInfo,
 };
-use proofgate_transport::{Code, Endpoint};
+use proofgate_transport::Endpoint;
 
 use crate::{
     Error, Session,
     chain::is_successor,
     failover::{SHORT_POLL, Schedule, compute_backoff},
-    run_computation,
     submission::Outgoing,
     upload::UploadHistory,
 };
-
-/// The number of failed downloads after which `NotFound` is final. A node may still be fetching
-/// a blob that was just certified.
-const MAX_NOT_FOUND_COUNT: u32 = 25;
 
 /// The verified end of a round.
 #[derive(Clone, Debug)]
@@ -177,16 +167,9 @@ impl Session {
         else {
             return Ok(());
         };
-        let mut chain = self.0.chain.lock();
-        chain.extend_committees(committee_changes)?;
-        chain.check_certificate(certificate)?;
+        self.0.chain.lock().extend_committees(committee_changes)?;
+        self.check_certificate(round, certificate)?;
         let certificate = &certificate.statement;
-        if certificate.round != round {
-            return Err(format!(
-                "expected the certificate of round {round}, received that of round {}",
-                certificate.round
-            ));
-        }
         if model
             .as_ref()
             .is_some_and(|model| BlobRef::compute(model) != certificate.state.model)
@@ -199,8 +182,25 @@ impl Session {
         Ok(())
     }
 
+    pub(crate) fn check_certificate(
+        &self,
+        round: u64,
+        certificate: &Arc<Endorsed<Certificate>>,
+    ) -> Result<(), String> {
+        self.0.chain.lock().check_certificate(certificate)?;
+        match certificate.statement.round {
+            received if received == round => Ok(()),
+            received => Err(format!(
+                "expected the certificate of round {round}, received that of round {received}"
+            )),
+        }
+    }
+
     /// Makes the checked `certificate` the head if it is newer, after verifying the rounds between.
-    async fn advance_head(&self, certificate: &Arc<Endorsed<Certificate>>) -> Result<(), Error> {
+    pub(crate) async fn advance_head(
+        &self,
+        certificate: &Arc<Endorsed<Certificate>>,
+    ) -> Result<(), Error> {
         let (head, round) = (
             self.0.chain.lock().head.clone(),
             certificate.statement.round,
@@ -320,6 +320,11 @@ impl Session {
                 ));
             }
             0 => self.get_announcement(1).await?.statement.base,
+            round
+                if let Some(latest) = info.latest_certificate.filter(|_| round == ended_round) =>
+            {
+                latest.statement.state
+            }
             round => {
                 self.list_certificates(round, round).await?[0]
                     .statement
@@ -327,56 +332,5 @@ impl Session {
             }
         };
         Ok((state, info.sources))
-    }
-
-    /// Downloads the model after `round`, as [`Self::get_model_state`] selects it.
-    pub async fn get_model(&self, round: Option<u64>) -> Result<Model, Error> {
-        let (state, sources) = self.get_model_state(round).await?;
-        self.download_model(&sources, state.model).await
-    }
-
-    pub(crate) async fn download_model(
-        &self,
-        sources: &[Endpoint],
-        blob: BlobRef,
-    ) -> Result<Model, Error> {
-        let bytes = self.download(sources, blob).await?;
-        Ok(run_computation(move || Model::decode(bytes)).await?)
-    }
-
-    /// Downloads `blob` from `sources` and checks its hash. Retries use fresh sources.
-    pub async fn download(&self, sources: &[Endpoint], blob: BlobRef) -> Result<Bytes, Error> {
-        let (mut sources, mut failure_count) = (sources.to_vec(), 0);
-        if blob.length <= MAX_INLINE_MODEL_BYTES as u64 {
-            // A handshake with another node would cost more than the download.
-            let (_, connected) = self.list_coordinators(None).swap_remove(0);
-            sources.sort_by_key(|source| *source != connected);
-        }
-        let start = Instant::now();
-        loop {
-            let status = match Box::pin(download_blob(&self.0.client, &sources, blob)).await {
-                Ok(bytes) => return Ok(bytes),
-                Err(status) => status,
-            };
-            let last_cause = format!("cannot download blob {}: {}", blob.hash, status.message());
-            if status.code() == Code::InvalidArgument {
-                return Err(self.convert_rejection(&status));
-            } else if status.code() == Code::NotFound && failure_count >= MAX_NOT_FOUND_COUNT {
-                return Err(Error::NotFound(format!(
-                    "{last_cause}; its round may be older than retained_rounds"
-                )));
-            } else if start.elapsed() >= self.0.timeouts.request {
-                return Err(Error::Timeout {
-                    setting: "request",
-                    timeout: self.0.timeouts.request,
-                    last_cause,
-                });
-            }
-            tokio::time::sleep(compute_backoff(failure_count)).await;
-            failure_count += 1;
-            if failure_count.is_multiple_of(5) {
-                sources = Box::pin(self.get_round()).await?.sources;
-            }
-        }
     }
 }

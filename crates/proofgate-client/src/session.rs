@@ -19,7 +19,7 @@ use crate::{
     observation::Request, run_blocking, storage,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const CHAIN_FILE: &str = "chain.bin";
 
 /// The calls of one bank or operator, with failover and verification. Clones share their state.
@@ -239,17 +239,17 @@ impl Session {
         let Some(timeout) = timeout else {
             return work.await;
         };
-        tokio::time::timeout(timeout, work)
-            .await
-            .unwrap_or_else(|_| {
-                let last_cause =
-                    Some(self.0.last_cause.lock().clone()).filter(|cause| !cause.is_empty());
-                Err(Error::Timeout {
-                    setting,
-                    timeout,
-                    last_cause: last_cause.unwrap_or("no node has answered".into()),
-                })
-            })
+        (tokio::time::timeout(timeout, work).await)
+            .unwrap_or_else(|_| Err(self.describe_timeout(setting, timeout)))
+    }
+
+    pub(crate) fn describe_timeout(&self, setting: &'static str, timeout: Duration) -> Error {
+        let last_cause = Some(self.0.last_cause.lock().clone()).filter(|cause| !cause.is_empty());
+        Error::Timeout {
+            setting,
+            timeout,
+            last_cause: last_cause.unwrap_or("no node has answered".into()),
+        }
     }
 }
 

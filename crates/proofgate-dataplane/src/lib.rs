@@ -1,5 +1,6 @@
 //! The data plane: it streams, stores and serves bulk data, and decides no outcome.
 
+pub mod blob;
 pub mod body;
 mod disk;
 

@@ -1,9 +1,9 @@
 //! The nodes of proofgate: coordinator, ingest and verifier. `docs/architecture.md` describes them.
 
 mod batcher;
-mod blob_cache;
 mod config;
 mod coordinator;
+mod delivery;
 mod evidence;
 mod failpoint;
 mod files;

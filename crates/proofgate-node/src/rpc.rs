@@ -35,6 +35,7 @@ define_rpcs! { "Node":
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ReportVerdicts -> (), [Coordinator, Verifier], 16 * MIB, SMALL_MESSAGE_BYTES;
 
+    PushResult -> (), [Coordinator], MIB, SMALL_MESSAGE_BYTES;
     FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
     ReadBody -> Bytes, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
     SumRange -> Bytes, [Coordinator, Ingest], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
@@ -208,6 +209,15 @@ pub struct FetchedProof {
     pub bytes: Bytes,
     /// The projection of the masked update, unless the body is malformed.
     pub projection: Result<Projection, Refusal>,
+}
+
+/// Tells an ingest node of a round's result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PushResult {
+    /// The caller has audited this aggregate. The node copies it, but serves none of it yet.
+    Audited(BlobRef),
+    /// The log holds this certificate. The committee changes verify it.
+    Certified(Vec<Endorsed<Committee>>, Arc<Endorsed<Certificate>>),
 }
 
 /// Asks the leader to commit commands. The response is the log index.

@@ -7,21 +7,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, BankSigned, BlobRef, Certificate, Commitment, Committee, Digest, Endorsed,
-    Header, Outcome, Refusal, SubmissionId, state::Phase,
+    Announcement, BankSigned, Certificate, Commitment, Committee, Digest, Endorsed, Header,
+    Outcome, Refusal, SubmissionId, state::Phase,
 };
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MIB, SMALL_MESSAGE_BYTES, define_rpcs,
+    MIB, SMALL_MESSAGE_BYTES,
+    blob::{ReadBlob, SubscribeToResult},
+    define_rpcs,
     upload::{Upload, UploadStatus},
 };
 
 /// The longest that a call waits for a change; a larger `wait_ms` is reduced to it.
 pub const MAX_WAIT_MS: u32 = 30_000;
-/// The length of the range that [`ReadBlob`] returns, except at the end of the blob.
-pub const MAX_RANGE_BYTES: usize = MIB;
 /// The largest model that comes with its certificate.
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
 /// The most certificates that [`ListCertificates`] returns.
@@ -38,7 +38,8 @@ define_rpcs! { "Bank":
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    ReadBlob -> Bytes, [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     ReadProof -> Bytes, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
 }
 
@@ -167,7 +168,7 @@ pub enum RoundEnd {
         certificate: Arc<Endorsed<Certificate>>,
         /// The certified model, if it has at most [`MAX_INLINE_MODEL_BYTES`].
         model: Option<Bytes>,
-        /// The nodes that serve [`ReadBlob`], best first.
+        /// The nodes that serve [`ReadBlob`] and are up, best first.
         sources: Vec<Endpoint>,
     },
 }
@@ -184,15 +185,6 @@ pub struct ListCertificates {
 pub struct GetAnnouncement {
     /// The round.
     pub round: u64,
-}
-
-/// Reads one range of a model, an optimizer state, an aggregate or a list of participants.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadBlob {
-    /// The blob.
-    pub blob: BlobRef,
-    /// The start of the range.
-    pub offset: u64,
 }
 
 /// Reads the commitment and the proof of a submission in a round with `retain_proofs`.

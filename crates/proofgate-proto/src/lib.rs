@@ -4,13 +4,12 @@
 //! connection mean "retry, here or on another node". A refusal is a response, never a status.
 
 pub mod bank;
-mod download;
+pub mod blob;
 mod files;
 pub mod operator;
 pub mod status;
 pub mod upload;
 
-pub use download::download_blob;
 pub use files::{FileError, load_consortium, read_toml};
 use proofgate_core::Member;
 use proofgate_transport::Endpoint;

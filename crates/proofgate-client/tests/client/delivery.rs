@@ -5,8 +5,9 @@ use std::sync::Arc;
 use proofgate_client::{Bank, ClientConfig, Error, ModelDelivery};
 use proofgate_core::{BankId, RoundResult};
 use proofgate_model::{Model, OptimizerKind};
+use proofgate_transport::Status;
 
-use crate::mock_cluster::{Cluster, Fault};
+use crate::mock_cluster::{Cluster, Fault, wait_until};
 
 /// The model is too large to be inline.
 const DIMENSION: usize = 20_000;
@@ -146,4 +147,44 @@ async fn a_bank_that_holds_the_model_downloads_nothing() {
     cluster.advance_round();
     bank.await_round_result(&round).await.unwrap();
     assert_eq!(cluster.take_blob_reads(), []);
+}
+
+/// Lets `bank` wait for the end of a round, which is published once it has subscribed and `fault` has hit node 0.
+async fn receive_result(cluster: &Cluster, bank: &Bank, fault: Fault) {
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    let publish = async {
+        wait_until(|| cluster.count_calls("SubscribeToResult") > 0).await;
+        cluster.set_fault(0, fault);
+        cluster.advance_round();
+    };
+    let ended = tokio::join!(bank.await_round_end(&round), publish)
+        .0
+        .unwrap();
+    let service = cluster.lock_service();
+    assert_eq!(
+        (&ended.certificate, &*ended.model),
+        (&service.certificates[0], &service.model)
+    );
+}
+
+#[tokio::test]
+async fn the_aggregate_follows_the_certificate_without_a_request() {
+    let cluster = Cluster::start(DIMENSION).await;
+    let bank = cluster.open_bank(0);
+    (1..3).for_each(|index| cluster.set_fault(index, Fault::Paused));
+    receive_result(&cluster, &bank, Fault::OnlyResults).await;
+}
+
+#[tokio::test]
+async fn a_bank_leaves_a_subscription_that_is_silent_or_wrong() {
+    for fault in [
+        Fault::Paused,
+        Fault::Lying,
+        Fault::ForgedResult,
+        Fault::Failing(Status::unavailable("restarting")),
+    ] {
+        let cluster = Cluster::start(DIMENSION).await;
+        receive_result(&cluster, &cluster.open_bank(1), fault).await;
+    }
 }

@@ -1,13 +1,15 @@
 //! Scripted coordinators on loopback sockets, each with a switchable fault.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::IntoIter};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use proofgate_client::{Bank, ClientConfig, Timeouts};
 use proofgate_core::*;
+use proofgate_dataplane::blob::ChunkedBlob;
 use proofgate_proto::{
     bank::*,
+    blob::*,
     operator::{GetChainHead, Operate, OrderOutcome},
     upload::*,
 };
@@ -39,6 +41,10 @@ pub enum Fault {
     QueuedUploads(Duration),
     /// Never answers an upload.
     StalledUploads,
+    /// Answers a subscription with an altered certificate.
+    ForgedResult,
+    /// Answers nothing but the subscriptions that it has.
+    OnlyResults,
     /// Applies an operation, and then fails.
     LosingResponses,
 }
@@ -212,7 +218,8 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route(node, Node::submit)
         .route_upload(node, Node::upload)
         .route(node, Node::await_certificate)
-        .route(node, Node::read_blob)
+        .route_download(node, Node::read_blob)
+        .route_download(node, Node::subscribe)
         .route(node, Node::operate)
         .route(node, |_: Arc<Node>, _, GetChainHead| async {
             Ok(Some(Digest::default()))
@@ -258,6 +265,7 @@ impl Node {
         self.calls.lock().push(name);
         let fault = self.fault.lock().clone();
         match fault {
+            Fault::OnlyResults if name != "Result" => std::future::pending().await,
             Fault::Paused => std::future::pending().await,
             Fault::Slow(delay) => {
                 sleep(delay).await;
@@ -407,18 +415,58 @@ impl Node {
         })
     }
 
-    async fn read_blob(self: Arc<Self>, _: Peer, request: ReadBlob) -> Result<Bytes, Status> {
+    async fn read_blob(
+        self: Arc<Self>,
+        _: Peer,
+        request: ReadBlob,
+    ) -> Result<((), IntoIter<Bytes>), Status> {
         let fault = self.begin_call("ReadBlob").await?;
+        Ok(((), self.list_chunks(&fault, request)?))
+    }
+
+    async fn subscribe(
+        self: Arc<Self>,
+        _: Peer,
+        request: SubscribeToResult,
+    ) -> Result<(Arc<Endorsed<Certificate>>, IntoIter<Bytes>), Status> {
+        self.begin_call("SubscribeToResult").await?;
+        let find_certificate = || {
+            self.service
+                .lock()
+                .certificates
+                .get(request.round as usize - 1)
+                .cloned()
+        };
+        wait_until(|| find_certificate().is_some()).await;
+        let (fault, mut certificate) = (
+            self.begin_call("Result").await?,
+            find_certificate().unwrap(),
+        );
+        if matches!(fault, Fault::ForgedResult) {
+            Arc::make_mut(&mut certificate).statement.state.model.hash = Digest::default();
+        }
+        let chunks = match request.select_blob(&certificate.statement) {
+            Some(blob) => self.list_chunks(
+                &fault,
+                ReadBlob {
+                    blob,
+                    chunks: 0..usize::MAX,
+                },
+            )?,
+            None => IntoIter::default(),
+        };
+        Ok((certificate, chunks))
+    }
+
+    fn list_chunks(&self, fault: &Fault, request: ReadBlob) -> Result<IntoIter<Bytes>, Status> {
         self.blob_reads.lock().push(request.blob);
         let service = self.service.lock();
-        let rest = &service
+        let bytes = service
             .blobs
             .get(&request.blob)
-            .ok_or(Status::not_found("no such blob"))?[request.offset as usize..];
-        Ok(apply_fault(
-            &fault,
-            &rest[..rest.len().min(MAX_RANGE_BYTES)],
-        ))
+            .ok_or(Status::not_found("no such blob"))?;
+        let chunks = ChunkedBlob::compute(apply_fault(fault, bytes)).list_chunks(request.chunks);
+        Ok(chunks.collect::<Vec<_>>().into_iter())
     }
 
     async fn operate(

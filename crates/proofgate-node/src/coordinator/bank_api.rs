@@ -7,15 +7,14 @@ use proofgate_proto::bank::{
     AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
     MAX_CERTIFICATE_COUNT, MAX_INLINE_MODEL_BYTES, RoundEnd, RoundInfo,
 };
-use proofgate_transport::{Endpoint, Peer, Router, Status};
-use rand::seq::SliceRandom;
+use proofgate_transport::{Peer, Router, Status};
 use tokio::time::timeout_at;
 
-use super::{Coordinator, intake::get_wait_end};
-use crate::node::to_retry;
-
-/// The sources that come with a certificate: enough to fail over, without listing every node to every bank.
-const MAX_SOURCES: usize = 4;
+use super::{Coordinator, delivery::get_roster_rank, intake::get_wait_end};
+use crate::{
+    delivery::{list_live_sources, list_sources},
+    node::to_retry,
+};
 
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
@@ -38,7 +37,8 @@ async fn get_round(
         .wait_for_milestone(|milestone| milestone.announced >= request.min_round);
     _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
     coordinator.replica.catch_up().await?;
-    let sources = coordinator.list_sources();
+    let rank = get_roster_rank(&coordinator, &peer);
+    let sources = list_sources(&coordinator.link.get_state().view, rank);
     let state = coordinator.applied.read();
     let enrollment = state
         .roster
@@ -165,8 +165,8 @@ async fn await_certificate(
     } else {
         None
     };
-    let mut sources = coordinator.list_sources();
-    sources.truncate(MAX_SOURCES);
+    let rank = get_roster_rank(&coordinator, &peer);
+    let sources = list_live_sources(&coordinator.link.get_state().view, rank);
     let committee_changes = applied
         .read()
         .committees
@@ -201,30 +201,5 @@ impl Coordinator {
                 peer.principal, peer.public_key
             ))
         })
-    }
-
-    /// Lists the nodes that serve blobs: those that take uploads first, in random order.
-    fn list_sources(&self) -> Vec<Endpoint> {
-        let link_state = self.link.get_state();
-        let view = &link_state.view;
-        let mut sources: Vec<_> = view
-            .list_upload_targets()
-            .into_iter()
-            .map(|target| target.endpoint.clone())
-            .collect();
-        let mut others: Vec<_> = view
-            .ingest
-            .iter()
-            .map(|ingest| &ingest.endpoint)
-            .chain(&view.coordinators)
-            .collect();
-        others.shuffle(&mut rand::rng());
-        others.sort_by_key(|endpoint| view.find_live_ingest(endpoint.principal).is_none());
-        for endpoint in others {
-            if !sources.contains(endpoint) {
-                sources.push(endpoint.clone());
-            }
-        }
-        sources
     }
 }

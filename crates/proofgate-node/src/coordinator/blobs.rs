@@ -15,13 +15,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest, Role};
-use proofgate_proto::{bank::ReadBlob, call_hedged, download_blob};
+use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, download_blob};
+use proofgate_proto::{blob::ReadBlob, call_hedged};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{sleep, timeout};
 
 use super::Coordinator;
 use crate::{
-    blob_cache::{BlobCache, slice_range},
     failpoint,
     files::{list_file_names, prepare_directory, write_durably},
     monitor::Monitor,
@@ -39,6 +39,8 @@ pub(super) struct BlobStore {
     cache: BlobCache,
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<Digest>>,
+    /// The one blob that ingest nodes may read before it is certified.
+    staged: Mutex<Option<BlobRef>>,
     monitor: Arc<Monitor>,
 }
 
@@ -51,8 +53,13 @@ impl BlobStore {
             directory,
             cache: BlobCache::default(),
             garbage: Mutex::default(),
+            staged: Mutex::default(),
             monitor,
         }))
+    }
+
+    pub fn share_with_ingest_nodes(&self, blob: BlobRef) {
+        *self.staged.lock() = Some(blob);
     }
 
     fn get_path(&self, hash: Digest) -> PathBuf {
@@ -65,11 +72,11 @@ impl BlobStore {
         write_durably(&self.get_path(blob.hash), &[bytes])
     }
 
-    async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<Bytes> {
+    async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<ChunkedBlob> {
         run_blocking(move || {
             let path = self.get_path(blob.hash);
-            let bytes = fs::read(&path).ok()?;
-            let found = BlobRef::compute(&bytes);
+            let stored = ChunkedBlob::compute(fs::read(&path).ok()?.into());
+            let found = stored.get_reference();
             if found.hash != blob.hash {
                 self.monitor.raise_alarm(
                     "corrupt_blob",
@@ -78,7 +85,7 @@ impl BlobStore {
                 // Maintenance copies a blob whose file is missing.
                 _ = fs::rename(&path, path.with_extension("corrupt"));
             }
-            (found == blob).then(|| bytes.into())
+            (found == blob).then_some(stored)
         })
         .await
     }
@@ -110,24 +117,24 @@ impl BlobStore {
 pub(super) async fn handle_read(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    ReadBlob { blob, offset }: ReadBlob,
-) -> Result<Bytes, Status> {
+    ReadBlob { blob, chunks }: ReadBlob,
+) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
     let not_found = || {
         Status::not_found(format!(
             "coordinator {} does not serve blob {}",
             coordinator.id, blob.hash
         ))
     };
-    let bytes = if peer.principal.role == Role::Coordinator {
+    let (role, blobs) = (peer.principal.role, &coordinator.blobs);
+    let is_staged = role == Role::Ingest && *blobs.staged.lock() == Some(blob);
+    let stored = if role == Role::Coordinator || is_staged {
         // A peer gets only what is here, or two coordinators could wait for each other.
-        match coordinator.blobs.cache.get(blob) {
-            Some(bytes) => bytes,
+        match blobs.cache.get(blob) {
+            Some(cached) => cached,
             None => {
-                let stored = coordinator.blobs.clone().read_file(blob).await;
-                coordinator
-                    .blobs
-                    .cache
-                    .insert(blob, stored.ok_or_else(not_found)?)
+                let stored = blobs.clone().read_file(blob).await.ok_or_else(not_found)?;
+                blobs.cache.insert(stored.clone());
+                stored
             }
         }
     } else {
@@ -136,12 +143,12 @@ pub(super) async fn handle_read(
             coordinator.replica.catch_up().await?;
         }
         if coordinator.is_public(blob) {
-            coordinator.get_blob(blob).await?
+            coordinator.get_chunked_blob(blob).await?
         } else {
             return Err(not_found());
         }
     };
-    slice_range(&bytes, offset)
+    Ok(((), stored.list_chunks(chunks)))
 }
 
 pub(super) async fn handle_store(
@@ -154,7 +161,14 @@ pub(super) async fn handle_store(
     // The copy completes even after the caller has its majority, since this coordinator needs the blob too.
     let copy = tokio::spawn(async move {
         coordinator
-            .write_blob(blob, coordinator.get_blob_from(blob, sources).await?)
+            .write_blob(
+                blob,
+                coordinator
+                    .get_blob_from(blob, sources)
+                    .await?
+                    .as_bytes()
+                    .clone(),
+            )
             .await
     });
     copy.await.map_err(to_retry)?
@@ -170,6 +184,10 @@ impl Coordinator {
 
     /// Returns `blob` from memory, from the disk or from another coordinator.
     pub(super) async fn get_blob(&self, blob: BlobRef) -> Result<Bytes, Status> {
+        Ok(self.get_chunked_blob(blob).await?.as_bytes().clone())
+    }
+
+    pub(super) async fn get_chunked_blob(&self, blob: BlobRef) -> Result<ChunkedBlob, Status> {
         match self.blobs.cache.get(blob) {
             Some(bytes) => Ok(bytes),
             None => {
@@ -190,7 +208,7 @@ impl Coordinator {
         &self,
         blob: BlobRef,
         mut sources: Vec<Endpoint>,
-    ) -> Result<Bytes, Status> {
+    ) -> Result<ChunkedBlob, Status> {
         let load = async {
             self.link.get_state().view.sort_live_first(&mut sources);
             match self.blobs.clone().read_file(blob).await {
@@ -229,13 +247,14 @@ impl Coordinator {
         Ok(blob)
     }
 
-    async fn cache_blob(&self, bytes: Bytes) -> BlobRef {
-        let (blob, bytes) = run_blocking(move || (BlobRef::compute(&bytes), bytes)).await;
-        self.blobs.cache.insert(blob, bytes);
+    pub(super) async fn cache_blob(&self, bytes: Bytes) -> BlobRef {
+        let chunked = run_blocking(move || ChunkedBlob::compute(bytes)).await;
+        let blob = chunked.get_reference();
+        self.blobs.cache.insert(chunked);
         blob
     }
 
-    async fn write_blob(&self, blob: BlobRef, bytes: Bytes) -> Result<(), Status> {
+    pub(super) async fn write_blob(&self, blob: BlobRef, bytes: Bytes) -> Result<(), Status> {
         let blobs = self.blobs.clone();
         run_blocking(move || blobs.write_file(blob, &bytes))
             .await

@@ -17,7 +17,7 @@ use proofgate_proof::{MaskSum, MaskedSum, Parameters};
 use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
 
-use super::{Coordinator, RETRY_DELAY};
+use super::{Coordinator, RETRY_DELAY, delivery::store_aggregate};
 use crate::{
     failpoint,
     node::run_blocking,
@@ -284,7 +284,7 @@ impl Finalizer<'_> {
             let (model, optimizer_state, aggregate) = tokio::try_join!(
                 coordinator.store_blob(model.as_bytes().clone()),
                 coordinator.store_blob(optimizer_state.as_bytes().clone()),
-                coordinator.store_blob(aggregate.into())
+                store_aggregate(coordinator, aggregate.into())
             )?;
             let state = ModelState {
                 model,

@@ -4,6 +4,7 @@
 mod bank_api;
 mod blobs;
 mod claim_checks;
+mod delivery;
 mod exchange;
 mod finalizer;
 mod folds;
@@ -109,6 +110,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.mask_sums.clone().sum_rounds());
     tasks.spawn(finalizer::finalize_rounds(coordinator.clone()));
     tasks.spawn(coordinator.clone().maintain_blobs());
+    tasks.spawn(delivery::push_certificates(coordinator.clone()));
     tasks.spawn(coordinator.clone().supervise_stand_in());
     let folds = FoldStore::new(coordinator.clone());
     tasks.spawn(folds.clone().delete_superseded());
@@ -171,7 +173,8 @@ impl Coordinator {
             .route(self, header_queue::handle_flush)
             .route(self, claim_checks::handle_claims)
             .route(&self.mask_sums, MaskSums::release_sum)
-            .route(self, blobs::handle_read)
+            .route_download(self, blobs::handle_read)
+            .route_download(self, delivery::handle_subscription)
             .route(self, blobs::handle_store);
         let router = self.results.add_routes(self.signer.add_routes(router));
         let router = bank_api::add_routes(router, self);

@@ -29,7 +29,7 @@ pub(crate) use self::{
 use self::{replication::Partners, reports::Report, upload::Transfers};
 use crate::{
     batcher::Batcher,
-    blob_cache::BlobCache,
+    delivery::Relay,
     failpoint,
     files::prepare_directory,
     link::Link,
@@ -55,9 +55,11 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let address = node.config.get_advertised_address()?;
     let ingest = Ingest::start(&node, &link, Some(address), &mut tasks)?;
     let probes = BankRuntimeProbes::default();
-    let router = ingest
-        .add_routes(probes.add_tasks(Router::new()))
-        .route(&ingest, reads::handle_read_blob);
+    let router = Relay::add_routes(
+        ingest.add_routes(probes.add_tasks(Router::new())),
+        &node,
+        &link,
+    );
     tasks.spawn(
         link.clone()
             .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
@@ -77,7 +79,6 @@ pub(crate) struct Ingest {
     transfers: Transfers,
     partners: Partners,
     readers: Arc<Semaphore>,
-    blobs: BlobCache,
 }
 
 impl Ingest {
@@ -111,7 +112,6 @@ impl Ingest {
             transfers: Transfers::default(),
             partners: Partners::new(node),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
-            blobs: BlobCache::default(),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
         Ok(ingest)

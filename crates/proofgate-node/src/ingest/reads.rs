@@ -1,21 +1,17 @@
-//! Serves proofs to verifiers and auditors, and models to banks.
+//! Serves proofs to verifiers and auditors.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofgate_core::{BlobRef, SubmissionId};
+use proofgate_core::SubmissionId;
 use proofgate_dataplane::body::RoundBodies;
-use proofgate_proto::{
-    bank::{ReadBlob, ReadProof},
-    download_blob,
-};
+use proofgate_proto::bank::ReadProof;
 use proofgate_transport::{Peer, Status};
 
 use super::Ingest;
 use crate::{
-    blob_cache::slice_range,
     failpoint,
-    node::{relay_status, run_blocking, to_retry},
+    node::{run_blocking, to_retry},
     rpc::{FetchProofs, FetchedProof, ReadBody},
 };
 
@@ -80,25 +76,6 @@ pub(super) async fn handle_read_proof(
     })
 }
 
-pub(super) async fn handle_read_blob(
-    ingest: Arc<Ingest>,
-    _: Peer,
-    ReadBlob { blob, offset }: ReadBlob,
-) -> Result<Bytes, Status> {
-    let is_public = ingest
-        .link
-        .wait_for_state(|state| state.view.public_blobs.contains(&blob))
-        .await
-        .is_some();
-    if !is_public {
-        return Err(Status::not_found(format!(
-            "blob {} is not published or no longer retained",
-            blob.hash
-        )));
-    }
-    slice_range(&ingest.get_blob(blob).await?, offset)
-}
-
 impl Ingest {
     /// Runs `read` once a core is free.
     async fn read_bodies<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
@@ -108,19 +85,5 @@ impl Ingest {
             read()
         })
         .await
-    }
-
-    /// Returns `blob`. Its download goes on if the caller goes away, since other banks wait for it.
-    async fn get_blob(self: Arc<Self>, blob: BlobRef) -> Result<Bytes, Status> {
-        let load = tokio::spawn(async move {
-            let download = async {
-                let mut sources = self.link.get_state().view.coordinators.clone();
-                let first_source = self.node.principal.id as usize % sources.len();
-                sources.rotate_left(first_source);
-                download_blob(&self.node.client, &sources, blob).await
-            };
-            self.blobs.get_or_load(blob, download).await
-        });
-        load.await.map_err(to_retry)?.map_err(relay_status)
     }
 }

@@ -76,6 +76,7 @@ impl SimulatedBank {
         // Outcomes are asked for again shortly before they expire.
         let recheck_age = u64::from(RoundSettings::default().retained_rounds) - 2;
         let mut model = Arc::new(Model::from_flat(&[0.0])?);
+        let mut byte_counts = (0, 0);
         for index in 1..=self.shard.workload.rounds {
             let opened = self.shard.follower.wait_for_opening(index).await;
             let turn = self.shard.get_turn(index, self.role.bank);
@@ -116,6 +117,17 @@ impl SimulatedBank {
                 model_hash: Digest(model.get_hash()).to_string(),
             };
             self.shard.recorder.record_event(EventKind::ModelRead(read));
+            let earlier_counts = std::mem::replace(
+                &mut byte_counts,
+                self.bank.get_session().get_client().get_byte_counts(),
+            );
+            self.shard
+                .recorder
+                .record_event(EventKind::Traffic(history::Traffic {
+                    round: round.get_number(),
+                    sent_bytes: byte_counts.0 - earlier_counts.0,
+                    received_bytes: byte_counts.1 - earlier_counts.1,
+                }));
             std::iter::from_fn(|| background.try_join_next()).try_for_each(|result| result?)?;
         }
         background.join_all().await.into_iter().collect()

@@ -105,10 +105,12 @@ async fn bank_that_restarts_during_its_upload_resumes_the_saved_submission() {
             Arc::new(BankSigned::sign(prepared.get_header().clone(), signing_key));
     }
     let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
-    let accepted = bank
+    let result = bank
         .submit(&bank.await_round(1).await.unwrap(), retrained.update)
-        .await
-        .unwrap();
+        .await;
+    let Err(proofgate_client::Error::AlreadySubmitted(accepted)) = result else {
+        panic!("expected the receipt of the saved submission, received {result:?}");
+    };
     round.record_receipt(&saved, &accepted.receipt);
     round.finish().await;
     cluster.assert_no_exits();

@@ -9,7 +9,9 @@ use std::{
 
 use futures::future::join_all;
 use proofgate_core::{BlobRef, Principal};
+use proofgate_dataplane::blob::download_blob;
 use proofgate_node::rpc::Propose;
+use proofgate_transport::Code;
 
 use crate::{
     support::{ANY_NODE, Cluster, Proven, Setup, wait_until},
@@ -121,23 +123,17 @@ async fn corrupt_blobs_are_never_served_and_are_replaced() {
 
     for &node in &coordinators[..2] {
         for &blob in &blobs {
-            let request = proofgate_proto::bank::ReadBlob { blob, offset: 0 };
+            let (session, sources) = (cluster.get_session(1), [cluster.get_endpoint(node)]);
             let read = async || {
-                cluster
-                    .get_session(1)
-                    .get_client()
-                    .call(
-                        &cluster.get_endpoint(node),
-                        request.clone(),
-                        Duration::from_secs(10),
-                    )
-                    .await
-                    .ok()
+                let result = download_blob(session.get_client(), &sources, blob).await;
+                assert!(
+                    !result
+                        .as_ref()
+                        .is_err_and(|status| status.code() == Code::DataLoss)
+                );
+                result.ok()
             };
-            assert_eq!(
-                BlobRef::compute(&crate::support::wait_for("a blob", read).await),
-                blob
-            );
+            crate::support::wait_for("a blob", read).await;
         }
         cluster.wait_for_alarm("corrupt_blob", Some(node)).await;
     }

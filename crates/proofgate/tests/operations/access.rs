@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use futures::future::join_all;
 use proofgate_core::{BankId, BankSigned, Digest, Header, Principal, Role};
 use proofgate_proto::bank::{
-    AwaitCertificate, GetAnnouncement, GetOutcomes, GetRound, ListCertificates, ReadBlob,
-    ReadProof, Submit,
+    AwaitCertificate, GetAnnouncement, GetOutcomes, GetRound, ListCertificates, ReadProof, Submit,
 };
+use proofgate_proto::blob::ReadBlob;
 use proofgate_proto::upload::Upload;
 use proofgate_transport::{
     Code,
@@ -37,6 +37,15 @@ fn list_rpcs() -> Vec<(&'static str, &'static [Role])> {
         proofgate_node::rpc::ACCESS,
     ]
     .concat()
+}
+
+/// Returns a node that has the RPC at `path`.
+fn get_server(path: &str) -> Principal {
+    if path.ends_with("/PushResult") {
+        INGEST
+    } else {
+        COORDINATOR
+    }
 }
 
 fn get_identity_path(cluster: &TestCluster, principal: Principal) -> PathBuf {
@@ -90,7 +99,7 @@ async fn every_rpc_admits_exactly_its_roles() {
                 } else {
                     Code::PermissionDenied
                 };
-                let is_absent = node == INGEST
+                let is_absent = node != get_server(path)
                     && status.code() == Code::Unimplemented
                     && !path.ends_with("/Upload");
                 assert!(
@@ -142,7 +151,7 @@ async fn malformed_requests_get_an_error_that_names_the_cause() {
         .start_nodes()
         .await;
     for (path, roles) in list_rpcs() {
-        let connection = connect_as(&cluster, Principal::new(roles[0], 1), COORDINATOR).await;
+        let connection = connect_as(&cluster, Principal::new(roles[0], 1), get_server(path)).await;
         for (stream_bytes, code, message) in [
             (
                 vec![0, 0],
@@ -242,7 +251,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                 connection
                     .send_request(&ReadBlob {
                         blob,
-                        offset: large,
+                        chunks: large as usize..usize::MAX,
                     })
                     .await,
                 connection

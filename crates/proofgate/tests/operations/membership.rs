@@ -90,7 +90,7 @@ async fn revocation_applies_to_open_connections() {
     train_model(&shell.directory, 1.0);
     let ingest = parse_principal("ingest-1");
     for (caller, path) in [
-        ("bank-1", proofgate_proto::bank::ReadBlob::PATH),
+        ("bank-1", proofgate_proto::blob::ReadBlob::PATH),
         ("verifier-1", FetchProofs::PATH),
     ] {
         let mut connections = Vec::new();

@@ -16,8 +16,9 @@ macro_rules! list_rpcs {
 
 /// The path of each RPC, with the checks of its request and of its response.
 pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
-    bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::AwaitCertificate,
-    bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload, bank::ReadBlob, bank::ReadProof,
+    bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::GetRevocation, bank::AwaitCertificate,
+    bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload,
+    proofgate_proto::blob::ReadBlob, proofgate_proto::blob::SubscribeToResult, rpc::PushResult, bank::ReadProof,
     operator::Operate, operator::LoadModel, operator::GetStatus, operator::GetAdministration,
     rpc::Heartbeat, rpc::ReportBodies, rpc::StoreFold, rpc::ReduceRange, rpc::LeaseWork, rpc::ReportVerdicts,
     rpc::AdmitUpload, rpc::ReadBody, rpc::FetchProofs, rpc::SumRange, rpc::Propose,

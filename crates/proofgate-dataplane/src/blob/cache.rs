@@ -2,30 +2,31 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::BlobRef;
-use proofgate_proto::bank::MAX_RANGE_BYTES;
 use proofgate_transport::Status;
 use tokio::sync::OnceCell;
+
+use super::ChunkedBlob;
 
 const CAPACITY: usize = 8;
 
 /// Concurrent readers of one blob share one load.
 #[derive(Default)]
-pub(crate) struct BlobCache(Mutex<VecDeque<(BlobRef, Arc<OnceCell<Bytes>>)>>);
+pub struct BlobCache(Mutex<VecDeque<(BlobRef, Arc<OnceCell<ChunkedBlob>>)>>);
 
 impl BlobCache {
+    /// Returns `blob`, and runs `load` unless it is loaded or being loaded.
     pub async fn get_or_load(
         &self,
         blob: BlobRef,
-        load: impl Future<Output = Result<Bytes, Status>>,
-    ) -> Result<Bytes, Status> {
+        load: impl Future<Output = Result<ChunkedBlob, Status>>,
+    ) -> Result<ChunkedBlob, Status> {
         self.get_cell(blob).get_or_try_init(|| load).await.cloned()
     }
 
     /// Returns `blob` if it is loaded, without waiting for a load in progress.
-    pub fn get(&self, blob: BlobRef) -> Option<Bytes> {
+    pub fn get(&self, blob: BlobRef) -> Option<ChunkedBlob> {
         self.0
             .lock()
             .iter()
@@ -33,16 +34,17 @@ impl BlobCache {
             .and_then(|(_, cell)| cell.get().cloned())
     }
 
-    pub fn insert(&self, blob: BlobRef, bytes: Bytes) -> Bytes {
-        _ = self.get_cell(blob).set(bytes.clone());
-        bytes
+    /// Stores `blob`, and evicts the least recently used one if the cache is full.
+    pub fn insert(&self, blob: ChunkedBlob) {
+        _ = self.get_cell(blob.get_reference()).set(blob);
     }
 
+    /// Evicts `blob`.
     pub fn remove(&self, blob: BlobRef) {
         self.0.lock().retain(|(cached, _)| *cached != blob);
     }
 
-    fn get_cell(&self, blob: BlobRef) -> Arc<OnceCell<Bytes>> {
+    fn get_cell(&self, blob: BlobRef) -> Arc<OnceCell<ChunkedBlob>> {
         let mut entries = self.0.lock();
         let index = entries.iter().position(|(cached, _)| *cached == blob);
         let cell = index
@@ -53,18 +55,4 @@ impl BlobCache {
         entries.truncate(CAPACITY);
         cell
     }
-}
-
-/// Returns the range of `bytes` that starts at `offset`.
-pub(crate) fn slice_range(bytes: &Bytes, offset: u64) -> Result<Bytes, Status> {
-    let start = usize::try_from(offset)
-        .ok()
-        .filter(|&start| start < bytes.len());
-    let start = start.ok_or_else(|| {
-        Status::out_of_range(format!(
-            "offset is {offset}; the blob has {} bytes",
-            bytes.len()
-        ))
-    })?;
-    Ok(bytes.slice(start..bytes.len().min(start + MAX_RANGE_BYTES)))
 }

@@ -1,0 +1,19 @@
+//! Blobs: models, optimizer states, aggregates and sums, named by their SHA-256 hash.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `chunks` | Splits a blob into chunks that verify one by one against that hash |
+//! | `assembly` | Collects and verifies the chunks of several sources |
+//! | `pace` | Decides when a source is slow |
+//! | `download` | Runs the streams |
+//! | `cache` | Keeps recent blobs in memory |
+
+mod assembly;
+mod cache;
+mod chunks;
+mod download;
+mod pace;
+
+pub use cache::BlobCache;
+pub use chunks::{BLOB_CHUNK_BYTES, ChunkedBlob, count_chunks};
+pub use download::{BlobDownload, OpeningStream, download_blob};

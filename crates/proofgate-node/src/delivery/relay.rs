@@ -1,0 +1,172 @@
+//! A dedicated ingest node's part: it copies blobs from the coordinators, and serves the certified ones.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::{BlobRef, Certificate, CommitteeChain, Endorsed, Principal};
+use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, download_blob};
+use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
+use proofgate_transport::{Peer, Router, Status};
+use tokio::{sync::watch, time::sleep};
+
+use super::{sources::list_suppliers, stream_result};
+use crate::{
+    link::{Link, LinkState},
+    node::{Node, relay_status, to_retry},
+    rpc::PushResult,
+};
+
+/// Few banks need the model itself, so its copy waits until the others have their aggregate.
+const MODEL_FETCH_DELAY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Relay {
+    node: Arc<Node>,
+    link: Arc<Link>,
+    blobs: BlobCache,
+    committees: Mutex<CommitteeChain>,
+    /// The newest verified certificate.
+    certificate: watch::Sender<Option<Arc<Endorsed<Certificate>>>>,
+}
+
+impl Relay {
+    pub fn add_routes(router: Router, node: &Arc<Node>, link: &Arc<Link>) -> Router {
+        let committees = node.consortium.to_chain();
+        let relay = Arc::new(Self {
+            node: node.clone(),
+            link: link.clone(),
+            blobs: BlobCache::default(),
+            committees: Mutex::new(committees.expect("load_consortium has validated the chain")),
+            certificate: watch::Sender::default(),
+        });
+        router
+            .route(&relay, Self::handle_push)
+            .route_download(&relay, Self::handle_subscription)
+            .route_download(&relay, Self::handle_read)
+    }
+
+    async fn handle_push(self: Arc<Self>, peer: Peer, push: PushResult) -> Result<(), Status> {
+        let (committee_changes, certificate) = match push {
+            PushResult::Audited(aggregate) => {
+                return self
+                    .fetch_blob(aggregate, Some(peer.principal))
+                    .await
+                    .map(drop);
+            }
+            PushResult::Certified(committee_changes, certificate) => {
+                (committee_changes, certificate)
+            }
+        };
+        {
+            let mut committees = self.committees.lock();
+            (committee_changes
+                .into_iter()
+                .try_for_each(|change| committees.extend(change)))
+            .and_then(|()| committees.verify_certificate(&certificate))
+            .map_err(|error| Status::invalid_argument(format!("invalid certificate: {error}")))?;
+        }
+        let Certificate { round, state, .. } = certificate.statement;
+        let is_new = self.certificate.send_if_modified(|latest| {
+            let is_newer = latest
+                .as_ref()
+                .is_none_or(|latest| latest.statement.round < round);
+            if is_newer {
+                *latest = Some(certificate);
+            }
+            is_newer
+        });
+        if is_new {
+            let mut certificates = self.certificate.subscribe();
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = sleep(MODEL_FETCH_DELAY) => drop(self.fetch_blob(state.model, None).await),
+                    _ = certificates.changed() => {}
+                }
+            });
+        }
+        Ok(())
+    }
+
+    async fn handle_subscription(
+        self: Arc<Self>,
+        peer: Peer,
+        request: SubscribeToResult,
+    ) -> Result<
+        (
+            Arc<Endorsed<Certificate>>,
+            impl Iterator<Item = Bytes> + Send + use<>,
+        ),
+        Status,
+    > {
+        let mut certificates = self.certificate.subscribe();
+        let has_ended = certificates.wait_for(|latest| {
+            latest
+                .as_ref()
+                .is_some_and(|latest| latest.statement.round >= request.round)
+        });
+        let latest = has_ended.await.expect("self holds the sender").clone();
+        let certificate = (latest.filter(|latest| latest.statement.round == request.round))
+            .ok_or_else(|| {
+                Status::not_found(format!("round {} is not the latest", request.round))
+            })?;
+        if certificate.statement.announcement != request.announcement {
+            return Err(Status::permission_denied(
+                "the caller does not know the announcement of the round",
+            ));
+        }
+        // The caller may have been revoked while it waited.
+        self.link.authorize(&peer)?;
+        let blob = match request.select_blob(&certificate.statement) {
+            Some(blob) => Some(self.fetch_blob(blob, None).await?),
+            None => None,
+        };
+        Ok((certificate, stream_result(blob)))
+    }
+
+    async fn handle_read(
+        self: Arc<Self>,
+        _: Peer,
+        ReadBlob { blob, chunks }: ReadBlob,
+    ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+        let is_in_view = |state: &LinkState| state.view.public_blobs.contains(&blob);
+        if !self.is_latest_result(blob) && self.link.wait_for_state(is_in_view).await.is_none() {
+            return Err(Status::not_found(format!(
+                "blob {} is not published or no longer retained",
+                blob.hash
+            )));
+        }
+        Ok(((), self.fetch_blob(blob, None).await?.list_chunks(chunks)))
+    }
+
+    fn is_latest_result(&self, blob: BlobRef) -> bool {
+        self.certificate.borrow().as_ref().is_some_and(|latest| {
+            let aggregate = latest
+                .statement
+                .get_publication()
+                .map(|publication| publication.aggregate);
+            blob == latest.statement.state.model || Some(blob) == aggregate
+        })
+    }
+
+    /// Returns `blob`, which only `holder` may have yet. The download goes on if the caller goes away,
+    /// since other banks wait for it.
+    async fn fetch_blob(
+        self: Arc<Self>,
+        blob: BlobRef,
+        holder: Option<Principal>,
+    ) -> Result<ChunkedBlob, Status> {
+        if let Some(cached) = self.blobs.get(blob) {
+            return Ok(cached);
+        }
+        let load = tokio::spawn(async move {
+            let download = async {
+                let mut suppliers =
+                    list_suppliers(&self.link.get_state().view, self.node.principal);
+                suppliers.sort_by_key(|supplier| Some(supplier.principal) != holder);
+                download_blob(&self.node.client, &suppliers, blob).await
+            };
+            self.blobs.get_or_load(blob, download).await
+        });
+        load.await.map_err(to_retry)?.map_err(relay_status)
+    }
+}

@@ -1,0 +1,81 @@
+//! Which nodes serve which bank, and which coordinator supplies which ingest node.
+
+use proofgate_core::{Principal, Role};
+use proofgate_transport::Endpoint;
+use rand::seq::SliceRandom;
+
+use crate::view::View;
+
+/// Lists the nodes that are up, for the bank at `rank` in the roster, best first.
+///
+/// The first ones divide the roster evenly. The second is a random node of another site, so that the
+/// banks of a lost site spread over all the others.
+pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
+    let upload_targets = view.list_upload_targets();
+    let is_healthy = |endpoint: &Endpoint| match endpoint.principal.role {
+        Role::Coordinator => {
+            (view.find_ingest(endpoint.principal)).is_some_and(|own| !own.is_drained)
+        }
+        _ => upload_targets
+            .iter()
+            .any(|target| target.endpoint == *endpoint),
+    };
+    let live = view.ingest.iter().map(|ingest| &ingest.endpoint);
+    let live = live.filter(|endpoint| view.find_live_ingest(endpoint.principal).is_some());
+    let (mut sources, spares): (Vec<_>, Vec<_>) = live.cloned().partition(is_healthy);
+    if let Some(index) = rank.checked_rem(sources.len()) {
+        sources.sort_by_key(|source| source.principal);
+        sources.swap(0, index);
+        let get_site = |source: &Endpoint| view.registry.get_site(source.principal);
+        let first_site = get_site(&sources[0]);
+        sources[1..].shuffle(&mut rand::rng());
+        sources[1..].sort_by_key(|source| get_site(source) == first_site);
+    }
+    sources.extend(spares);
+    sources
+}
+
+/// Lists [`list_live_sources`], and then the nodes that seem to be down.
+pub(crate) fn list_sources(view: &View, rank: usize) -> Vec<Endpoint> {
+    let mut sources = list_live_sources(view, rank);
+    for endpoint in view
+        .ingest
+        .iter()
+        .map(|ingest| &ingest.endpoint)
+        .chain(&view.coordinators)
+    {
+        if !sources.contains(endpoint) {
+            sources.push(endpoint.clone());
+        }
+    }
+    sources
+}
+
+/// Lists the coordinators from which `relay` fetches blobs: those that are up, its own site's first.
+pub(super) fn list_suppliers(view: &View, relay: Principal) -> Vec<Endpoint> {
+    let mut suppliers = view.coordinators.clone();
+    let is_up = |supplier: &Endpoint| view.find_live_ingest(supplier.principal).is_some();
+    view.sort_live_first(&mut suppliers);
+    let live_count = suppliers.partition_point(is_up);
+    let live = &mut suppliers[..live_count];
+    live.rotate_left(relay.id as usize % live_count.max(1));
+    live.sort_by_key(|supplier| {
+        view.registry.get_site(supplier.principal) != view.registry.get_site(relay)
+    });
+    suppliers
+}
+
+/// Lists the dedicated ingest nodes whose first supplier is `coordinator`.
+pub(crate) fn list_own_relays(view: &View, coordinator: Principal) -> Vec<Endpoint> {
+    let is_own = |relay: &&Endpoint| {
+        let first_supplier = list_suppliers(view, relay.principal).into_iter().next();
+        relay.principal.role == Role::Ingest
+            && first_supplier.is_some_and(|first| first.principal == coordinator)
+    };
+    view.ingest
+        .iter()
+        .map(|ingest| &ingest.endpoint)
+        .filter(is_own)
+        .cloned()
+        .collect()
+}

@@ -1,0 +1,45 @@
+//! The RPCs that stream blobs. Coordinators and ingest nodes serve them.
+//!
+//! Chunks follow the response, last first, each preceded by the 32 bytes of SHA-256's state before it.
+
+use std::ops::Range;
+
+use proofgate_core::{BlobRef, Certificate, Digest};
+use serde::{Deserialize, Serialize};
+
+/// Streams part of a model, an optimizer state, an aggregate or a list of participants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlob {
+    /// The blob.
+    pub blob: BlobRef,
+    /// The indices of the chunks. Those past the end of the blob are ignored.
+    pub chunks: Range<usize>,
+}
+
+/// Waits without a time limit for the certificate of a round, which is the response, and then
+/// streams the blob that [`Self::select_blob`] names. No round trip follows the certificate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SubscribeToResult {
+    /// The round.
+    pub round: u64,
+    /// The digest of its announcement. Coordinators tell that to enrolled banks only, so it admits
+    /// the caller to an ingest node, which has no roster.
+    pub announcement: Digest,
+    /// Whether the caller holds the round's model and optimizer state.
+    pub can_derive: bool,
+}
+
+impl SubscribeToResult {
+    /// Returns the smallest blob from which the caller obtains the model, unless that is unchanged.
+    pub fn select_blob(&self, certificate: &Certificate) -> Option<BlobRef> {
+        let (aggregate, model) = (
+            certificate.get_publication()?.aggregate,
+            certificate.state.model,
+        );
+        Some(if self.can_derive && aggregate.length < model.length {
+            aggregate
+        } else {
+            model
+        })
+    }
+}
