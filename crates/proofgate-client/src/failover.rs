@@ -122,7 +122,7 @@ async fn wait_for_turn(
 }
 
 /// Returns whether repeating the call on the same node would fail in the same way.
-fn is_permanent(status: &Status) -> bool {
+pub(crate) fn is_permanent(status: &Status) -> bool {
     use Code::*;
     matches!(
         status.code(),

@@ -1,5 +1,7 @@
 //! An operator: changes settings and membership, and reads the status.
 
+mod eviction;
+
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},

@@ -276,6 +276,12 @@ impl CommitteeChain {
         [&self.founding].into_iter().chain(successors)
     }
 
+    /// Returns whether `id` is or was a member.
+    pub fn has_member(&self, id: CoordinatorId) -> bool {
+        self.list_committees()
+            .any(|committee| committee.find_member(id).is_some())
+    }
+
     /// Returns the latest committee.
     pub fn get_latest(&self) -> &Committee {
         self.changes

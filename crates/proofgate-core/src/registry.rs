@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Principal, PublicKey, Signed, SiteId, Statement, Violation};
+use crate::{
+    CoordinatorId, Member, Principal, PublicKey, Role, Signed, SiteId, Statement, Violation,
+};
 
 /// What the operator has pinned for one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,29 @@ impl NodeRegistry {
     /// Lists the nodes in order.
     pub fn list_nodes(&self) -> impl Iterator<Item = (Principal, Registration)> {
         self.0.iter().map(|(&node, &entry)| (node, entry))
+    }
+
+    /// Lists `coordinator`, and the ingest nodes and verifiers of its site.
+    pub fn list_site(&self, coordinator: CoordinatorId) -> impl Iterator<Item = Principal> {
+        let site = self.get_site(coordinator.into());
+        let nodes = self.list_nodes().filter_map(move |(node, entry)| {
+            (Some(entry.site) == site && node.role != Role::Coordinator).then_some(node)
+        });
+        nodes.chain([coordinator.into()])
+    }
+
+    /// Returns the entry of a coordinator that is about to join. Unless the operator has assigned it a
+    /// site, it gets that of its `predecessor`, whose other nodes may be the same organization's.
+    pub(crate) fn derive_registration(
+        &self,
+        member: &Member,
+        predecessor: Option<CoordinatorId>,
+    ) -> Registration {
+        let mut registration = Registration::from(member);
+        let mut sources = [member.id].into_iter().chain(predecessor);
+        let site = sources.find_map(|id| self.get_site(id.into()));
+        registration.site = site.unwrap_or(registration.site);
+        registration
     }
 
     /// Returns the number of distinct sites of `nodes`. An unregistered node has none.

@@ -1,8 +1,10 @@
 //! A node's link to the leader: it finds the leader, sends heartbeats and holds the latest view.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+mod committee_watch;
 
-use futures::{StreamExt, future::select_all, stream::FuturesUnordered};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
     CommitteeChain,
@@ -21,7 +23,7 @@ use tokio::{
 
 use crate::{
     node::{Node, check_not_revoked},
-    rpc::{GetCommitteeChanges, Heartbeat, HeartbeatResponse, IngestLoad},
+    rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
     view::View,
 };
 
@@ -56,6 +58,8 @@ pub(crate) struct Link {
     exclusions: RwLock<Option<(u64, Exclusions)>>,
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
+    /// The coordinators whose revocation others have confirmed.
+    ignored: RwLock<BTreeSet<proofgate_core::Principal>>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
 }
@@ -86,6 +90,7 @@ impl Link {
             state,
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
+            ignored: RwLock::default(),
             refresh: Notify::new(),
             round_trip: Mutex::default(),
         })
@@ -184,6 +189,16 @@ impl Link {
         self: Arc<Self>,
         get_load: impl Fn() -> (Option<IngestLoad>, bool),
     ) -> Infallible {
+        tokio::select! {
+            never = self.watch_committee() => never,
+            never = self.repeat_heartbeats(get_load) => never,
+        }
+    }
+
+    async fn repeat_heartbeats(
+        &self,
+        get_load: impl Fn() -> (Option<IngestLoad>, bool),
+    ) -> Infallible {
         loop {
             let (ingest, is_overloaded) = get_load();
             let heartbeat = Heartbeat {
@@ -228,30 +243,9 @@ impl Link {
                 coordinators.push(endpoint.clone());
             }
         }
+        let ignored = self.ignored.read();
+        coordinators.retain(|endpoint| !ignored.contains(&endpoint.principal));
         coordinators
-    }
-
-    /// Returns once a known coordinator has shown a newer committee, which may hold the leader.
-    async fn wait_for_committee_change(&self) {
-        sleep(self.get_search_delay()).await;
-        let get_version = || self.committees.read().get_latest().version;
-        let (version, coordinators) = (get_version(), self.list_coordinators());
-        let call = |endpoint| {
-            self.node
-                .client
-                .call(endpoint, GetCommitteeChanges(version), HEARTBEAT_TIMEOUT)
-        };
-        let mut responses: FuturesUnordered<_> = coordinators.iter().map(call).collect();
-        while get_version() == version {
-            let Some(response) = responses.next().await else {
-                return std::future::pending().await;
-            };
-            for change in response.unwrap_or_default() {
-                if let Err(error) = self.committees.write().extend(change) {
-                    tracing::warn!(%error, "a coordinator sent an invalid committee change");
-                }
-            }
-        }
     }
 
     /// Sends `heartbeat` to the known leader and, once that has failed or is silent, to every coordinator.
@@ -317,6 +311,12 @@ impl Link {
         let result = self.find_leader(&heartbeat).await;
         self.node.monitor.set_connected(result.is_ok());
         let (leader, response, duration) = result?;
+        if self.ignored.read().contains(&leader.principal) {
+            return Err(Status::unavailable(format!(
+                "{} is revoked",
+                leader.principal
+            )));
+        }
         if response.exclusions.is_some() {
             *self.exclusions.write() = response.exclusions;
         }

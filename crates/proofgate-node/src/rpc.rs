@@ -29,7 +29,7 @@ pub use crate::view::{IngestView, View};
 const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
 define_rpcs! { "Node":
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
-    GetCommitteeChanges -> Vec<Endorsed<Committee>>, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
+    GetCommitteeChanges -> CommitteeNews, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
@@ -51,6 +51,7 @@ define_rpcs! { "Node":
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
     ReleaseMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    GetRestart -> Option<proofgate_core::state::Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
     GetWriteClaim -> Option<WriteClaim>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -80,6 +81,19 @@ pub struct Heartbeat {
 /// Asks any coordinator for the committee changes after this version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCommitteeChanges(pub u32);
+
+/// What one coordinator knows of the committee.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitteeNews {
+    /// The requested changes.
+    pub changes: Vec<Endorsed<Committee>>,
+    /// The revoked coordinators, evicted ones included.
+    pub revoked: Vec<proofgate_core::CoordinatorId>,
+}
+
+/// Asks a coordinator for the restart of an eviction after this epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRestart(pub u32);
 
 /// The load of an ingest role.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -277,6 +291,8 @@ pub struct Join {
     pub raft_id: u64,
     /// Whether the caller has the log and the model.
     pub has_caught_up: bool,
+    /// The number of evictions in the disk's log, unless it is empty.
+    pub epoch: Option<u32>,
 }
 
 /// Asks for the highest claim that a peer has seen from the caller's disk with this Raft id.

@@ -5,11 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     Charter, Digest, NodeRegistry, RoundSettings, Signed,
-    state::{OperationRecord, Order, Roster},
+    signer::{Eviction, Report, Resolution, SignedSettlement},
+    state::{OperationRecord, Order, Restart, Roster},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_BLOB_BYTES, MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::ClusterStatus};
+
+/// The limit of a message that holds the whole replicated state.
+pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
 
 define_rpcs! { "Operator":
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -19,6 +23,11 @@ define_rpcs! { "Operator":
     ListOrders -> Vec<Arc<Signed<Order>>>, [Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
+
+    ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
+    Freeze -> Report, [Operator], SMALL_MESSAGE_BYTES, MIB;
+    Resolve -> SignedSettlement, [Operator], 16 * MIB, MIB;
+    RestartRaft -> (), [Operator], MAX_STATE_BYTES, SMALL_MESSAGE_BYTES;
 }
 
 /// Asks for the head of the operators' chain; `None` if the cluster awaits its upgrade from version 1.
@@ -80,3 +89,19 @@ pub struct Administration {
     /// Every operator action, oldest first.
     pub operations: Vec<Arc<OperationRecord>>,
 }
+
+/// Asks one coordinator for the encoding of its own applied state. It needs no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadState;
+
+/// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Freeze(pub Signed<Eviction>);
+
+/// Asks a frozen coordinator to sign what follows from the reports of all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolve(pub Resolution);
+
+/// Ends an eviction on one coordinator: it founds a new Raft group on this state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestartRaft(pub Restart);

@@ -40,6 +40,8 @@ pub(crate) struct Route {
 #[derive(Default)]
 pub struct Router {
     pub(crate) routes: HashMap<&'static str, Route>,
+    /// Why the procedures without a route are unavailable, if that is temporary.
+    pub(crate) suspension: Option<&'static str>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
@@ -48,6 +50,12 @@ impl Router {
     /// Creates a router without procedures.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Makes every procedure without a route answer "retry", with `cause`.
+    pub fn suspend_other_routes(mut self, cause: &'static str) -> Self {
+        self.suspension = Some(cause);
+        self
     }
 
     /// Adds a `task` that runs on the threads that serve banks, and so shares their scheduling delay.

@@ -255,7 +255,10 @@ impl Server {
     ) -> Result<(&Route, Option<OwnedSemaphorePermit>), Status> {
         let Some(route) = self.router.routes.get(path) else {
             let server = self.identity.get_principal();
-            return Err(Status::unimplemented(format!("{server} has no RPC {path}")));
+            return Err(match self.router.suspension {
+                Some(cause) => Status::unavailable(format!("{server} is suspended: {cause}")),
+                None => Status::unimplemented(format!("{server} has no RPC {path}")),
+            });
         };
         let role = session.peer.principal.role;
         if !route.roles.contains(&role) {

@@ -48,6 +48,12 @@ enum OperatorCommand {
         #[arg(long = "site", value_name = "SITE=FILE", value_parser = parse_site_nodes)]
         sites: Vec<(SiteId, PathBuf)>,
     },
+    /// Lock out a coordinator and its site without its cooperation, even if it leads. Every other coordinator must be up
+    Evict {
+        /// Such as coordinator-2
+        #[arg(value_parser = parse_coordinator)]
+        coordinator: CoordinatorId,
+    },
     /// Print the next round's settings, as a file for `configure`, with the bounds in force and the latest report as comments
     Settings,
     /// Print the enrolled banks, the revocations and the drained nodes
@@ -144,7 +150,8 @@ enum Action {
     /// Replace a coordinator between two rounds, once the new one has caught up
     ReplaceCoordinator {
         /// The coordinator that leaves, such as coordinator-2
-        old: Principal,
+        #[arg(value_parser = parse_coordinator)]
+        old: CoordinatorId,
         /// The new coordinator's output of `identity describe-coordinator`
         #[arg(long = "with", value_name = "FILE")]
         description: PathBuf,
@@ -196,6 +203,15 @@ impl OperatorOptions {
                 print_line(
                     "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
                 )
+            }
+            OperatorCommand::Evict { coordinator } => {
+                if let Some(certificate) = operator.evict_coordinator(coordinator).await? {
+                    let result = certificate
+                        .get_publication()
+                        .map_or("aborted", |_| "published");
+                    print_line(format_args!("round {} is {result}", certificate.round))?;
+                }
+                print_line(format_args!("done: {}", Operation::Evict(coordinator)))
             }
             OperatorCommand::Settings => {
                 let settings = toml::to_string(&operator.get_administration().await?.settings)?;
@@ -286,16 +302,10 @@ impl Action {
             Self::Revoke { principal } => Operation::Revoke(principal),
             Self::Drain { node } => Operation::Drain(node),
             Self::Undrain { node } => Operation::Undrain(node),
-            Self::ReplaceCoordinator { old, description } => {
-                ensure!(
-                    old.role == Role::Coordinator,
-                    "expected a coordinator, found {old}"
-                );
-                Operation::ReplaceCoordinator {
-                    old: CoordinatorId(old.id),
-                    new: read_toml(&description)?,
-                }
-            }
+            Self::ReplaceCoordinator { old, description } => Operation::ReplaceCoordinator {
+                old,
+                new: read_toml(&description)?,
+            },
             Self::AddCoordinator { description } => {
                 Operation::AddCoordinator(read_toml(&description)?)
             }
@@ -336,6 +346,15 @@ fn read_bank_key(certificate: &Path) -> anyhow::Result<(BankId, PublicKey)> {
         subject.principal
     );
     Ok((BankId(subject.principal.id), subject.public_key))
+}
+
+fn parse_coordinator(text: &str) -> anyhow::Result<CoordinatorId> {
+    let principal: Principal = text.parse()?;
+    ensure!(
+        principal.role == Role::Coordinator,
+        "expected a coordinator, found {principal}"
+    );
+    Ok(CoordinatorId(principal.id))
 }
 
 fn parse_site_nodes(text: &str) -> anyhow::Result<(SiteId, PathBuf)> {

@@ -8,6 +8,12 @@ impl ClusterState {
     /// one, so a leader that checks before it logs is never blamed for a race.
     pub fn check_command(&self, command: &Command) -> Result<(), Violation> {
         match command {
+            Command::Operate(order)
+                if matches!(order.statement.operation, super::Operation::Evict(_)) =>
+            {
+                let (signer, domain) = (order.signer, super::Order::DOMAIN);
+                Err(Violation::WrongContext { signer, domain })
+            }
             Command::Operate(order) => self.operator_chain.verify_order(order, &self.committees),
             Command::Commit(commitment) => verify_bank(commitment, commitment.statement.bank),
             Command::Submit { header, commitment } => {

@@ -7,17 +7,20 @@ mod certification;
 mod clock;
 mod command;
 mod endorsement;
+mod eviction;
 mod evidence;
 #[cfg(feature = "dishonest")]
 mod forgery;
 mod holders;
 mod ledger;
+mod mandate;
 mod operation;
 mod operation_error;
 mod order;
 mod registration;
 mod roster;
 mod round;
+mod state_check;
 mod succession;
 mod verdicts;
 pub mod voters;
@@ -33,8 +36,10 @@ pub use certification::{AbortRequest, Vote};
 pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use command::{Command, RoundCommand};
 pub use endorsement::Subject;
+pub use eviction::{Restart, RestartOrder};
 pub use holders::{BodyReport, BodyReports, Holder};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
+pub use mandate::Mandate;
 pub use operation::Operation;
 pub use operation_error::OperationError;
 pub use order::{OperationRecord, OperatorChain, Order};
@@ -43,6 +48,7 @@ pub use registration::Upgrade;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 use serde::{Deserialize, Serialize};
+pub use state_check::StateError;
 pub use succession::Readiness;
 
 use crate::{
@@ -225,9 +231,12 @@ impl ClusterState {
     }
 
     fn archive_certified_round(&mut self) {
-        let Some(mut round) = self.round.take_if(|round| round.is_certified()) else {
-            return;
-        };
+        if let Some(round) = self.round.take_if(|round| round.is_certified()) {
+            self.archive_round(round);
+        }
+    }
+
+    fn archive_round(&mut self, mut round: Round) {
         let certificate = round
             .certificate
             .clone()

@@ -67,6 +67,9 @@ pub enum Operation {
     Upgrade(Box<Upgrade>),
     /// Adds a coordinator, with an id that was never used, between two rounds once it has caught up.
     AddCoordinator(Member),
+    /// Revokes a coordinator and the other nodes of its site. It takes effect through a
+    /// [`Restart`](super::Restart), never through the log.
+    Evict(CoordinatorId),
 }
 
 impl Operation {
@@ -114,6 +117,7 @@ impl fmt::Display for Operation {
             Self::AddCoordinator(new) => {
                 write!(formatter, "add coordinator {} at {:?}", new.id, new.address)
             }
+            Self::Evict(evicted) => write!(formatter, "evict coordinator {evicted} and its site"),
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {
@@ -186,6 +190,7 @@ impl ClusterState {
             Operation::Register(nodes) => self.register_nodes(nodes)?,
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
+            Operation::Evict(evicted) => self.evict_site(evicted)?,
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
                 return Err(OperationError::NoModel);
@@ -316,7 +321,7 @@ impl ClusterState {
     }
 
     /// Returns whether the latest committee and any pending one keep a majority without `leaver`.
-    fn has_majority_without(&self, leaver: Principal) -> bool {
+    pub(super) fn has_majority_without(&self, leaver: Principal) -> bool {
         let next_committee = self.next_committee.as_ref();
         let mut committees = [&self.committees.get_latest().members]
             .into_iter()

@@ -73,17 +73,13 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Registers a coordinator that is about to join. Unless the operator has assigned it a site, it
-    /// gets that of its `predecessor`, whose other nodes may be the same organization's.
+    /// Registers a coordinator that is about to join.
     pub(super) fn register_member(
         &mut self,
         member: &Member,
         predecessor: Option<CoordinatorId>,
     ) -> Result<(), OperationError> {
-        let mut registration = Registration::from(member);
-        let mut sources = [member.id].into_iter().chain(predecessor);
-        let site = sources.find_map(|id| self.registry.get_site(id.into()));
-        registration.site = site.unwrap_or(registration.site);
+        let registration = self.registry.derive_registration(member, predecessor);
         self.register_nodes(vec![(member.id.into(), registration)])
     }
 

@@ -77,13 +77,9 @@ impl ClusterState {
         if self.next_members.is_some() || self.next_committee.is_some() {
             return Err(OperationError::CommitteeChanging);
         }
-        let mut committees = self.committees.list_committees();
-        if self.roster.is_revoked(new.id.into())
-            || committees.any(|committee| committee.find_member(new.id).is_some())
-        {
+        if self.roster.is_revoked(new.id.into()) || self.committees.has_member(new.id) {
             return Err(OperationError::CoordinatorIdUsed(new.id));
         }
-        drop(committees);
         let mut committee = self.committees.get_latest().clone();
         match old {
             Some(old) => {

@@ -11,6 +11,7 @@ mod lease_queue;
 mod operations;
 mod rounds;
 mod signatures;
+mod snapshots;
 #[path = "../support/mod.rs"]
 mod support;
 

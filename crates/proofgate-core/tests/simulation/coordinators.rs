@@ -114,10 +114,16 @@ impl World {
             "snapshot installed"
         });
         let (applied_count, bytes) = self.replicas[source_index].snapshot.clone();
+        let state: ClusterState = encoding::decode(&bytes).unwrap();
+        let consortium = create_consortium(self.replicas.len() as u32 - 1);
         let replica = &mut self.replicas[index];
+        if applied_count > replica.applied_count {
+            let checked = state.check_snapshot(&consortium, &replica.state);
+            checked.expect("snapshot_accepted: an honest snapshot was refused");
+        }
         *replica = Replica {
             applied_count,
-            state: encoding::decode(&bytes).unwrap(),
+            state,
             snapshot: (applied_count, bytes),
             restart_at_ms: None,
             id: replica.id,

@@ -5,6 +5,7 @@ mod bank_api;
 mod blobs;
 mod claim_checks;
 mod delivery;
+mod eviction;
 mod exchange;
 mod finalizer;
 mod folds;
@@ -73,6 +74,9 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
             )
         })?;
     }
+    if let Some(state) = eviction::load_suspended_state(&node)? {
+        return eviction::run_suspended(node, signer, state).await;
+    }
     let listener = node.bind_listener()?;
     let link = Link::new(node.clone());
     let mut tasks = Tasks::default();
@@ -118,6 +122,14 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let router = coordinator.headers.probes.add_tasks(router);
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
+    let evictor = eviction::Evictor::start(
+        &node,
+        &applied,
+        coordinator.signer.clone(),
+        false,
+        &mut tasks,
+    )?;
+    let router = evictor.add_routes(router);
     tasks.serve(&node, listener, router, move |peer| {
         check_not_revoked(&applied.read().roster.exclusions, peer)
     });

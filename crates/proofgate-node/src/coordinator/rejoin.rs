@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use proofgate_core::{
-    Committee, Endorsed,
+    CoordinatorId, Role,
     state::{Command, Readiness},
 };
 use proofgate_transport::{Code, Peer, Status};
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::{Coordinator, check_own_keys};
 use crate::{
     failpoint,
-    rpc::{GetCommitteeChanges, Join},
+    rpc::{CommitteeNews, GetCommitteeChanges, Join},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,9 +26,16 @@ pub(super) async fn handle_committee_changes(
     coordinator: Arc<Coordinator>,
     _: Peer,
     GetCommitteeChanges(version): GetCommitteeChanges,
-) -> Result<Vec<Endorsed<Committee>>, Status> {
+) -> Result<CommitteeNews, Status> {
     let state = coordinator.applied.read();
-    Ok(state.committees.get_changes_after(version).to_vec())
+    let revoked = state.roster.exclusions.revoked_principals.iter();
+    let revoked = revoked.filter(|principal| principal.role == Role::Coordinator);
+    Ok(CommitteeNews {
+        changes: state.committees.get_changes_after(version).to_vec(),
+        revoked: revoked
+            .map(|principal| CoordinatorId(principal.id))
+            .collect(),
+    })
 }
 
 impl Coordinator {
@@ -116,6 +123,7 @@ impl Coordinator {
             let join = Join {
                 raft_id,
                 has_caught_up,
+                epoch: (self.applied.get_index() > 0).then(|| self.applied.read().get_epoch()),
             };
             self.link.call_leader(join, JOIN_TIMEOUT).await
         };

@@ -44,7 +44,7 @@ pub(crate) struct AppliedState {
 }
 
 impl AppliedState {
-    pub(super) fn new(state: ClusterState, index: u64) -> Self {
+    pub fn new(state: ClusterState, index: u64) -> Self {
         Self {
             milestone: watch::Sender::new(get_milestone(&state)),
             state: RwLock::new(state),

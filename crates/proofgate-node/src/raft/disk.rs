@@ -11,10 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use proofgate_core::{CoordinatorId, state::Restart};
 
 use super::{
     LogId, OpenError,
     log_store::{LogStore, StoredLog},
+    restart::{derive_raft_id, load_restart, write_first_snapshot},
     snapshot::SnapshotStore,
     state_machine::StateMachine,
     write_counter::WriteCounter,
@@ -26,7 +28,7 @@ use crate::{
 };
 
 /// Founding voters use their coordinator ids as Raft ids. Every later disk has a random id with this bit set.
-const REJOINED_BIT: u64 = 1 << 63;
+pub(super) const REJOINED_BIT: u64 = 1 << 63;
 const SET_ASIDE_PREFIX: &str = "raft.set-aside-";
 
 /// A coordinator's open Raft storage.
@@ -59,7 +61,7 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
             && !get_directory(node).exists(),
         "{principal} was formatted or started before; start it without --format, and it rejoins by itself if its data is lost"
     );
-    create_storage(node, principal.id.into())
+    create_storage(node, principal.id.into(), None)
 }
 
 impl Disk {
@@ -84,7 +86,7 @@ impl Disk {
 }
 
 impl IntactDisk {
-    fn read(node: &Node, directory: &Path) -> Result<Self, OpenError> {
+    fn read(node: &Node, directory: &Path, epoch: u32) -> Result<Self, OpenError> {
         let describe = |subject: &'static str| {
             move |error| match error {
                 OpenError::Unusable(cause) => OpenError::Unusable(format!("{subject}: {cause}")),
@@ -111,6 +113,11 @@ impl IntactDisk {
                 "the snapshot is older than the start of the log".into(),
             ));
         }
+        let is_empty =
+            log.get_last_log_id().is_none() && state_machine.get_meta().last_log_id.is_none();
+        if !is_empty && state_machine.applied.read().get_epoch() < epoch {
+            return Err(OpenError::Unusable(format!("it predates eviction {epoch}")));
+        }
         Ok(Self {
             directory: directory.to_owned(),
             counter,
@@ -136,12 +143,24 @@ impl IntactDisk {
 fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
     let (data_directory, directory) = (&node.config.data_directory, get_directory(node));
     prepare_directory(data_directory)?;
+    let restart = load_restart(node)?;
+    let epoch = restart
+        .as_ref()
+        .map_or(0, |restart| restart.order.statement.epoch);
+    // A founder's Raft id is used once. If its counter exists, the disk has been created before.
+    if let Some(restart) = &restart
+        && let Some(raft_id) = derive_raft_id(restart, CoordinatorId(node.principal.id))
+        && !WriteCounter::exists(&node.config.identity_directory, raft_id)?
+    {
+        set_disk_aside(node)?;
+        create_storage(node, raft_id, Some(restart))?;
+    }
     let spare = list_file_names(data_directory)?
         .into_iter()
         .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
-        .filter_map(|name| IntactDisk::read(node, &data_directory.join(name)).ok())
+        .filter_map(|name| IntactDisk::read(node, &data_directory.join(name), epoch).ok())
         .max_by_key(IntactDisk::get_rank);
-    match (IntactDisk::read(node, &directory), &spare) {
+    match (IntactDisk::read(node, &directory, epoch), &spare) {
         (Err(OpenError::Failed(error)), _) => return Err(error),
         (Ok(current), Some(spare)) if current.get_rank() < spare.get_rank() => {
             tracing::info!(path = %spare.directory.display(), "using a log that was set aside");
@@ -155,28 +174,30 @@ fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
                 .raise_alarm("disk_replaced", format!("rejoining with {source}: {cause}"));
         }
     }
-    if directory.exists() {
-        move_directory(&directory, &create_set_aside_path(node))?;
-    }
-    failpoint::trigger("disk_set_aside");
+    set_disk_aside(node)?;
     match spare {
         Some(spare) => move_directory(&spare.directory, &directory)?,
-        None => create_storage(node, rand::random::<u64>() | REJOINED_BIT)?,
+        None => create_storage(node, rand::random::<u64>() | REJOINED_BIT, None)?,
     }
-    Ok(IntactDisk::read(node, &directory)?)
+    Ok(IntactDisk::read(node, &directory, epoch)?)
 }
 
 fn get_directory(node: &Node) -> PathBuf {
     node.config.data_directory.join("raft")
 }
 
-fn create_set_aside_path(node: &Node) -> PathBuf {
+fn set_disk_aside(node: &Node) -> io::Result<()> {
     let unix_time_ns = SystemTime::UNIX_EPOCH
         .elapsed()
         .unwrap_or_default()
         .as_nanos();
     let name = format!("{SET_ASIDE_PREFIX}{unix_time_ns}");
-    node.config.data_directory.join(name)
+    let directory = get_directory(node);
+    if directory.try_exists()? {
+        move_directory(&directory, &node.config.data_directory.join(name))?;
+    }
+    failpoint::trigger("disk_set_aside");
+    Ok(())
 }
 
 fn move_directory(source: &Path, destination: &Path) -> io::Result<()> {
@@ -184,13 +205,19 @@ fn move_directory(source: &Path, destination: &Path) -> io::Result<()> {
     sync_parent(destination)
 }
 
-fn create_storage(node: &Node, raft_id: u64) -> anyhow::Result<()> {
+fn create_storage(node: &Node, raft_id: u64, restart: Option<&Restart>) -> anyhow::Result<()> {
     let directory = get_directory(node);
     let create = || {
         prepare_directory(&node.config.data_directory)?;
         prepare_directory(&directory)?;
         LogStore::create(&directory, node.consortium.cluster_id, raft_id)?;
-        WriteCounter::create(&node.config.identity_directory, raft_id)
+        if let Some(restart) = restart {
+            write_first_snapshot(&directory, restart)?;
+        }
+        anyhow::Ok(WriteCounter::create(
+            &node.config.identity_directory,
+            raft_id,
+        )?)
     };
     create().with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -22,6 +22,9 @@ impl Replica {
 
     /// Returns whether this coordinator leads and a majority has answered it recently.
     pub fn has_quorum(&self) -> bool {
+        if crate::failpoint::trigger("claim_quorum") {
+            return true;
+        }
         let last_acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
         last_acknowledged.is_some_and(|instant| {
             instant.into_inner().elapsed()

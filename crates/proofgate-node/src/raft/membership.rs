@@ -35,6 +35,11 @@ impl Replica {
     ) -> Result<(), Status> {
         let _exclusive = self.membership_change.lock().await;
         self.catch_up().await?;
+        let epoch = self.applied.read().get_epoch();
+        if join.epoch.is_some_and(|found| found != epoch) {
+            let message = format!("the log of coordinator {coordinator} predates eviction {epoch}");
+            return Err(Status::unavailable(message));
+        }
         let (members, newcomers) = {
             let state = self.applied.read();
             let newcomers: Vec<_> = state.list_newcomers().cloned().collect();

@@ -13,6 +13,7 @@ mod message_check;
 mod network;
 mod record_file;
 mod replica;
+mod restart;
 mod routes;
 mod snapshot;
 mod state_machine;
@@ -29,6 +30,7 @@ use openraft::type_config::alias;
 use proofgate_core::{CoordinatorId, Member, state::Command, v1};
 use proofgate_transport::Endpoint;
 pub(crate) use replica::Replica;
+pub(crate) use restart::{load_restart, store_restart};
 use serde::{Deserialize, Serialize};
 pub use write_claims::WriteClaim;
 
@@ -64,7 +66,8 @@ pub struct DiskOwner {
 }
 
 impl DiskOwner {
-    fn new(member: &Member) -> Self {
+    /// Describes `member`.
+    pub fn new(member: &Member) -> Self {
         Self {
             id: member.id.0,
             address: member.address.clone(),

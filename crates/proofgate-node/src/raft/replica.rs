@@ -43,6 +43,8 @@ pub(crate) struct Replica {
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
+    /// Keeps entries out between the check of a snapshot and its installation.
+    pub(super) snapshot_install: tokio::sync::RwLock<()>,
 }
 
 impl Replica {
@@ -109,6 +111,7 @@ impl Replica {
             proposals,
             reads,
             membership_change: tokio::sync::Mutex::default(),
+            snapshot_install: tokio::sync::RwLock::default(),
         }))
     }
 

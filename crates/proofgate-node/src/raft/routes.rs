@@ -7,12 +7,13 @@ use openraft::{
     async_runtime::WatchReceiver,
     raft::{AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse},
 };
+use proofgate_core::{Principal, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
 use super::{
     LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
     message_check::{MessageError, check_append, check_snapshot_meta, check_vote},
-    snapshot::decode_snapshot,
+    snapshot::{StoredState, decode_snapshot},
     write_claims::ClaimVerdict,
 };
 use crate::{
@@ -54,6 +55,7 @@ async fn handle_append(
     RaftAppend(envelope, request): RaftAppend,
 ) -> Result<(AppendResponse, WriteClaim), Status> {
     replica.check_sender(&peer, envelope, &request.vote)?;
+    let _shared = replica.snapshot_install.read().await;
     check_append(&request, replica.get_committed_for(&request.vote))
         .map_err(|error| replica.refuse_message(&peer, error))?;
     let result = replica.raft.append_entries(request).await;
@@ -98,13 +100,23 @@ async fn handle_snapshot(
         meta,
         snapshot: bytes.into(),
     };
+    let _exclusive = replica.snapshot_install.write().await;
+    let committed = replica
+        .raft
+        .with_raft_state(|state| state.local_committed().copied());
+    let committed = committed.await.map_err(to_retry)?;
+    replica
+        .applied
+        .wait_for_index(committed.map_or(0, |log_id| log_id.index))
+        .await?;
     let check = {
         let (replica, meta, bytes) = (
             replica.clone(),
             snapshot.meta.clone(),
             snapshot.snapshot.clone(),
         );
-        move || replica.check_snapshot(&vote, &meta, &bytes)
+        let sender = peer.principal;
+        move || replica.check_snapshot(sender, &vote, &meta, &bytes)
     };
     run_blocking(check)
         .await
@@ -147,17 +159,37 @@ impl Replica {
 
     fn check_snapshot(
         &self,
+        sender: Principal,
         vote: &Vote,
         meta: &SnapshotMeta,
         bytes: &Bytes,
     ) -> Result<(), MessageError> {
         check_snapshot_meta(meta, vote, self.get_committed_for(vote))?;
         let describe = |cause: &dyn Display| MessageError::InvalidSnapshot(cause.to_string());
-        let (stored_meta, _) = decode_snapshot(bytes).map_err(|error| describe(&error))?;
+        let (stored_meta, state) = decode_snapshot(bytes).map_err(|error| describe(&error))?;
         if stored_meta != *meta {
             return Err(describe(&"its metadata differs from the message's"));
         }
-        Ok(())
+        let state = match state {
+            StoredState::Current(state) => state,
+            StoredState::V1(state) => state.upgrade(),
+        };
+        if state.roster.is_revoked(sender) {
+            return Err(describe(&"it revokes its sender"));
+        }
+        let (own, own_index) = {
+            let own = self.applied.read();
+            (own.clone(), self.applied.get_index())
+        };
+        // Raft does not install a snapshot that is older than the applied state.
+        if meta
+            .last_log_id
+            .is_none_or(|log_id| log_id.index <= own_index)
+        {
+            return Ok(());
+        }
+        let checked = state.check_snapshot(&self.node.consortium, &own);
+        checked.map_err(|error| describe(&error))
     }
 
     /// Returns the last entry that a leader with `vote` must hold. Raft itself refuses an older vote.

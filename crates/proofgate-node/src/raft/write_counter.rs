@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use proofgate_core::{Digest, encoding};
 use serde::{Deserialize, Serialize};
 
-use super::OpenError;
+use super::{OpenError, disk::REJOINED_BIT};
 use crate::{
     failpoint,
     files::{list_file_names, write_durably},
 };
 
-/// The counter of a coordinator's first disk. Later ones append their Raft id.
+/// The counter of a formatted disk, and of any disk of version 1. The others append their Raft id.
 const FILE_NAME: &str = "write-counter";
 const FORMAT_VERSION: u8 = 1;
 
@@ -50,10 +50,15 @@ impl WriteCounter {
         Ok(names.iter().any(|name| name.starts_with(FILE_NAME)))
     }
 
+    /// Returns whether the disk with `raft_id` has been created, unless it is a formatted one.
+    pub fn exists(identity_directory: &Path, raft_id: u64) -> io::Result<bool> {
+        get_path(identity_directory, raft_id).try_exists()
+    }
+
     pub fn create(identity_directory: &Path, raft_id: u64) -> io::Result<()> {
-        let path = match Self::any_exists(identity_directory)? {
-            true => get_later_path(identity_directory, raft_id),
-            false => identity_directory.join(FILE_NAME),
+        let path = match raft_id & REJOINED_BIT {
+            0 => identity_directory.join(FILE_NAME),
+            _ => get_path(identity_directory, raft_id),
         };
         let position = DiskPosition {
             raft_id,
@@ -63,7 +68,7 @@ impl WriteCounter {
     }
 
     pub fn open(identity_directory: &Path, raft_id: u64) -> Result<Self, OpenError> {
-        let mut path = get_later_path(identity_directory, raft_id);
+        let mut path = get_path(identity_directory, raft_id);
         if !path.try_exists()? {
             path = identity_directory.join(FILE_NAME);
         }
@@ -117,7 +122,7 @@ impl WriteCounter {
     }
 }
 
-fn get_later_path(identity_directory: &Path, raft_id: u64) -> PathBuf {
+fn get_path(identity_directory: &Path, raft_id: u64) -> PathBuf {
     identity_directory.join(format!("{FILE_NAME}.{raft_id:016x}"))
 }
 

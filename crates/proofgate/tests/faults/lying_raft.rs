@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use openraft::{
-    EntryPayload,
+    EntryPayload, Membership, StoredMembership,
     raft::{AppendEntriesRequest, VoteRequest},
     testing::log_id,
     type_config::alias::EntryOf,
 };
-use proofgate_core::{Digest, Principal};
-use proofgate_node::rpc::{Envelope, LogId, RaftAppend, RaftTypes, RaftVote, Vote, WriteClaim};
-use proofgate_transport::{Client, Status};
+use proofgate_core::{CoordinatorId, Digest, Principal, encoding, state::ClusterState};
+use proofgate_node::rpc::{
+    AppendResponse, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes, RaftVote,
+    SnapshotMeta, Vote, WriteClaim,
+};
+use proofgate_proto::operator::ReadState;
+use proofgate_transport::{Client, Status, split_into_chunks};
 
 use crate::support::{Cluster, Setup};
 
@@ -55,7 +59,7 @@ impl<'a> Liar<'a> {
         Vote::new_committed(FORGED_TERM, self.principal.id.into())
     }
 
-    pub fn create_log_id(&self, index: u64) -> LogId {
+    fn create_log_id(&self, index: u64) -> LogId {
         log_id::<RaftTypes>(FORGED_TERM, self.principal.id.into(), index)
     }
 
@@ -64,7 +68,7 @@ impl<'a> Liar<'a> {
         victim: Principal,
         prev_log_id: Option<LogId>,
         entries: Vec<EntryOf<RaftTypes>>,
-    ) -> Result<(), Status> {
+    ) -> Result<AppendResponse, Status> {
         let request = AppendEntriesRequest {
             vote: self.create_vote(),
             prev_log_id,
@@ -75,6 +79,86 @@ impl<'a> Liar<'a> {
         let endpoint = self.cluster.get_endpoint(victim);
         self.client
             .call(&endpoint, request, CALL_TIMEOUT)
+            .await
+            .map(|(response, _)| response)
+    }
+
+    fn create_membership(&self) -> Membership<u64, DiskOwner> {
+        let raft_id = u64::from(self.principal.id);
+        let committees = self.cluster.operator.get_session().get_committees();
+        let member = committees
+            .get_latest()
+            .find_member(CoordinatorId(self.principal.id));
+        let disks = std::collections::BTreeMap::from([(raft_id, DiskOwner::new(member.unwrap()))]);
+        Membership::new(vec![[raft_id].into()], disks).unwrap()
+    }
+
+    /// Gives each victim a committed log of another length, in which only the liar votes.
+    pub async fn make_itself_the_only_voter(&self) {
+        let leader = self
+            .cluster
+            .nodes
+            .get_status(self.victims[0])
+            .await
+            .unwrap();
+        // The first message deposes the honest leader, whose log then stands still.
+        for &victim in &self.victims {
+            self.send_entries(victim, None, Vec::new()).await.unwrap();
+        }
+        for (&victim, blank_count) in self.victims.iter().zip(0..) {
+            let index = self
+                .cluster
+                .nodes
+                .get_status(victim)
+                .await
+                .unwrap()
+                .applied_index;
+            let previous = log_id::<RaftTypes>(leader.term, leader.leader.unwrap().0.into(), index);
+            let payloads = std::iter::repeat_n(EntryPayload::Blank, blank_count)
+                .chain([EntryPayload::Membership(self.create_membership())]);
+            let entries = payloads
+                .zip(index + 1..)
+                .map(|(payload, index)| EntryOf::<RaftTypes> {
+                    log_id: self.create_log_id(index),
+                    payload,
+                });
+            let response = self
+                .send_entries(victim, Some(previous), entries.collect())
+                .await;
+            assert!(
+                matches!(response, Ok(AppendResponse::Matched(_))),
+                "{response:?}"
+            );
+        }
+    }
+
+    async fn read_state(&self, victim: Principal) -> ClusterState {
+        let (client, endpoint) = (
+            self.cluster.operator.get_session().get_client(),
+            self.cluster.get_endpoint(victim),
+        );
+        encoding::decode(
+            &client
+                .call(&endpoint, ReadState, CALL_TIMEOUT)
+                .await
+                .unwrap(),
+        )
+        .unwrap()
+    }
+
+    async fn send_snapshot(&self, victim: Principal, state: &ClusterState) -> Result<(), Status> {
+        const FORMAT_VERSION: u8 = 2;
+        let last_log_id = Some(self.create_log_id(1_000_000));
+        let meta = SnapshotMeta {
+            last_log_id,
+            last_membership: StoredMembership::new(last_log_id, self.create_membership()),
+        };
+        let chunks =
+            split_into_chunks(encoding::encode_versioned(FORMAT_VERSION, &(&meta, state)).into());
+        let request = RaftSnapshot(self.create_envelope(victim), self.create_vote(), meta);
+        let endpoint = self.cluster.get_endpoint(victim);
+        self.client
+            .upload(&endpoint, request, chunks, CALL_TIMEOUT)
             .await
             .map(drop)
     }
@@ -175,6 +259,57 @@ async fn false_entries_overwrite_no_committed_entry() {
         let backwards = (1..index + 2).rev().map(create_entry).collect();
         for entries in [from_start, backwards] {
             liar.send_entries(victim, None, entries).await.unwrap_err();
+        }
+    }
+    liar.wait_for_alarms().await;
+    liar.restart_victims().await;
+    round.finish().await;
+}
+
+#[tokio::test]
+async fn false_snapshots_replace_no_state() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let honest = cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    let without_receipts = liar.read_state(liar.victims[0]).await;
+    round
+        .expect_receipts(&round.prove_honest()[..honest.len() / 2])
+        .await;
+    for &victim in &liar.victims {
+        let read_index = async |node| cluster.nodes.get_status(node).await.unwrap().applied_index;
+        let index = read_index(cluster.wait_for_leader().await).await;
+        cluster
+            .wait_for_status(victim, "the receipts", |status| {
+                status.applied_index >= index
+            })
+            .await;
+        let state = liar.read_state(victim).await;
+        let forge = |change: &dyn Fn(&mut ClusterState)| {
+            let mut forged = state.clone();
+            change(&mut forged);
+            forged
+        };
+        let consortium =
+            proofgate_proto::load_consortium(&cluster.nodes.get_directory().get_consortium_path());
+        for (forged, expected) in [
+            (
+                ClusterState::new(&consortium.unwrap()),
+                "lacks certificates",
+            ),
+            (without_receipts.clone(), "lacks receipts"),
+            (
+                forge(&|state| state.round = None),
+                "lacks a signed announcement",
+            ),
+            (forge(&|state| state.archive.clear()), "retained rounds"),
+            (
+                forge(&|state| state.settings.retained_rounds = 1),
+                "its settings",
+            ),
+        ] {
+            let status = liar.send_snapshot(victim, &forged).await.unwrap_err();
+            assert!(status.message().contains(expected), "{status}");
         }
     }
     liar.wait_for_alarms().await;

@@ -19,6 +19,7 @@ mod closing;
 mod committee_changes;
 mod corruption;
 mod crashes;
+mod eviction;
 mod failing_disks;
 mod folds;
 mod leader_changes;

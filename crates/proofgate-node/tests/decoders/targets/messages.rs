@@ -24,7 +24,8 @@ pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     rpc::AdmitUpload, rpc::ReadBody, rpc::FetchProofs, rpc::SumRange, rpc::Propose,
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
-    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::SignLogged,
+    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestart,
+    operator::ReadState, operator::Freeze, operator::Resolve, operator::RestartRaft, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature
 };
 

@@ -1,0 +1,123 @@
+//! What the operators' chain alone implies, whatever any log says.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::{Exclusions, Operation, OperatorChain, Order};
+use crate::{
+    BankId, CommitteeChain, Consortium, CoordinatorId, Member, ModelState, NodeRegistry, PublicKey,
+    Role, RoundSettings, Signed, Statement, Violation,
+};
+
+/// The result of an operators' chain. Only orders that took effect are in a chain, so each applies
+/// without the checks that depend on the state of a round.
+#[derive(Clone, Debug)]
+pub struct Mandate {
+    /// The verified orders, and the operators' keys.
+    pub chain: OperatorChain,
+    /// The enrolled banks.
+    pub banks: BTreeMap<BankId, PublicKey>,
+    /// The exclusions that orders have made. Replaced coordinators are not among them, and neither
+    /// are the keys that version 1 revoked or the nodes that it drained.
+    pub exclusions: Exclusions,
+    /// The key and the site of every node.
+    pub registry: NodeRegistry,
+    /// The settings of the next round.
+    pub settings: RoundSettings,
+    /// The settings under which a round may have opened, oldest first.
+    pub round_settings: Vec<RoundSettings>,
+    /// The lowest `retained_rounds` that has been in force.
+    pub min_retained_rounds: u32,
+    /// The loaded model and its dimension, unless version 1 loaded it.
+    pub initial_model: Option<(ModelState, u64)>,
+    /// The most rounds that may still open; `None` is unlimited.
+    pub round_limit: Option<u64>,
+    /// The latest ordered change of the committee: the leaver and the newcomer.
+    pub succession: (Option<CoordinatorId>, Option<Member>),
+}
+
+impl Mandate {
+    /// Verifies that `orders` form a chain from the charter of `consortium`, and applies them.
+    pub fn replay(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        orders: &[Arc<Signed<Order>>],
+    ) -> Result<Self, Violation> {
+        let mut mandate = Self {
+            chain: OperatorChain::new(consortium.get_founding_charter()),
+            banks: BTreeMap::new(),
+            exclusions: Exclusions::default(),
+            registry: consortium.coordinators.iter().collect(),
+            settings: RoundSettings::default(),
+            round_settings: Vec::new(),
+            min_retained_rounds: RoundSettings::default().retained_rounds,
+            initial_model: None,
+            round_limit: Some(0),
+            succession: (None, None),
+        };
+        for order in orders {
+            let (signer, domain) = (order.signer, Order::DOMAIN);
+            mandate.chain.verify_order(order, committees)?;
+            let is_upgrade = matches!(order.statement.operation, Operation::Upgrade(_));
+            if order.statement.previous != mandate.chain.get_head()
+                || mandate.exclusions.revoked_principals.contains(&signer)
+                || is_upgrade == mandate.chain.get_charter().is_some()
+            {
+                return Err(Violation::WrongContext { signer, domain });
+            }
+            mandate.apply(order.statement.operation.clone(), committees);
+            mandate.chain.push(order.clone());
+        }
+        Ok(mandate)
+    }
+
+    fn apply(&mut self, operation: Operation, committees: &CommitteeChain) {
+        let exclusions = &mut self.exclusions;
+        match operation {
+            Operation::LoadModel { state, dimension } => {
+                self.initial_model = Some((state, dimension))
+            }
+            Operation::Configure(settings) => self.settings = settings,
+            Operation::Enroll(banks) => self.banks.extend(banks),
+            Operation::RotateKey(bank, key) => {
+                exclusions.revoked_keys.extend(self.banks.insert(bank, key))
+            }
+            Operation::Revoke(bank) if bank.role == Role::Bank => {
+                (exclusions.revoked_keys).extend(self.banks.remove(&BankId(bank.id)))
+            }
+            Operation::Revoke(principal) => _ = exclusions.revoked_principals.insert(principal),
+            Operation::Drain(node) => _ = exclusions.drained_nodes.insert(node),
+            Operation::Undrain(node) => _ = exclusions.drained_nodes.remove(&node),
+            Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new),
+            Operation::AddCoordinator(new) => self.order_succession(None, new),
+            Operation::Evict(evicted) => {
+                (exclusions.revoked_principals).extend(self.registry.list_site(evicted));
+                self.succession = (Some(evicted), None);
+            }
+            Operation::Pause => self.round_limit = Some(0),
+            Operation::Resume { round_limit } => self.round_limit = round_limit,
+            Operation::Register(nodes) => self.registry.extend(nodes),
+            Operation::Upgrade(upgrade) => {
+                let members = committees
+                    .list_committees()
+                    .flat_map(|entry| &entry.members);
+                self.registry = members.collect();
+                self.registry.extend(upgrade.nodes);
+                self.banks = upgrade.banks.into_iter().collect();
+                exclusions.revoked_principals = upgrade.revoked_principals;
+                self.settings = upgrade.settings;
+                self.round_limit = None;
+            }
+            Operation::Abort { .. } | Operation::AddOperator(_) => {}
+        }
+        self.min_retained_rounds = self.min_retained_rounds.min(self.settings.retained_rounds);
+        if self.round_limit != Some(0) && self.round_settings.last() != Some(&self.settings) {
+            self.round_settings.push(self.settings.clone());
+        }
+    }
+
+    fn order_succession(&mut self, old: Option<CoordinatorId>, new: Member) {
+        let registration = self.registry.derive_registration(&new, old);
+        self.registry.extend([(new.id.into(), registration)]);
+        self.succession = (old, Some(new));
+    }
+}

@@ -1,0 +1,362 @@
+//! Checks a whole state that another node has sent: a snapshot, or the state of a restart.
+//!
+//! Such a state skips the checks that each command passes, so it is believed only as far as signed
+//! statements support it. What no signature covers, such as round time and the holders of bodies, is
+//! what a lying leader controls through ordinary commands too.
+
+use itertools::Itertools;
+
+use super::{Attempt, AttemptStatus, ClusterState, Mandate, Operation, Round};
+use crate::{
+    AbortReason, AcceptanceTree, CommitteeChain, Consortium, CoordinatorId, Digest, Member,
+    Principal, Role, RoundResult, SignatureError, Statement, Violation, encoding::DecodeError,
+};
+
+/// Why a state must not be installed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StateError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Violation(#[from] Violation),
+    #[error("no signed statement supports its {0}")]
+    Unsupported(&'static str),
+    #[error("it lacks {0} that this coordinator holds")]
+    Discards(&'static str),
+}
+
+fn require_support(subject: &'static str, is_supported: bool) -> Result<(), StateError> {
+    is_supported
+        .then_some(())
+        .ok_or(StateError::Unsupported(subject))
+}
+
+fn require_kept(subject: &'static str, is_kept: bool) -> Result<(), StateError> {
+    is_kept.then_some(()).ok_or(StateError::Discards(subject))
+}
+
+impl ClusterState {
+    /// Checks that this state, a snapshot from the leader, may replace `own`.
+    pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
+        self.verify_evidence(consortium)?;
+        self.check_keeps_certified(own)?;
+        let (orders, own_orders) = (
+            self.operator_chain.get_orders(),
+            own.operator_chain.get_orders(),
+        );
+        require_kept("operators' orders", orders.starts_with(own_orders))?;
+        let is_signed = |round: &&Round| round.is_endorsed(&round.announcement);
+        for own_round in own.list_rounds().filter(is_signed) {
+            let number = own_round.get_number();
+            match self
+                .list_rounds()
+                .find(|round| round.get_number() == number)
+            {
+                Some(round) => require_kept("receipts", round.keeps_receipts(own_round))?,
+                None => require_kept(
+                    "a signed announcement",
+                    self.get_certificate(number).is_some(),
+                )?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that every certificate and committee of `own` is in this state too.
+    pub(super) fn check_keeps_certified(&self, own: &Self) -> Result<(), StateError> {
+        let is_kept = own.certificates.last().is_none_or(|last| {
+            let kept = self.get_certificate(last.statement.round);
+            kept.is_some_and(|kept| kept.statement == last.statement)
+        });
+        require_kept("certificates", is_kept)?;
+        let mut committees = self.committees.list_committees();
+        let is_kept = own
+            .committees
+            .list_committees()
+            .all(|own| committees.next() == Some(own));
+        require_kept("committees", is_kept)
+    }
+
+    /// Checks this state against the signatures that it holds, starting from `consortium`.
+    pub fn verify_evidence(&self, consortium: &Consortium) -> Result<(), StateError> {
+        let mut committees = CommitteeChain::new(consortium);
+        for change in self.committees.get_changes_after(0) {
+            committees.extend(change.clone())?;
+        }
+        require_support("committees", committees == self.committees)?;
+        self.verify_certificates()?;
+        let mandate = Mandate::replay(consortium, &committees, self.operator_chain.get_orders())?;
+        require_support("operators' keys", mandate.chain == self.operator_chain)?;
+        require_support(
+            "acceptances",
+            self.list_rounds().all(Round::has_consistent_batches),
+        )?;
+        // Until the upgrade, no operation of a version-1 cluster is signed.
+        if mandate.chain.get_charter().is_none() {
+            return Ok(());
+        }
+        self.verify_administration(&mandate)?;
+        self.verify_succession(&mandate)?;
+        self.verify_archive(&mandate)?;
+        self.round
+            .iter()
+            .try_for_each(|round| self.verify_round(round, &mandate))?;
+        Ok(self.check_round_evidence()?)
+    }
+
+    fn verify_certificates(&self) -> Result<(), StateError> {
+        let mut previous = Digest::default();
+        for (certificate, round) in self.certificates.iter().zip(1..) {
+            self.committees.verify_certificate(certificate)?;
+            let statement = &certificate.statement;
+            let is_next = (statement.round, statement.previous_certificate) == (round, previous);
+            require_support("order of certificates", is_next)?;
+            previous = statement.compute_digest();
+        }
+        let model = self.model.map(|(model, _)| model);
+        let last = self.certificates.last();
+        require_support(
+            "model",
+            last.is_none_or(|last| model == Some(last.statement.state)),
+        )
+    }
+
+    fn verify_administration(&self, mandate: &Mandate) -> Result<(), StateError> {
+        let banks = mandate.banks.iter().map(|(&bank, &key)| (bank, key));
+        require_support("roster", self.roster.list_keys().eq(banks))?;
+        require_support("settings", mandate.settings == self.settings)?;
+        require_support("nodes", mandate.registry == *self.registry)?;
+        let is_loaded = mandate.initial_model.is_none_or(|(initial, dimension)| {
+            self.model.is_some_and(|model| {
+                model.1 == dimension && (model.0 == initial || !self.certificates.is_empty())
+            })
+        });
+        require_support("model", is_loaded)?;
+        let get_limit = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
+        require_support(
+            "round limit",
+            get_limit(self.round_limit) <= get_limit(mandate.round_limit),
+        )?;
+
+        let (found, ordered) = (&self.roster.exclusions, &mandate.exclusions);
+        let has_left = |principal: &Principal| {
+            let id = CoordinatorId(principal.id);
+            principal.role == Role::Coordinator
+                && self.committees.has_member(id)
+                && self.committees.get_latest().find_member(id).is_none()
+        };
+        let is_ordered = found
+            .revoked_principals
+            .is_superset(&ordered.revoked_principals)
+            && found
+                .revoked_principals
+                .difference(&ordered.revoked_principals)
+                .all(has_left)
+            && found.revoked_keys.is_superset(&ordered.revoked_keys)
+            && mandate
+                .banks
+                .values()
+                .all(|key| !found.revoked_keys.contains(key));
+        require_support("revocations", is_ordered)
+    }
+
+    /// Signers sign `next_committee`, so it must be exactly what the operator has ordered.
+    fn verify_succession(&self, mandate: &Mandate) -> Result<(), StateError> {
+        let (leaver, newcomer) = &mandate.succession;
+        let latest = self.committees.get_latest();
+        let is_ordered = |members: &Vec<Member>| {
+            let staying = latest
+                .members
+                .iter()
+                .filter(|member| Some(member.id) != *leaver);
+            let expected: Vec<_> = staying.chain(newcomer).collect();
+            let is_cancelled = newcomer.as_ref().is_some_and(|new| {
+                self.next_committee.is_none() && self.roster.is_revoked(new.id.into())
+            });
+            !is_cancelled
+                && *members != latest.members
+                && members.len() == expected.len()
+                && expected.iter().all(|member| members.contains(member))
+        };
+        let is_valid = self.next_members.iter().all(is_ordered)
+            && self.next_committee.iter().all(|next| {
+                next.statement.validate().is_ok() && is_ordered(&next.statement.members)
+            });
+        require_support("next committee", is_valid)
+    }
+
+    /// Coordinators delete the blobs of a round that is not archived, so no retained one may be missing.
+    fn verify_archive(&self, mandate: &Mandate) -> Result<(), StateError> {
+        for round in &self.archive {
+            let certificate = self.get_certificate(round.get_number());
+            let certificate = certificate.ok_or(StateError::Unsupported("archived round"))?;
+            let statement = &certificate.statement;
+            let is_certified = round.certificate.as_ref() == Some(certificate)
+                && statement.announcement == round.announcement.statement.compute_digest()
+                && statement.get_publication().is_none_or(|publication| {
+                    round.compute_accepted_root() == publication.accepted_root
+                });
+            require_support("archived round", is_certified)?;
+        }
+        // Version 1 may have retained fewer rounds than any signed settings say.
+        let first_round = mandate
+            .chain
+            .get_charter()
+            .map_or(0, |charter| charter.first_round);
+        let retained = self
+            .certificates
+            .iter()
+            .rev()
+            .take(mandate.min_retained_rounds as usize);
+        let is_complete = retained
+            .map(|certificate| &certificate.statement)
+            .filter(|certificate| {
+                certificate.round >= first_round && certificate.get_publication().is_some()
+            })
+            .all(|certificate| {
+                self.archive
+                    .iter()
+                    .any(|round| round.get_number() == certificate.round)
+            });
+        require_support("choice of retained rounds", is_complete)
+    }
+
+    fn verify_round(&self, round: &Round, mandate: &Mandate) -> Result<(), StateError> {
+        let (announcement, number) = (&round.announcement.statement, round.get_number());
+        let is_next = number == self.certificates.len() as u64 + 1
+            && *round.committee == *self.committees.get_for_round(number)
+            && announcement.to_context().is_ok();
+        require_support("round", is_next)?;
+        if number
+            < mandate
+                .chain
+                .get_charter()
+                .map_or(0, |charter| charter.first_round)
+        {
+            return Ok(self.committees.verify_announcement(&round.announcement)?);
+        }
+        require_support(
+            "round settings",
+            mandate.round_settings.contains(&round.settings),
+        )?;
+        if round.is_endorsed(&round.announcement) {
+            self.committees.verify_announcement(&round.announcement)?;
+        } else {
+            require_support("announcement", self.follows_from_settings(round))?;
+        }
+        if let Some(certificate) = &round.certificate {
+            if round.is_endorsed(certificate) {
+                self.committees.verify_certificate(certificate)?;
+            }
+            // Signers sign an operator's abort even after the seal.
+            let is_ordered = match &certificate.statement.result {
+                RoundResult::Aborted(reason) => is_abort_supported(reason, number, mandate),
+                RoundResult::Published(_) => round.is_endorsed(certificate),
+            };
+            require_support(
+                "result",
+                is_ordered && certificate.statement.is_end_of(announcement),
+            )?;
+        }
+        let mut requests = round.abort_request.iter();
+        require_support(
+            "abort",
+            requests.all(|request| is_abort_supported(&request.reason, number, mandate)),
+        )
+    }
+
+    /// Returns whether the announcement is what the round's settings give. Signers check the rest.
+    fn follows_from_settings(&self, round: &Round) -> bool {
+        let (announcement, settings) = (&round.announcement.statement, &round.settings);
+        let Some((base, dimension)) = self.model else {
+            return false;
+        };
+        let plan = settings
+            .training
+            .resolve_round(dimension as usize, &base.profile);
+        let floor = self.get_participant_floor(announcement.round);
+        let enrollments = self.roster.banks.values();
+        let enrolled = enrollments.filter(|bank| bank.first_round <= announcement.round);
+        announcement.base == base
+            && plan.is_ok_and(|plan| plan == announcement.plan)
+            && announcement.duration_ms == settings.duration.as_millis() as u64
+            && announcement.bank_count as usize >= enrolled.count()
+            && announcement.min_participants
+                == settings.resolve_min_participants(announcement.bank_count, floor)
+    }
+}
+
+fn is_abort_supported(reason: &AbortReason, number: u64, mandate: &Mandate) -> bool {
+    let AbortReason::Operator { operator, reason } = reason.clone() else {
+        return true;
+    };
+    let expected = Operation::Abort {
+        round: number,
+        reason,
+    };
+    let mut orders = mandate.chain.get_orders().iter();
+    orders.any(|order| order.signer == operator && order.statement.operation == expected)
+}
+
+impl Round {
+    /// Returns whether this has the announcement of `own`, and every receipt that `own` can give.
+    fn keeps_receipts(&self, own: &Self) -> bool {
+        let (ledger, own_ledger) = (&self.ledger, &own.ledger);
+        let is_kept = |attempt: &Attempt| match attempt.status {
+            AttemptStatus::Accepted { batch_index, .. }
+                if !own_ledger.unsigned_batches.contains(&batch_index) =>
+            {
+                let index = batch_index as usize;
+                ledger
+                    .find_attempt(attempt.id)
+                    .is_some_and(|kept| kept.status == attempt.status)
+                    && ledger.batches.get(index) == own_ledger.batches.get(index)
+                    && !ledger.unsigned_batches.contains(&batch_index)
+            }
+            _ => true,
+        };
+        self.announcement == own.announcement && own_ledger.list_accepted(0).all(is_kept)
+    }
+
+    /// Returns whether the accepted submissions are exactly the leaves of the batches.
+    fn has_consistent_batches(&self) -> bool {
+        let ledger = &self.ledger;
+        let mut accepted = ledger.list_accepted(0);
+        let are_leaves_accepted = ledger.batches.iter().zip(0..).all(|(batch, batch_index)| {
+            let root = AcceptanceTree::build(batch.leaves.iter().copied()).get_root();
+            root == batch.endorsed.statement.root
+                && batch.leaves.iter().zip(0..).all(|(leaf, leaf_index)| {
+                    accepted.next().is_some_and(|attempt| {
+                        (attempt.id.bank, attempt.id.digest) == (leaf.bank, leaf.submission)
+                            && attempt.status
+                                == AttemptStatus::Accepted {
+                                    batch_index,
+                                    leaf_index,
+                                }
+                    })
+                })
+        });
+        let attempts = ledger.banks.values().flat_map(|record| &record.attempts);
+        let is_accepted =
+            |attempt: &&Attempt| matches!(attempt.status, AttemptStatus::Accepted { .. });
+        are_leaves_accepted
+            && accepted.next().is_none()
+            && attempts.filter(is_accepted).count() == ledger.accepted.len()
+            && ledger
+                .unsigned_batches
+                .iter()
+                .all(|&index| (index as usize) < ledger.batches.len())
+    }
+
+    fn compute_accepted_root(&self) -> Digest {
+        let leaves = self
+            .ledger
+            .batches
+            .iter()
+            .flat_map(|batch| batch.leaves.iter().copied());
+        AcceptanceTree::build(leaves.sorted_by_key(|leaf| leaf.bank)).get_root()
+    }
+}

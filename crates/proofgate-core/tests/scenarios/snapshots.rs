@@ -1,0 +1,225 @@
+//! A state that another node sends is believed only as far as signed statements support it.
+
+use std::sync::Arc;
+
+use proofgate_core::{state::*, *};
+
+use crate::support::{cluster::*, *};
+
+type Step<'a> = (&'a str, &'a dyn Fn(&mut Cluster));
+type Forgery<'a> = (&'a str, &'a dyn Fn(&mut ClusterState));
+
+/// Returns a state with two published rounds, and receipts in the third.
+fn create_state() -> ClusterState {
+    let mut cluster = Cluster::start();
+    for _ in 0..2 {
+        cluster.accept_banks(0..2);
+        cluster.publish();
+    }
+    cluster.accept_banks(0..2);
+    cluster.state
+}
+
+fn assert_refused(state: &ClusterState, own: &ClusterState, forgeries: &[Forgery]) {
+    let consortium = create_consortium(3);
+    state.check_snapshot(&consortium, own).unwrap();
+    for (expected, forge) in forgeries {
+        let mut forged = state.clone();
+        forge(&mut forged);
+        let error = forged.check_snapshot(&consortium, own).expect_err(expected);
+        assert!(
+            error.to_string().contains(expected),
+            "expected {expected:?}, found {error}"
+        );
+    }
+}
+
+fn get_round(state: &mut ClusterState) -> &mut Round {
+    state.round.as_mut().unwrap()
+}
+
+fn get_roster(state: &mut ClusterState) -> &mut Roster {
+    Arc::make_mut(&mut state.roster)
+}
+
+fn get_announcement(state: &mut ClusterState) -> &mut Endorsed<Announcement> {
+    Arc::make_mut(&mut get_round(state).announcement)
+}
+
+#[test]
+fn coordinator_with_an_empty_disk_refuses_what_nobody_signed() {
+    let operator_abort = AbortReason::Operator {
+        operator: OPERATOR,
+        reason: String::new(),
+    };
+    let other_members = || (2..=4).map(create_member).collect::<Vec<_>>();
+    let forgeries: &[Forgery] = &[
+        ("committees", &|state| {
+            state.committees = CommitteeChain::new(&create_consortium(4))
+        }),
+        ("invalid signature", &|state| {
+            Arc::make_mut(&mut state.certificates[1])
+                .statement
+                .announcement = Digest::default()
+        }),
+        ("order of certificates", &|state| {
+            state.certificates.swap(0, 1)
+        }),
+        ("model", &|state| {
+            state.model.as_mut().unwrap().0.model.hash = Digest::default()
+        }),
+        ("model", &|state| state.model.as_mut().unwrap().1 += 1),
+        ("operators' keys", &|state| {
+            state.operator_chain = OperatorChain::new(None)
+        }),
+        ("roster", &|state| _ = get_roster(state).banks.pop_last()),
+        ("settings", &|state| {
+            state.settings.min_participants = Some(1_000)
+        }),
+        ("nodes", &|state| state.registry = Arc::default()),
+        ("revocations", &|state| {
+            _ = get_roster(state)
+                .exclusions
+                .revoked_principals
+                .insert(CoordinatorId(2).into())
+        }),
+        ("revocations", &|state| {
+            let key = state.roster.banks[&BankId(0)].key;
+            get_roster(state).exclusions.revoked_keys.insert(key);
+        }),
+        ("next committee", &|state| {
+            state.next_members = Some(other_members())
+        }),
+        ("next committee", &|state| {
+            let latest = state.committees.get_latest().clone();
+            state.next_committee = Some(Endorsed::new(Committee {
+                members: other_members(),
+                ..latest
+            }))
+        }),
+        ("retained rounds", &|state| _ = state.archive.pop_back()),
+        ("archived round", &|state| {
+            Arc::make_mut(state.archive.back_mut().unwrap()).ledger = Ledger::default()
+        }),
+        ("its round", &|state| {
+            get_announcement(state).statement.round += 1
+        }),
+        ("round settings", &|state| {
+            get_round(state).settings.retained_rounds += 1
+        }),
+        ("invalid signature", &|state| {
+            get_announcement(state).statement.duration_ms += 1
+        }),
+        ("abort", &|state| {
+            get_round(state).abort_request = Some(AbortRequest {
+                reason: operator_abort.clone(),
+                consents: Default::default(),
+            })
+        }),
+        ("result", &|state| {
+            let announcement = get_announcement(state).statement.clone();
+            let result = RoundResult::Aborted(operator_abort.clone());
+            get_round(state).certificate = Some(Endorsed::new(
+                announcement.to_certificate(announcement.base, result),
+            ))
+        }),
+    ];
+    assert_refused(
+        &create_state(),
+        &ClusterState::new(&create_consortium(3)),
+        forgeries,
+    );
+}
+
+#[test]
+fn unsigned_announcement_must_follow_from_the_settings() {
+    let mut state = Cluster::start().state;
+    get_announcement(&mut state).signatures.clear();
+    let forgeries: &[Forgery] = &[
+        ("announcement", &|state| {
+            get_announcement(state).statement.min_participants += 1
+        }),
+        ("announcement", &|state| {
+            get_announcement(state).statement.bank_count -= 1
+        }),
+        ("announcement", &|state| {
+            get_announcement(state).statement.duration_ms += 1
+        }),
+        ("announcement", &|state| {
+            get_announcement(state).statement.plan.squared_norm_bound += 1
+        }),
+        ("announcement", &|state| {
+            get_announcement(state).statement.base.model.hash = Digest::default()
+        }),
+    ];
+    assert_refused(&state, &ClusterState::new(&create_consortium(3)), forgeries);
+}
+
+#[test]
+fn genuine_older_state_discards_nothing() {
+    let mut cluster = Cluster::start();
+    let steps: &[Step] = &[
+        ("receipts", &|cluster| _ = cluster.accept_banks(0..2)),
+        ("certificates", &|cluster| cluster.publish()),
+        ("orders", &|cluster| {
+            cluster.operate(Operation::Pause).unwrap()
+        }),
+    ];
+    for (expected, step) in steps {
+        let older = cluster.state.clone();
+        step(&mut cluster);
+        let own = &cluster.state;
+        assert_refused(own, own, &[(expected, &|state| *state = older.clone())]);
+    }
+    let own = &cluster.state;
+    assert_refused(
+        own,
+        own,
+        &[("round limit", &|state| state.round_limit = None)],
+    );
+}
+
+#[test]
+fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
+    let (consortium, own) = (create_consortium(3), create_state());
+    let create_restart = |base: &ClusterState, signer| {
+        let mut state =
+            ClusterState::merge_settled(std::slice::from_ref(base), signer::Settlement::Nothing)
+                .unwrap();
+        let order = create_order(&state, usize::MAX, Operation::Evict(CoordinatorId(1)));
+        let order = Arc::new(sign_as(OPERATOR, order));
+        let mut changes = Changes::default();
+        state.apply(Command::Operate(order.clone()), &mut changes);
+        assert_eq!((state.get_epoch(), changes.violations.len()), (0, 1));
+        state.apply_eviction(order);
+        let bytes = encoding::encode(&state);
+        let order = RestartOrder {
+            epoch: 1,
+            state: Digest::compute(&bytes),
+            voters: [2, 3].map(CoordinatorId).into(),
+        };
+        Restart {
+            order: sign_as(signer, order),
+            state: bytes.into(),
+        }
+    };
+    let restart = create_restart(&own, OPERATOR);
+    let state = restart.verify(&consortium, &own).unwrap();
+    assert!(state.roster.is_revoked(CoordinatorId(1).into()) && state.round.is_none());
+
+    let older = create_restart(&Cluster::start().state, OPERATOR);
+    for (forged, expected) in [
+        (create_restart(&own, CoordinatorId(1).into()), "not pinned"),
+        (
+            Restart {
+                order: older.order.clone(),
+                ..restart
+            },
+            "restart order",
+        ),
+        (older, "lacks certificates"),
+    ] {
+        let error = forged.verify(&consortium, &own).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}

@@ -1,0 +1,82 @@
+//! Follows the committee without trusting the leader, which would never report its own eviction.
+
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use proofgate_core::{CoordinatorId, Principal};
+use tokio::time::sleep;
+
+use super::{HEARTBEAT_TIMEOUT, Link};
+use crate::rpc::GetCommitteeChanges;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// At most one coordinator lies.
+const REQUIRED_WITNESS_COUNT: usize = 2;
+
+impl Link {
+    pub(super) async fn watch_committee(&self) -> Infallible {
+        loop {
+            self.poll_committee().await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once a known coordinator has shown a newer committee, which may hold the leader.
+    pub(super) async fn wait_for_committee_change(&self) {
+        sleep(self.get_search_delay()).await;
+        if !self.poll_committee().await {
+            std::future::pending().await
+        }
+    }
+
+    /// Asks every known coordinator for changes and revocations. Returns whether the committee has changed.
+    async fn poll_committee(&self) -> bool {
+        let committee = self.committees.read().get_latest().clone();
+        let coordinators = self.list_coordinators();
+        let calls = coordinators.iter().map(async |endpoint| {
+            let request = GetCommitteeChanges(committee.version);
+            let response = self.node.client.call(endpoint, request, HEARTBEAT_TIMEOUT);
+            (CoordinatorId(endpoint.principal.id), response.await)
+        });
+        let mut responses: FuturesUnordered<_> = calls.collect();
+        let mut witnesses = BTreeMap::<_, std::collections::BTreeSet<_>>::new();
+        while let Some((witness, response)) = responses.next().await {
+            let Ok(news) = response else { continue };
+            for change in news.changes {
+                if let Err(error) = self.committees.write().extend(change) {
+                    tracing::warn!(%error, %witness, "a coordinator sent an invalid committee change");
+                }
+            }
+            if self.committees.read().get_latest().version > committee.version {
+                return true;
+            }
+            if committee.find_member(witness).is_none() {
+                continue;
+            }
+            for revoked in news.revoked {
+                let witnesses = witnesses.entry(revoked).or_default();
+                witnesses.insert(witness);
+                if witnesses.len() >= REQUIRED_WITNESS_COUNT {
+                    self.ignore_coordinator(revoked.into());
+                }
+            }
+        }
+        false
+    }
+
+    /// Stops taking `revoked` for the leader, and doubts what it has said.
+    fn ignore_coordinator(&self, revoked: Principal) {
+        if !self.ignored.write().insert(revoked) {
+            return;
+        }
+        self.leader.send_if_modified(|leader| {
+            leader
+                .take_if(|leader| leader.principal == revoked)
+                .is_some()
+        });
+        // The next leader sends its own exclusions, whatever version the revoked one has claimed.
+        if let Some((version, _)) = &mut *self.exclusions.write() {
+            *version = 0;
+        }
+    }
+}

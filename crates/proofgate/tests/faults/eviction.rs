@@ -1,0 +1,227 @@
+//! The operator evicts a coordinator that stalls or lies, and rounds go on.
+
+use proofgate_core::{
+    AbortReason, Certificate, CoordinatorId, Principal, Role,
+    state::{Operation, Phase},
+};
+
+use crate::{
+    lying_raft::Liar,
+    support::{ANY_NODE, Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_until},
+};
+
+define_tests! {
+    stalling_leader_of_3_is_evicted: evict_stalling_leader(3);
+    stalling_leader_of_4_is_evicted: evict_stalling_leader(4);
+    stalling_leader_of_6_is_evicted: evict_stalling_leader(6);
+
+    certificate_that_the_leader_can_complete_is_published: evict_during_signing(2);
+    certificate_that_the_leader_cannot_complete_is_aborted: evict_during_signing(1);
+
+    eviction_survives_a_crash_after_the_freeze: crash_during_eviction("signer_frozen", false);
+    eviction_survives_a_crash_after_the_settlement: crash_during_eviction("eviction_resolved", false);
+    eviction_survives_a_crash_before_the_restart: crash_during_eviction("restart_stored", false);
+    eviction_survives_a_crash_between_two_disks: crash_during_eviction("disk_set_aside", false);
+    eviction_survives_a_disk_loss_after_the_freeze: crash_during_eviction("signer_frozen", true);
+    eviction_survives_a_disk_loss_after_the_settlement: crash_during_eviction("eviction_resolved", true);
+    eviction_survives_a_disk_loss_before_the_restart: crash_during_eviction("restart_stored", true);
+    eviction_survives_a_disk_loss_between_two_disks: crash_during_eviction("disk_set_aside", true);
+}
+
+async fn evict(cluster: &Cluster, evicted: Principal) -> Option<Certificate> {
+    let eviction = cluster
+        .operator
+        .evict_coordinator(CoordinatorId(evicted.id));
+    run_with_timeout("the eviction", eviction).await.unwrap()
+}
+
+async fn expect_eviction_abort(round: &Round<'_>) {
+    let reason = round.expect_abort().await;
+    assert!(
+        matches!(&reason, AbortReason::Operator { reason, .. } if reason.contains("evicted")),
+        "{reason}"
+    );
+}
+
+/// Waits until exactly `voters` vote, each with the whole log.
+async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
+    for &voter in voters {
+        cluster
+            .wait_for_status(voter, "the voters", |status| {
+                status.is_ready && status.voters.len() == voters.len()
+            })
+            .await;
+    }
+}
+
+/// The leader keeps its term and stops round time. After its eviction it keeps running, and keeps
+/// telling every node that it leads.
+async fn evict_stalling_leader(coordinator_count: u32) {
+    let mut setup = Setup::new(coordinator_count, coordinator_count);
+    (setup.topology.sites, setup.topology.verifiers) = (coordinator_count, coordinator_count);
+    let cluster = Cluster::start(setup).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let mut remaining = cluster.list_leader_first().await;
+    let leader = remaining.remove(0);
+    for failpoint in ["tick", "claim_quorum"] {
+        cluster.arm_failpoint(leader, failpoint, "fail");
+    }
+
+    let certificate = evict(&cluster, leader).await.unwrap();
+    assert_eq!(certificate.round, round.number);
+    expect_eviction_abort(&round).await;
+    let site = [Role::Coordinator, Role::Ingest, Role::Verifier]
+        .map(|role| Principal::new(role, leader.id));
+    let mut others = cluster.list_all_nodes();
+    others.retain(|node| !site.contains(node));
+    cluster
+        .wait_for_status(remaining[0], "the nodes of the other sites", |status| {
+            let up = status.nodes.iter().filter(|node| node.is_up);
+            up.map(|node| node.node)
+                .collect::<std::collections::BTreeSet<_>>()
+                == others.iter().copied().collect()
+        })
+        .await;
+    cluster.run_round().await;
+    assert_eq!(evict(&cluster, leader).await, None);
+
+    // A committee of 3 cannot shrink, so it has no member to spare until the replacement.
+    let (newcomer, new) = cluster.add_coordinator();
+    cluster.start_nodes(&[newcomer]);
+    let old = CoordinatorId(leader.id);
+    cluster
+        .operate(match coordinator_count {
+            3 => Operation::ReplaceCoordinator { old, new },
+            _ => Operation::AddCoordinator(new),
+        })
+        .await;
+    remaining.push(newcomer);
+    wait_for_voters(&cluster, &remaining).await;
+    cluster.kill_nodes(&remaining[..1]);
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+/// `signer_count` followers of 4 have signed the certificate. The leader may hold their signatures.
+async fn evict_during_signing(signer_count: usize) {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    let (signers, others) = coordinators[1..].split_at(signer_count);
+    let held_steps = (signers.iter().map(|node| (node, "sign_certificate")))
+        .chain(others.iter().map(|node| (node, "result_stored")));
+    for (node, failpoint) in held_steps.clone() {
+        cluster.arm_failpoint(node, failpoint, "fail");
+    }
+    cluster.release_clock();
+    for (node, failpoint) in held_steps.clone() {
+        cluster.wait_for_failpoint(node, failpoint).await;
+    }
+    cluster.hold_clock();
+
+    evict(&cluster, coordinators[0]).await.unwrap();
+    held_steps.for_each(|(node, failpoint)| cluster.disarm_failpoint(node, failpoint));
+    match signer_count {
+        2 => round.expect_publication().await,
+        _ => expect_eviction_abort(&round).await,
+    }
+    cluster.run_round().await;
+}
+
+/// The operator runs the eviction again if it fails, as its error message says.
+async fn crash_during_eviction(failpoint: &str, is_disk_lost: bool) {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    let (evicted, victim) = (CoordinatorId(coordinators[0].id), coordinators[1]);
+    cluster.arm_failpoint(victim, failpoint, "pause once");
+    let crash_victim = async {
+        cluster.wait_for_failpoint(victim, failpoint).await;
+        cluster.nodes.kill_node(victim);
+        if is_disk_lost {
+            cluster.nodes.wipe_node(victim).unwrap();
+        }
+        cluster.start_nodes(&[victim]);
+    };
+    let evict = wait_until("the eviction", async || {
+        let result = cluster.operator.evict_coordinator(evicted).await;
+        result.inspect_err(|error| println!("{error}")).is_ok()
+    });
+    tokio::join!(crash_victim, evict);
+    expect_eviction_abort(&round).await;
+    wait_for_voters(&cluster, &coordinators[1..]).await;
+    cluster.run_round().await;
+    cluster.kill_nodes(&coordinators[3..]);
+    cluster.run_round().await;
+}
+
+/// The liar takes over as the only voter, and gives each follower another log.
+#[tokio::test]
+async fn leader_that_forges_the_membership_is_evicted() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let receipted = cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    liar.make_itself_the_only_voter().await;
+    let pause = cluster.operator.operate(Operation::Pause);
+    assert_stalls("an operation", pause).await;
+
+    evict(&cluster, liar.principal).await.unwrap();
+    expect_eviction_abort(&round).await;
+    cluster.run_round().await;
+    let outcomes = cluster.get_session(1).get_outcomes(1).await.unwrap();
+    assert_eq!(
+        outcomes[0].0,
+        receipted[0].submission.header.statement.compute_id().digest
+    );
+    assert!(matches!(
+        outcomes[0].1,
+        Some(proofgate_core::Outcome::Accepted(_))
+    ));
+}
+
+#[tokio::test]
+async fn eviction_suspends_nothing_while_another_coordinator_is_down() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    cluster.kill_nodes(&coordinators[3..]);
+    let eviction = cluster
+        .operator
+        .evict_coordinator(CoordinatorId(coordinators[0].id));
+    assert_stalls("the eviction", eviction).await;
+    round.wait_for_phase(Phase::Open).await;
+    round.finish().await;
+}
+
+/// The newcomer is no member, so the operator does not call it, and it holds the old group's log.
+#[tokio::test]
+async fn learner_with_the_log_from_before_an_eviction_joins_after_it() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let mut remaining = cluster.list_leader_first().await;
+    let (newcomer, member) = cluster.add_coordinator();
+    cluster.start_nodes(&[newcomer]);
+    cluster.arm_failpoint(ANY_NODE, "report_ready", "fail");
+    cluster
+        .operate(Operation::AddCoordinator(member.clone()))
+        .await;
+    cluster.wait_for_failpoint(ANY_NODE, "report_ready").await;
+    evict(&cluster, remaining.remove(0)).await;
+    expect_eviction_abort(&round).await;
+
+    cluster.disarm_failpoint(ANY_NODE, "report_ready");
+    cluster.run_round().await;
+    cluster.operate(Operation::AddCoordinator(member)).await;
+    remaining.push(newcomer);
+    wait_for_voters(&cluster, &remaining).await;
+    cluster.kill_nodes(&remaining[..1]);
+    cluster.run_round().await;
+}
