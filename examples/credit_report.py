@@ -7,9 +7,6 @@ import numpy as np
 from credit_attacks import Attack
 from matplotlib.figure import Figure
 
-# A little above the norm of an honest update. The default for this model is 1.
-FITTED_BOUND = {"l2_bound": 0.3}
-
 
 @dataclass(frozen=True)
 class Scenario:
@@ -24,16 +21,14 @@ class Scenario:
 SCENARIOS = {
     "plain": Scenario("plain FedAvg", is_on_cluster=False, is_weighted=True),
     "plain_equal": Scenario("plain FedAvg, equal weights", is_on_cluster=False),
-    "default": Scenario("proofgate, default bound"),
-    "16_bits": Scenario("proofgate, 16 bits", training=FITTED_BOUND),
-    "8_bits": Scenario("proofgate, 8 bits", training=FITTED_BOUND | {"bits": 8}),
+    "default": Scenario("proofgate"),
+    "8_bits": Scenario("proofgate, 8 bits", training={"bits": 8}),
     "plain_sign_flip": Scenario(
         "plain FedAvg, sign flip", "sign_flip", is_on_cluster=False, is_weighted=True
     ),
-    "default_sign_flip": Scenario("proofgate, sign flip, default bound", "sign_flip"),
-    "sign_flip": Scenario("proofgate, sign flip", "sign_flip", training=FITTED_BOUND),
-    "collusion": Scenario("proofgate, collusion", "collusion", training=FITTED_BOUND),
-    "backdoor": Scenario("proofgate, backdoor", "backdoor", training=FITTED_BOUND),
+    "default_sign_flip": Scenario("proofgate, sign flip", "sign_flip"),
+    "collusion": Scenario("proofgate, collusion", "collusion"),
+    "backdoor": Scenario("proofgate, backdoor", "backdoor"),
 }
 
 
