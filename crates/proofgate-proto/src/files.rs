@@ -40,14 +40,17 @@ fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
         .take(span.start)
         .filter(|&byte| byte == b'\n')
         .count();
-    let assignment = text
-        .lines()
-        .nth(line_index)
-        .and_then(|line| line.split_once('='));
+    let line = text.lines().nth(line_index).unwrap_or_default();
+    let hint = if line.contains(['\u{a0}', '\u{201c}', '\u{201d}']) {
+        "; the line has a no-break space or typographic quotes"
+    } else {
+        ""
+    };
+    let assignment = line.split_once('=');
     let key = assignment.map_or(String::new(), |(key, _)| {
         format!(" ({})", key.trim().escape_debug())
     });
-    format!("line {}{key}: {}", line_index + 1, error.message())
+    format!("line {}{key}: {}{hint}", line_index + 1, error.message())
 }
 
 /// Reads and validates a `consortium.toml`.

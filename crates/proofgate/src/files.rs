@@ -1,11 +1,6 @@
 //! Reads and writes the files that commands name. Every error names its path.
 
-use std::{
-    fs,
-    io::Write,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-};
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, ensure};
 
@@ -31,28 +26,4 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()>
         Ok(())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Replaces each directory in `paths` with its files that have `extension`, in name order.
-pub fn expand_directories(paths: &[PathBuf], extension: &str) -> anyhow::Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for path in paths {
-        if !path.is_dir() {
-            files.push(path.clone());
-            continue;
-        }
-        let entries =
-            fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-        let mut matches: Vec<PathBuf> =
-            entries.with_context(|| format!("cannot list {}", path.display()))?;
-        matches.retain(|file| file.extension().is_some_and(|found| found == extension));
-        ensure!(
-            !matches.is_empty(),
-            "{} has no .{extension} file",
-            path.display()
-        );
-        matches.sort();
-        files.append(&mut matches);
-    }
-    Ok(files)
 }

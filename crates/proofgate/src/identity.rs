@@ -12,7 +12,7 @@ use proofgate_transport::{
     pki::{self, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind},
 };
 
-pub use self::certificates::{expand_directory, read_subject};
+pub use self::certificates::{expand_directory, read_subject, read_subjects};
 use crate::{files::write_file, output::print_line};
 
 #[derive(Args)]

@@ -13,15 +13,16 @@ use proofgate_core::{
     BankId, CoordinatorId, Digest, Principal, PublicKey, Registration, Role, RoundSettings, SiteId,
     state::{Operation, OperationRecord, Roster},
 };
-use proofgate_model::{Model, OptimizerState};
+use proofgate_model::{Model, OptimizerState, TensorRole};
 use proofgate_proto::read_toml;
+use proofgate_transport::Peer;
 
 use crate::{
     client_options::ClientOptions,
     consortium::{FloorOption, read_operator_key},
     export::export_cluster,
-    files::{expand_directories, read_bytes},
-    identity::read_subject,
+    files::read_bytes,
+    identity::{read_subject, read_subjects},
     output::{print_json, print_line},
     report::format_comments,
 };
@@ -86,7 +87,7 @@ enum OperatorCommand {
 struct LoadModelOptions {
     /// A safetensors file
     model: PathBuf,
-    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors and running statistics are always excluded
+    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
     #[arg(long = "exclude", value_name = "PATTERN")]
     excluded_patterns: Vec<String>,
     /// The optimizer state to continue from, as `export` writes it
@@ -104,7 +105,7 @@ enum Action {
     },
     /// Add banks, from the next round on; one invalid certificate refuses all
     Enroll {
-        /// The banks' certificates, or directories of .crt files
+        /// The banks' certificates, or directories of them; PEM or DER
         #[arg(required = true)]
         certificates: Vec<PathBuf>,
     },
@@ -113,7 +114,7 @@ enum Action {
         /// The site of the organization that runs them: the id of its founding coordinator
         #[arg(long)]
         site: u32,
-        /// The nodes' certificates, or directories of .crt files
+        /// The nodes' certificates, or directories of them; PEM or DER
         #[arg(required = true)]
         certificates: Vec<PathBuf>,
     },
@@ -265,13 +266,15 @@ impl LoadModelOptions {
             Digest(model.get_hash()),
             model.get_dimension()
         ))?;
-        let tensors = model.get_tensors();
-        let mut excluded = tensors
-            .iter()
-            .filter(|tensor| !model.is_trained(&tensor.name));
-        excluded.try_for_each(|tensor| {
-            print_line(format_args!("excluded from training: {:?}", tensor.name))
-        })
+        for tensor in model.get_tensors() {
+            let description = match model.get_role(&tensor.name)? {
+                TensorRole::Trained => continue,
+                TensorRole::Statistic => "averaged as a running statistic",
+                TensorRole::Frozen | TensorRole::Local => "excluded from training",
+            };
+            print_line(format_args!("{description}: {:?}", tensor.name))?;
+        }
+        Ok(())
     }
 }
 
@@ -282,13 +285,9 @@ impl Action {
                 Operation::Configure(merge_settings(operator, &settings).await?)
             }
             Self::Enroll { certificates } => {
-                let paths = expand_directories(&certificates, "crt")?;
-                Operation::Enroll(
-                    paths
-                        .iter()
-                        .map(|path| read_bank_key(path))
-                        .collect::<Result<_, _>>()?,
-                )
+                let subjects = read_subjects(&certificates)?.into_iter();
+                let keys = subjects.map(|(path, subject)| get_bank_key(&path, subject));
+                Operation::Enroll(keys.collect::<Result<_, _>>()?)
             }
             Self::Register { site, certificates } => {
                 Operation::Register(read_registrations(SiteId(site), &certificates)?)
@@ -297,7 +296,8 @@ impl Action {
                 Operation::AddOperator(read_operator_key(&certificate)?)
             }
             Self::RotateKey { certificate } => {
-                read_bank_key(&certificate).map(|(bank, key)| Operation::RotateKey(bank, key))?
+                get_bank_key(&certificate, read_subject(&certificate)?)
+                    .map(|(bank, key)| Operation::RotateKey(bank, key))?
             }
             Self::Revoke { principal } => Operation::Revoke(principal),
             Self::Drain { node } => Operation::Drain(node),
@@ -337,8 +337,7 @@ async fn merge_settings(operator: &Operator, path: &Path) -> anyhow::Result<Roun
     Ok(settings.try_into()?)
 }
 
-fn read_bank_key(certificate: &Path) -> anyhow::Result<(BankId, PublicKey)> {
-    let subject = read_subject(certificate)?;
+fn get_bank_key(certificate: &Path, subject: Peer) -> anyhow::Result<(BankId, PublicKey)> {
     ensure!(
         subject.principal.role == Role::Bank,
         "{}: expected the certificate of a bank, found {}",
@@ -366,13 +365,14 @@ fn read_registrations(
     site: SiteId,
     certificates: &[PathBuf],
 ) -> anyhow::Result<Vec<(Principal, Registration)>> {
-    let read_registration = |path: PathBuf| {
-        let subject = read_subject(&path)?;
+    let register = |(_, subject): (PathBuf, Peer)| {
         let key = subject.public_key;
-        Ok((subject.principal, Registration { key, site }))
+        (subject.principal, Registration { key, site })
     };
-    let paths = expand_directories(certificates, "crt")?;
-    paths.into_iter().map(read_registration).collect()
+    Ok(read_subjects(certificates)?
+        .into_iter()
+        .map(register)
+        .collect())
 }
 
 fn print_roster(roster: &Roster) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod bad_input;
 mod bank_answers;
+mod certificates;
 mod deployment;
 mod evaluation;
 mod formats;
