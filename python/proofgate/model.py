@@ -103,7 +103,9 @@ class Model(Mapping[str, NDArray[Any]]):
         matches = self._match_source(source)
         self._check_unmatched_names(module, source, matches, skip)
         kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
-        is_new = not isinstance(module, Mapping) and id(module) not in _loaded_modules
+        # A dict has no identity across rounds, because JAX replaces it in every step.
+        is_tree = isinstance(module, Mapping)
+        is_new = not keep_statistics if is_tree else id(module) not in _loaded_modules
         arrays = {
             local_name: self[name]
             for local_name, name in matches.items()
@@ -113,7 +115,7 @@ class Model(Mapping[str, NDArray[Any]]):
         for local_name, array in arrays.items():
             _check_shape(matches[local_name], array, source.tensors[local_name])
         assign_arrays(module, list(source.tensors), arrays)
-        if is_new:
+        if not is_tree:
             _loaded_modules[id(module)] = module
 
     def save(self, path: str | PathLike[str]) -> None:

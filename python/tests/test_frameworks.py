@@ -160,7 +160,8 @@ def test_a_flax_tree_is_flattened_and_loaded_back(write_model):
 
     model, tree = write_model(create_tree(1.0)), create_tree(0.0)
     assert list_names(model, "trained") == ["params.Dense_0.kernel"]
-    model.load_into(tree)
+    assert model.order is None
+    write_model(create_tree(1.0), "batch_stats.*").load_into(tree)
     np.testing.assert_equal(tree, create_tree(1.0))
     tree = create_tree(0.0)
     flat = {"params/Dense_0/kernel": np.ones((2, 2))}

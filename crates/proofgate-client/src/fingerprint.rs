@@ -23,6 +23,7 @@ impl UpdateFingerprint {
                 weights,
                 statistics,
                 metrics,
+                equal_ranges: _,
             }) => {
                 let moments =
                     Vec::from_iter(statistics.iter().map(|[_, own]| (own.mean, own.variance)));

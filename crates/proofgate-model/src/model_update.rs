@@ -1,6 +1,7 @@
 //! The difference between a bank's trained tensors and the model.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::layout::Treatment;
 use crate::tensor::{round_to_dtype, saturate_to_f32};
@@ -15,6 +16,9 @@ pub struct ModelUpdate {
     pub statistics: Vec<[Moments; 2]>,
     /// The bank's values of the metrics that the operator declared, by name.
     pub metrics: BTreeMap<String, f64>,
+    /// Groups of ranges of `weights` that are equal both in the model and after training. They are
+    /// rounded alike, so tied tensors that a file stored as separate copies stay equal.
+    pub equal_ranges: Vec<Vec<Range<usize>>>,
 }
 
 impl From<Vec<f32>> for ModelUpdate {
@@ -22,6 +26,29 @@ impl From<Vec<f32>> for ModelUpdate {
         Self {
             weights,
             ..Self::default()
+        }
+    }
+}
+
+impl ModelUpdate {
+    /// Gives each group of `equal_ranges` the rounding with the smallest norm among `values`, which
+    /// are the quantized `weights`. Both bounds then still hold.
+    pub(crate) fn equalize_rounding(&self, values: &mut [i16]) {
+        for ranges in &self.equal_ranges {
+            let compute_squared_norm = |range: &&Range<usize>| -> i64 {
+                let values = values.get((*range).clone()).unwrap_or_default();
+                values.iter().map(|&value| i64::from(value).pow(2)).sum()
+            };
+            let Some(source) = ranges.iter().min_by_key(compute_squared_norm) else {
+                continue;
+            };
+            let get_weights = |range: &Range<usize>| self.weights.get(range.clone());
+            for range in ranges {
+                // The caller may have changed `weights` since the ranges were found.
+                if get_weights(range).is_some() && get_weights(range) == get_weights(source) {
+                    values.copy_within(source.clone(), range.start);
+                }
+            }
         }
     }
 }
@@ -39,6 +66,7 @@ impl Model {
     pub fn compute_update(&self, trained: &[TensorView]) -> Result<ModelUpdate, ModelError> {
         let matches = self.match_tensors(trained)?;
         let mut update = ModelUpdate::from(Vec::with_capacity(self.get_dimension()));
+        let mut ranges_by_content = BTreeMap::<_, Vec<_>>::new();
         for (entry, tensor) in self.layout.entries.iter().zip(&matches) {
             if entry.treatment != Treatment::Trained {
                 continue;
@@ -47,12 +75,19 @@ impl Model {
                 name: entry.name.clone(),
             })?;
             let weights = self.get_data(entry).as_chunks().0;
+            let start = update.weights.len();
+            ranges_by_content
+                .entry((weights, tensor.dtype, tensor.data))
+                .or_default()
+                .push(start..start + weights.len());
             tensor.visit_floats(|index, value| {
                 let baseline = round_to_dtype(f32::from_le_bytes(weights[index]), tensor.dtype);
                 let difference = saturate_to_f32(value - f64::from(baseline));
                 update.weights.push(difference);
             })?;
         }
+        let groups = ranges_by_content.into_values();
+        update.equal_ranges = groups.filter(|ranges| ranges.len() > 1).collect();
         for layer in &self.layout.annotations.statistics {
             let pairs = self.compare_layer(layer, &matches)?;
             update.statistics.extend(pairs);

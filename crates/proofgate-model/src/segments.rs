@@ -31,7 +31,8 @@ pub fn encode_update(
     rng: &mut impl Rng,
 ) -> Result<EncodedUpdate, ModelError> {
     check_metrics(plan, &update.metrics)?;
-    let weights = quantize(plan, &update.weights, rng)?;
+    let mut weights = quantize(plan, &update.weights, rng)?;
+    update.equalize_rounding(&mut weights.values);
     append_segments(plan, weights, &update.statistics, &update.metrics, rng)
 }
 

@@ -1,6 +1,8 @@
 //! Running statistics, tied tensors and excluded tensors.
 
-use proofgate_model::{Dtype, ImportOptions, Model, Moments, TensorRole, TensorView};
+use proofgate_model::{
+    Dtype, ImportOptions, Model, Moments, TensorRole, TensorView, encode_update,
+};
 
 use crate::support::*;
 
@@ -178,4 +180,24 @@ fn tied_tensors_count_once_and_stay_equal() {
     for tensors in [create_pair(2.5, 3.0), create_pair(1.0, 1.0)] {
         assert_error_contains(model.compute_update(&tensors), "is not in the model");
     }
+}
+
+#[test]
+fn separate_copies_are_rounded_alike_while_they_are_trained_alike() {
+    let create_tensors = |changes: [f64; 3]| {
+        let create_values =
+            |change| Vec::from_iter((0..100).map(|index| f64::from(index) + change));
+        [0, 1, 2].map(|index| create_vector(["a", "b", "c"][index], &create_values(changes[index])))
+    };
+    let model = Model::from_tensors(&create_tensors([0.0; 3]), &[]).unwrap();
+    let update = model
+        .compute_update(&create_tensors([0.5, -0.5, 0.5]))
+        .unwrap();
+    let plan = resolve_toml("scale = 1\nl2_bound = 100", 300);
+    let values = encode_update(&plan, &update, &mut create_rng(0))
+        .unwrap()
+        .values;
+    assert_eq!(values[..100], values[200..300]);
+    assert!((30..70).contains(&values[..100].iter().sum::<i16>()));
+    assert!((-70..-30).contains(&values[100..200].iter().sum::<i16>()));
 }
