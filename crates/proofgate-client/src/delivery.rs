@@ -17,7 +17,8 @@ use proofgate_proto::{bank::MAX_INLINE_MODEL_BYTES, blob::SubscribeToResult};
 use proofgate_transport::Endpoint;
 
 use crate::{
-    CertifiedRound, Error, ModelDelivery, Session, run_computation, session::CONNECT_TIMEOUT,
+    CertifiedRound, Error, ModelDelivery, Session, download::has_frozen_tensors, run_computation,
+    session::CONNECT_TIMEOUT,
 };
 
 /// The verified values that the banks of this process hold, by hash.
@@ -101,22 +102,16 @@ impl ModelHolder {
         {
             model
         } else {
-            let bytes = self.download(sources, state.model, stream).await?;
-            run_computation(move || Model::decode(bytes)).await?
+            Box::pin(self.session.download_model(
+                sources,
+                state.model,
+                select_stream(stream, state.model),
+            ))
+            .await?
         };
         let mut held = self.model.lock();
         *held = MODELS.intern(state.model, model);
         Ok(held.find(state.model).expect("the model was just stored"))
-    }
-
-    async fn download(
-        &self,
-        sources: &[Endpoint],
-        blob: BlobRef,
-        stream: Option<(BlobRef, OpeningStream)>,
-    ) -> Result<Bytes, Error> {
-        let opening = stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening));
-        Box::pin(self.session.continue_download(sources, blob, opening)).await
     }
 
     /// Connects to the node that will serve the result, so that no handshake follows the deadline.
@@ -146,6 +141,14 @@ impl ModelHolder {
             return coordinators.await;
         };
         let can_derive = self.find_base(&joined.announcement.statement).is_some();
+        // A subscription would stream the frozen tensors too.
+        let model = self
+            .model
+            .lock()
+            .find(joined.announcement.statement.base.model);
+        if !can_derive && model.is_some_and(|model| has_frozen_tensors(&model)) {
+            return coordinators.await;
+        }
         let request = SubscribeToResult {
             round,
             announcement: joined.announcement.statement.compute_digest(),
@@ -252,9 +255,13 @@ impl ModelHolder {
         let Some((model, state)) = self.find_base(&announcement.statement) else {
             return Ok(None);
         };
-        let bytes = self
-            .download(sources, publication.aggregate, stream.take())
-            .await?;
+        let opening = select_stream(stream.take(), publication.aggregate);
+        let bytes = Box::pin(self.session.continue_download(
+            sources,
+            publication.aggregate,
+            opening,
+        ))
+        .await?;
         let derive = move || {
             let announcement = &announcement.statement;
             let parameters = announcement
@@ -286,6 +293,10 @@ impl ModelHolder {
         *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(expected.optimizer_state, state);
         Ok(Some(model))
     }
+}
+
+fn select_stream(stream: Option<(BlobRef, OpeningStream)>, blob: BlobRef) -> Option<OpeningStream> {
+    stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening))
 }
 
 /// Takes the server step of `announcement`, and checks that it results in `expected`.

@@ -10,18 +10,56 @@ use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::{Code, Endpoint};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, Session, failover::compute_backoff, run_computation};
+use crate::{
+    Error, Session, failover::compute_backoff, run_blocking, run_computation, storage::replace_file,
+};
 
 /// The number of failed passes over all sources after which `NotFound` is final.
 const MAX_NOT_FOUND_COUNT: u32 = 5;
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Any earlier model of the cluster. Its contents are never trusted, only compared.
+const FROZEN_MODEL_FILE: &str = "frozen-model.safetensors";
+const MIN_FROZEN_BYTES: usize = 1 << 20;
+
+/// Returns whether enough of `model` is not trained for a copy to be worth keeping.
+pub(crate) fn has_frozen_tensors(model: &Model) -> bool {
+    model.as_bytes().len() >= model.get_dimension() * size_of::<f32>() + MIN_FROZEN_BYTES
+}
 
 impl Session {
     /// Downloads the model after `round`, as [`Self::get_model_state`] selects it.
     pub async fn get_model(&self, round: Option<u64>) -> Result<Model, Error> {
         let (state, sources) = self.get_model_state(round).await?;
-        let bytes = self.download(&sources, state.model).await?;
-        Ok(run_computation(move || Model::decode(bytes)).await?)
+        self.download_model(&sources, state.model, None).await
+    }
+
+    /// Downloads a model, except for the frozen tensors that the state directory holds.
+    pub(crate) async fn download_model(
+        &self,
+        sources: &[Endpoint],
+        blob: BlobRef,
+        opening: Option<OpeningStream>,
+    ) -> Result<Model, Error> {
+        let (mut download, path) = (
+            self.start_download(blob)?,
+            self.get_directory().join(FROZEN_MODEL_FILE),
+        );
+        let read_path = path.clone();
+        let is_reused = match run_blocking(move || std::fs::read(read_path)).await {
+            Ok(previous) => Box::pin(download.reuse_chunks(sources, previous)).await,
+            Err(_) => false,
+        };
+        let bytes = self
+            .finish_download(download, sources, blob, opening)
+            .await?;
+        let model = run_computation(move || Model::decode(bytes)).await?;
+        if !is_reused && has_frozen_tensors(&model) {
+            let bytes = model.as_bytes().clone();
+            if let Err(error) = run_blocking(move || replace_file(&path, &bytes)).await {
+                tracing::warn!(%error, "cannot keep the frozen tensors, so they will be downloaded again");
+            }
+        }
+        Ok(model)
     }
 
     /// Downloads `blob` from `sources` and checks its hash. It may take any time, as long as it advances.
@@ -36,8 +74,21 @@ impl Session {
         blob: BlobRef,
         opening: Option<OpeningStream>,
     ) -> Result<Bytes, Error> {
-        let download = BlobDownload::new(&self.0.client, blob)
-            .map_err(|status| self.convert_rejection(&status))?;
+        self.finish_download(self.start_download(blob)?, sources, blob, opening)
+            .await
+    }
+
+    fn start_download(&self, blob: BlobRef) -> Result<BlobDownload<'_>, Error> {
+        BlobDownload::new(&self.0.client, blob).map_err(|status| self.convert_rejection(&status))
+    }
+
+    async fn finish_download(
+        &self,
+        download: BlobDownload<'_>,
+        sources: &[Endpoint],
+        blob: BlobRef,
+        opening: Option<OpeningStream>,
+    ) -> Result<Bytes, Error> {
         tokio::select! {
             biased;
             result = Box::pin(self.fetch_chunks(&download, sources.to_vec(), blob, opening)) => result?,

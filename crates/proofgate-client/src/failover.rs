@@ -9,9 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, stream};
 use proofgate_core::CoordinatorId;
-use proofgate_transport::{Code, Endpoint, Status, run_hedged};
+use proofgate_transport::{Code, Endpoint, Status, run_hedged, split_into_chunks};
 use tokio::time::{sleep, sleep_until};
 
 use crate::{Error, Session, observation::Request};
@@ -36,7 +37,7 @@ const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(2);
 
 /// The timing of one call.
 #[derive(Clone, Copy)]
-pub(crate) struct Schedule {
+pub(crate) struct Schedule<'a> {
     /// The time for which the request lets the coordinator wait.
     pub wait: Duration,
     /// A second coordinator is called at least this long after `wait`, and a majority this long after the second.
@@ -47,9 +48,11 @@ pub(crate) struct Schedule {
     pub first_coordinator: Option<CoordinatorId>,
     /// Whether to call all coordinators at once.
     pub is_broadcast: bool,
+    /// The data that follows the request, in chunks.
+    pub attachments: &'a [Bytes],
 }
 
-impl Schedule {
+impl Schedule<'_> {
     /// A small request. The leader waits 1 s for headers that a silent coordinator may hold.
     pub const IMMEDIATE: Self = Self {
         wait: Duration::ZERO,
@@ -57,6 +60,7 @@ impl Schedule {
         attempt_timeout: Duration::from_secs(4),
         first_coordinator: None,
         is_broadcast: false,
+        attachments: &[],
     };
     /// A request or a response of up to a few megabytes.
     pub const BULK: Self = Self {
@@ -99,7 +103,7 @@ fn compute_coordinator_backoff(failure_count: u32) -> Duration {
 async fn wait_for_turn(
     position: usize,
     coordinator_count: usize,
-    schedule: Schedule,
+    schedule: Schedule<'_>,
     extension: Duration,
 ) {
     if schedule.is_broadcast {
@@ -136,7 +140,7 @@ impl Session {
     pub(crate) async fn call_coordinators<R: Request>(
         &self,
         request: R,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         check: impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
         let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
@@ -148,7 +152,7 @@ impl Session {
     async fn call_until_answered<R: Request>(
         &self,
         request: &R,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         check: &impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
         let coordinators = self.list_coordinators(schedule.first_coordinator);
@@ -199,12 +203,19 @@ impl Session {
         &self,
         endpoint: &Endpoint,
         request: &R,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         check: &impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Status> {
         let started_at = Instant::now();
         let (client, timeout) = (&self.0.client, schedule.wait + schedule.attempt_timeout);
-        let result = client.call(endpoint, request.clone(), timeout).await;
+        let result = match schedule.attachments {
+            [] => client.call(endpoint, request.clone(), timeout).await,
+            attachments => {
+                let attachments = attachments.to_owned();
+                let chunks = stream::iter(attachments).flat_map(split_into_chunks);
+                Box::pin(client.upload(endpoint, request.clone(), chunks, timeout)).await
+            }
+        };
         self.observe(endpoint, started_at, request, &result);
         let response = result?;
         // A poll that ends before its wait says nothing about the coordinator's speed.

@@ -64,13 +64,13 @@ impl Operator {
             wait: Duration::from_secs_f64(length as f64 / MIN_LOAD_BYTES_PER_SECOND),
             ..Schedule::BULK
         };
-        let create_request = |order| LoadModel {
-            order,
-            model: model.as_bytes().clone(),
-            optimizer_state: optimizer_state.as_bytes().clone(),
+        let blobs = [model.as_bytes().clone(), optimizer_state.as_bytes().clone()];
+        let schedule = Schedule {
+            attachments: &blobs,
+            ..schedule
         };
         let operation = Operation::from_model(model, optimizer_state)?;
-        self.send_order(operation, schedule, create_request).await
+        self.send_order(operation, schedule, LoadModel).await
     }
 
     /// Returns the head of the operators' chain; `None` if the cluster awaits [`Self::upgrade_cluster`].
@@ -153,7 +153,7 @@ impl Operator {
     async fn send_order<R: Request<Response = OrderOutcome>>(
         &self,
         operation: Operation,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         create_request: impl Fn(Arc<Signed<Order>>) -> R,
     ) -> Result<(), Error> {
         let (id, identity) = (Digest(rand::random()), self.0.get_identity());

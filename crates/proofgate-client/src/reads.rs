@@ -65,7 +65,7 @@ impl Session {
             .await
     }
 
-    async fn poll_round(&self, min_round: u64, schedule: Schedule) -> Result<RoundInfo, Error> {
+    async fn poll_round(&self, min_round: u64, schedule: Schedule<'_>) -> Result<RoundInfo, Error> {
         let request = GetRound {
             min_round,
             wait_ms: schedule.get_wait_ms(),

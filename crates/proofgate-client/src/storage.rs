@@ -228,8 +228,13 @@ fn read_checked<T>(
 
 /// Replaces the record at `path` atomically.
 fn replace_record<T: Serialize>(path: &Path, version: u8, value: &T) -> Result<(), FileError> {
+    replace_file(path, &encode_record(version, value))
+}
+
+/// Replaces the file at `path` atomically.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let replace = || {
-        let file = write_temporary_file(path, &encode_record(version, value))?;
+        let file = write_temporary_file(path, bytes)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         Ok(())

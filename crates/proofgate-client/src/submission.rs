@@ -62,7 +62,7 @@ impl BodySource {
 
 impl Outgoing {
     /// Returns the request that asks for the progress of a header in the log.
-    fn to_poll(&self, min_log_index: u64, is_uploading: bool, schedule: Schedule) -> Submit {
+    fn to_poll(&self, min_log_index: u64, is_uploading: bool, schedule: Schedule<'_>) -> Submit {
         Submit {
             header: self.header.clone(),
             commitment: None,

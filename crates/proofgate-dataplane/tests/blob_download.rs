@@ -47,8 +47,11 @@ impl Source {
         self: Arc<Self>,
         request: ReadBlob,
     ) -> Result<((), std::vec::IntoIter<Bytes>), Status> {
-        self.requests.lock().push(request.chunks.clone());
-        let (mut blob, mut chunks) = (self.blob.clone(), request.chunks);
+        let (mut blob, mut chunks) = (self.blob.clone(), 0..0);
+        if let ReadBlob::Chunks(_, indices) = &request {
+            chunks = indices.clone();
+            self.requests.lock().push(indices.clone());
+        }
         match self.behavior {
             Behavior::Silent => std::future::pending().await,
             Behavior::NotFound => return Err(Status::not_found("no such blob")),
@@ -59,6 +62,12 @@ impl Source {
                 blob = ChunkedBlob::compute(flip_bit(blob.as_bytes(), index * BLOB_CHUNK_BYTES))
             }
             _ => {}
+        }
+        if matches!(request, ReadBlob::ChainingValues(_)) {
+            return Ok((
+                (),
+                blob.answer_read(request).collect::<Vec<_>>().into_iter(),
+            ));
         }
         let list_pieces = |index| {
             let mut pieces: Vec<_> = blob.clone().list_chunks(index..index + 1).collect();
@@ -292,4 +301,30 @@ async fn a_slow_link_carries_each_chunk_once() {
     let fixture = Fixture::start(32 * BLOB_CHUNK_BYTES, &[Behavior::Throttled(250e3); 4]).await;
     let received_ratio = fixture.download().await;
     assert!(received_ratio < 1.1, "{received_ratio}");
+}
+
+#[tokio::test]
+async fn unchanged_chunks_are_reused_and_still_verified() {
+    const CHANGED_CHUNKS: [usize; 3] = [5, 6, 40];
+    for behavior in [Behavior::Honest, Behavior::Lying(5)] {
+        let fixture = Fixture::start(
+            CHUNK_COUNT * BLOB_CHUNK_BYTES - 1,
+            &[behavior, Behavior::Honest],
+        )
+        .await;
+        // The liar's chaining values confirm the earlier version of chunk 5.
+        let change_chunk = |bytes: Bytes, index| flip_bit(&bytes, index * BLOB_CHUNK_BYTES);
+        let previous = CHANGED_CHUNKS
+            .into_iter()
+            .fold(fixture.blob.as_bytes().clone(), change_chunk);
+        let mut download =
+            BlobDownload::new(&fixture.client, fixture.blob.get_reference()).unwrap();
+        let (first, second) = fixture.endpoints.split_at(1);
+        assert!(download.reuse_chunks(first, previous.into()).await);
+        download.fetch_chunks(second, None).await.unwrap();
+        assert!(download.into_blob().as_bytes() == fixture.blob.as_bytes());
+        if behavior == Behavior::Honest {
+            assert_eq!(fixture.list_requests(1), [40..41, 5..7]);
+        }
+    }
 }

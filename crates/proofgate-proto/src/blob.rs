@@ -9,11 +9,19 @@ use serde::{Deserialize, Serialize};
 
 /// Streams part of a model, an optimizer state, an aggregate or a list of participants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadBlob {
-    /// The blob.
-    pub blob: BlobRef,
-    /// The indices of the chunks. Those past the end of the blob are ignored.
-    pub chunks: Range<usize>,
+pub enum ReadBlob {
+    /// The chunks with these indices. Those past the end of the blob are ignored.
+    Chunks(BlobRef, Range<usize>),
+    /// Only the state before each chunk, first to last. It shows which chunks of an earlier model are unchanged.
+    ChainingValues(BlobRef),
+}
+
+impl ReadBlob {
+    /// Returns the blob.
+    pub fn get_blob(&self) -> BlobRef {
+        let (Self::Chunks(blob, _) | Self::ChainingValues(blob)) = self;
+        *blob
+    }
 }
 
 /// Waits without a time limit for the certificate of a round, which is the response, and then

@@ -10,7 +10,7 @@ use proofgate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_BLOB_BYTES, MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::ClusterStatus};
+use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::ClusterStatus};
 
 /// The limit of a message that holds the whole replicated state.
 pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
@@ -18,7 +18,7 @@ pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
 define_rpcs! { "Operator":
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
-    LoadModel -> OrderOutcome, [Operator], MAX_BLOB_BYTES, SMALL_MESSAGE_BYTES;
+    LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
     ListOrders -> Vec<Arc<Signed<Order>>>, [Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
@@ -58,16 +58,10 @@ pub struct SignCharter(pub Charter);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListOrders;
 
-/// Stores the initial model on a majority of coordinators, then logs it.
+/// Stores the initial model on a majority of coordinators, then logs the order that names it. The
+/// model and the optimizer state follow as chunks, in their canonical encodings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LoadModel {
-    /// The order that names both blobs.
-    pub order: Arc<Signed<Order>>,
-    /// The model in its canonical encoding.
-    pub model: Bytes,
-    /// The optimizer state in its canonical encoding.
-    pub optimizer_state: Bytes,
-}
+pub struct LoadModel(pub Arc<Signed<Order>>);
 
 /// Asks one coordinator for its own view of the cluster. It answers without a majority too.
 #[derive(Clone, Debug, Serialize, Deserialize)]

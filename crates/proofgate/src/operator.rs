@@ -253,6 +253,13 @@ impl OperatorOptions {
 
 impl LoadModelOptions {
     async fn load_model(&self, operator: &Operator) -> anyhow::Result<()> {
+        let length = std::fs::metadata(&self.model).map_or(0, |metadata| metadata.len());
+        anyhow::ensure!(
+            length <= proofgate_proto::MAX_BLOB_BYTES as u64,
+            "{} has {length} bytes; the limit of a model is {} bytes",
+            self.model.display(),
+            proofgate_proto::MAX_BLOB_BYTES
+        );
         let model = Model::import(&read_bytes(&self.model)?, &self.excluded_patterns)
             .with_context(|| self.model.display().to_string())?;
         let optimizer_state = match &self.optimizer_state {

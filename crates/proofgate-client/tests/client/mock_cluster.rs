@@ -446,26 +446,20 @@ impl Node {
             Arc::make_mut(&mut certificate).statement.state.model.hash = Digest::default();
         }
         let chunks = match request.select_blob(&certificate.statement) {
-            Some(blob) => self.list_chunks(
-                &fault,
-                ReadBlob {
-                    blob,
-                    chunks: 0..usize::MAX,
-                },
-            )?,
+            Some(blob) => self.list_chunks(&fault, ReadBlob::Chunks(blob, 0..usize::MAX))?,
             None => IntoIter::default(),
         };
         Ok((certificate, chunks))
     }
 
     fn list_chunks(&self, fault: &Fault, request: ReadBlob) -> Result<IntoIter<Bytes>, Status> {
-        self.blob_reads.lock().push(request.blob);
+        self.blob_reads.lock().push(request.get_blob());
         let service = self.service.lock();
         let bytes = service
             .blobs
-            .get(&request.blob)
+            .get(&request.get_blob())
             .ok_or(Status::not_found("no such blob"))?;
-        let chunks = ChunkedBlob::compute(apply_fault(fault, bytes)).list_chunks(request.chunks);
+        let chunks = ChunkedBlob::compute(apply_fault(fault, bytes)).answer_read(request);
         Ok(chunks.collect::<Vec<_>>().into_iter())
     }
 

@@ -13,13 +13,32 @@ const PROBE_DIVISOR: usize = 8;
 const MIN_PROBE_CHUNKS: usize = 4;
 const MAX_PROBE_CHUNKS: usize = 256;
 
+/// A chunk that cannot be verified before the one after it.
+#[derive(Clone, Copy)]
+enum Slot {
+    Missing,
+    Received(Principal),
+    /// The chunk is from an earlier blob. It leads from the chaining value that this source has
+    /// named to this one.
+    Reused(Principal, ChainingValue),
+}
+
+impl Slot {
+    fn get_source(self) -> Option<Principal> {
+        match self {
+            Self::Missing => None,
+            Self::Received(source) | Self::Reused(source, _) => Some(source),
+        }
+    }
+}
+
 pub(super) struct Assembly {
     blob: BlobRef,
     bytes: Vec<u8>,
     /// The chaining value before each chunk, and then the hash of the blob.
     chaining_values: Vec<ChainingValue>,
-    /// The sender of each chunk that is not verified yet, if it has arrived. All later chunks are verified.
-    unverified: Vec<Option<Principal>>,
+    /// The chunks that are not verified yet, of which the last is missing. All later ones are verified.
+    unverified: Vec<Slot>,
     /// The end of the chunks that earlier probes were given.
     probe_end: usize,
     liars: Vec<Principal>,
@@ -32,15 +51,45 @@ impl Assembly {
             blob,
             bytes: vec![0; blob.length as usize],
             chaining_values: vec![blob.hash.0; chunk_count + 1],
-            unverified: vec![None; chunk_count],
+            unverified: vec![Slot::Missing; chunk_count],
             probe_end: 0,
             liars: Vec::new(),
         }
     }
 
-    /// Returns the chunks that are not verified yet. The last of them is missing.
-    pub fn get_remaining_chunks(&self) -> Range<usize> {
-        0..self.unverified.len()
+    /// Takes the chunks that have not changed from `previous`, which has the length of the blob.
+    /// `chaining_values` are what `source` says of the blob.
+    pub fn reuse_chunks(&mut self, previous: Vec<u8>, source: Principal, chaining_values: &[u8]) {
+        let (length, chunk_count) = (self.blob.length, self.unverified.len());
+        self.bytes = previous;
+        self.chaining_values[..chunk_count]
+            .as_flattened_mut()
+            .copy_from_slice(chaining_values);
+        for (index, [before, after]) in self.chaining_values.array_windows().enumerate() {
+            if verify_chunk(
+                length,
+                index,
+                before,
+                &self.bytes[get_byte_range(length, index)],
+                after,
+            ) {
+                self.unverified[index] = Slot::Reused(source, *after);
+            }
+        }
+        self.verify_chunks();
+    }
+
+    pub fn count_unverified_chunks(&self) -> usize {
+        self.unverified.len()
+    }
+
+    /// Returns the last run of missing chunks, which is needed first.
+    pub fn find_missing_chunks(&self) -> Range<usize> {
+        let last_stored = self
+            .unverified
+            .iter()
+            .rposition(|slot| slot.get_source().is_some());
+        last_stored.map_or(0, |index| index + 1)..self.unverified.len()
     }
 
     /// Returns whether `source` has sent a wrong chunk.
@@ -50,10 +99,10 @@ impl Assembly {
 
     /// Selects the chunks that are needed last, so that a probe duplicates nothing, unless few remain.
     pub fn assign_probe_chunks(&mut self) -> Range<usize> {
-        let remaining_count = self.unverified.len();
-        let count = (remaining_count / PROBE_DIVISOR).clamp(MIN_PROBE_CHUNKS, MAX_PROBE_CHUNKS);
-        self.probe_end = remaining_count.min(self.probe_end + count);
-        self.probe_end.saturating_sub(count)..self.probe_end
+        let missing = self.find_missing_chunks();
+        let count = (missing.len() / PROBE_DIVISOR).clamp(MIN_PROBE_CHUNKS, MAX_PROBE_CHUNKS);
+        self.probe_end = missing.end.min(self.probe_end.max(missing.start) + count);
+        missing.start.max(self.probe_end.saturating_sub(count))..self.probe_end
     }
 
     /// Returns the number of bytes that a stream holds for the chunk at `index`.
@@ -63,28 +112,42 @@ impl Assembly {
 
     /// Takes the chunk at `index` out of `stream`, and verifies every chunk that can be verified then.
     pub fn store_chunk(&mut self, source: Principal, index: usize, stream: &mut impl Buf) {
-        if self.is_liar(source) || self.unverified.get(index) != Some(&None) {
+        if self.is_liar(source) || !matches!(self.unverified.get(index), Some(Slot::Missing)) {
             return stream.advance(self.count_stream_bytes(index));
         }
         stream.copy_to_slice(&mut self.chaining_values[index]);
         stream.copy_to_slice(&mut self.bytes[get_byte_range(self.blob.length, index)]);
-        self.unverified[index] = Some(source);
-        while let Some(&Some(sender)) = self.unverified.last() {
+        self.unverified[index] = Slot::Received(source);
+        self.verify_chunks();
+    }
+
+    fn verify_chunks(&mut self) {
+        while let Some(&slot) = self.unverified.last()
+            && let Some(source) = slot.get_source()
+        {
             let (length, index) = (self.blob.length, self.unverified.len() - 1);
             let [before, after] = [index, index + 1].map(|index| &self.chaining_values[index]);
-            if verify_chunk(
-                length,
-                index,
-                before,
-                &self.bytes[get_byte_range(length, index)],
-                after,
-            ) {
+            let is_valid = match slot {
+                Slot::Reused(_, result) => result == *after,
+                _ => verify_chunk(
+                    length,
+                    index,
+                    before,
+                    &self.bytes[get_byte_range(length, index)],
+                    after,
+                ),
+            };
+            if is_valid {
                 self.unverified.pop();
-            } else {
-                self.liars.push(sender);
-                self.unverified
-                    .iter_mut()
-                    .for_each(|other| _ = other.take_if(|other| *other == sender));
+                continue;
+            }
+            self.liars.push(source);
+            for slot in self
+                .unverified
+                .iter_mut()
+                .filter(|slot| slot.get_source() == Some(source))
+            {
+                *slot = Slot::Missing;
             }
         }
     }

@@ -9,7 +9,10 @@ use tokio::sync::OnceCell;
 
 use super::ChunkedBlob;
 
+/// The cache holds this many blobs, but only `MIN_CAPACITY` if they exceed `MAX_BYTES`.
 const CAPACITY: usize = 8;
+const MIN_CAPACITY: usize = 4;
+const MAX_BYTES: u64 = 1 << 30;
 
 /// Concurrent readers of one blob share one load.
 #[derive(Default)]
@@ -34,6 +37,13 @@ impl BlobCache {
             .and_then(|(_, cell)| cell.get().cloned())
     }
 
+    /// Returns the most recently used blob of `length` bytes that is loaded.
+    pub fn find_by_length(&self, length: u64) -> Option<ChunkedBlob> {
+        let entries = self.0.lock();
+        let mut matches = entries.iter().filter(|(cached, _)| cached.length == length);
+        matches.find_map(|(_, cell)| cell.get().cloned())
+    }
+
     /// Stores `blob`, and evicts the least recently used one if the cache is full.
     pub fn insert(&self, blob: ChunkedBlob) {
         _ = self.get_cell(blob.get_reference()).set(blob);
@@ -53,6 +63,14 @@ impl BlobCache {
             .unwrap_or_default();
         entries.push_front((blob, cell.clone()));
         entries.truncate(CAPACITY);
+        while entries.len() > MIN_CAPACITY
+            && entries
+                .iter()
+                .fold(0, |sum, (blob, _)| blob.length.saturating_add(sum))
+                > MAX_BYTES
+        {
+            entries.pop_back();
+        }
         cell
     }
 }

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use proofgate_core::{BlobRef, Digest};
+use proofgate_proto::blob::ReadBlob;
 use sha2::block_api::compress256;
 
 /// The length of every chunk of a blob but the last.
@@ -60,6 +61,15 @@ impl ChunkedBlob {
     /// Returns the contents.
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// Returns the stream that `request` asks for.
+    pub fn answer_read(self, request: ReadBlob) -> impl Iterator<Item = Bytes> + Send + use<> {
+        let (chaining_values, indices) = match request {
+            ReadBlob::Chunks(_, indices) => (None, indices),
+            ReadBlob::ChainingValues(_) => (Some(self.chaining_values.clone()), 0..0),
+        };
+        chaining_values.into_iter().chain(self.list_chunks(indices))
     }
 
     /// Returns the stream of the chunks in `indices` that exist, last first, without a copy.

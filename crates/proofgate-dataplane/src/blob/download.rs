@@ -1,30 +1,33 @@
 //! Downloads a blob. One source, the primary, streams all missing chunks. While it is slow, others
 //! are probed, and a better one takes over at the first missing chunk.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Principal};
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
-use proofgate_transport::{Client, Download, Endpoint, Status, run_hedged};
+use proofgate_transport::{Client, Download, Endpoint, Status, call_hedged, run_hedged};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BLOB_CHUNK_BYTES, ChunkedBlob, assembly::Assembly, count_chunks, pace::Pace};
+use super::{
+    BLOB_CHUNK_BYTES, ChunkedBlob,
+    assembly::Assembly,
+    chunks::ChainingValue,
+    count_chunks,
+    pace::Pace,
+    schedule::{Candidate, Probe, Schedule},
+};
+use crate::run_blocking;
 
 /// A stream without a byte for this long has failed. Its replacement starts much earlier.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The primary is examined after this many sleeps, each of which a busy process prolongs.
 const SLEEP_COUNT: u32 = 4;
 const SLEEP_DURATION: Duration = Duration::from_millis(16);
-/// A source that has failed gets another turn after this time, this often.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_FAILURE_COUNT: u32 = 3;
-/// On a full link, a probe may need this long for its handshake or for a chunk.
-const PROBE_STEP_DURATION: Duration = Duration::from_millis(1_500);
-/// After a probe that was no better, the next waits this many times the duration of that one.
-const PROBE_PAUSE_FACTOR: u32 = 4;
+/// The chaining values are a 2,048th of their blob, and a second source is asked for them after this time.
+const CHAINING_VALUES_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// A stream of all chunks of a blob, which was requested from this source before the blob was known.
 pub type OpeningStream = (Endpoint, BoxFuture<'static, Result<Download, Status>>);
@@ -64,9 +67,63 @@ impl<'a> BlobDownload<'a> {
         })
     }
 
+    /// Takes from `previous`, an earlier version of the blob, every chunk that has not changed. This is
+    /// how frozen tensors cross the network once. Returns whether there was any such chunk.
+    pub async fn reuse_chunks(&mut self, sources: &[Endpoint], previous: Vec<u8>) -> bool {
+        if previous.len() as u64 != self.blob.length {
+            return false;
+        }
+        let attempts: Vec<_> = sources
+            .iter()
+            .map(|source| self.read_chaining_values(source))
+            .collect();
+        let Ok(mut answers) = call_hedged(attempts, 1, CHAINING_VALUES_HEDGE_DELAY).await else {
+            return false;
+        };
+        let (blob, (source, chaining_values)) = (self.blob, answers.remove(0));
+        let assembly = run_blocking(move || {
+            let mut assembly = Assembly::new(blob);
+            assembly.reuse_chunks(previous, source, &chaining_values);
+            assembly
+        });
+        *self.assembly.get_mut() = assembly.await;
+        self.assembly.get_mut().find_missing_chunks().len() < count_chunks(blob.length)
+    }
+
+    async fn read_chaining_values(
+        &self,
+        source: &Endpoint,
+    ) -> Result<(Principal, Vec<u8>), Status> {
+        let request = ReadBlob::ChainingValues(self.blob);
+        let ((), mut stream) = self.client.download(source, request, IDLE_TIMEOUT).await?;
+        let (mut values, length) = (
+            Vec::new(),
+            count_chunks(self.blob.length) * size_of::<ChainingValue>(),
+        );
+        while values.len() < length {
+            values.extend_from_slice(&self.read_piece(source, &mut stream).await?);
+        }
+        values.truncate(length);
+        Ok((source.principal, values))
+    }
+
+    async fn read_piece(&self, source: &Endpoint, stream: &mut Download) -> Result<Bytes, Status> {
+        let piece = timeout(IDLE_TIMEOUT, stream.read_piece()).await;
+        (piece.map_err(|_| self.describe_silence(source))??).ok_or_else(|| {
+            Status::data_loss(format!("{source} has truncated blob {}", self.blob.hash))
+        })
+    }
+
+    fn describe_silence(&self, source: &Endpoint) -> Status {
+        Status::deadline_exceeded(format!(
+            "{source} has sent nothing of blob {} for {IDLE_TIMEOUT:?}",
+            self.blob.hash
+        ))
+    }
+
     /// Returns the number of chunks that are not verified yet.
     pub fn count_remaining_chunks(&self) -> usize {
-        self.assembly.lock().get_remaining_chunks().len()
+        self.assembly.lock().count_unverified_chunks()
     }
 
     /// Fetches the remaining chunks from `opening` and `sources`. Fails when every source has failed.
@@ -79,26 +136,16 @@ impl<'a> BlobDownload<'a> {
         let others = sources
             .iter()
             .filter(|&source| Some(source) != first_source.as_ref());
-        let to_candidate = |source| Candidate {
-            source,
-            failure_count: 0,
-            available_at: Instant::now(),
-        };
-        let schedule = Mutex::new(Schedule {
-            candidates: first_source
-                .iter()
-                .chain(others)
-                .map(to_candidate)
-                .collect(),
-            primary: None,
-            is_probe_due: false,
-            unanswered_probe_count: 0,
-            last_probe_at: Instant::now(),
-            pause_end: Instant::now(),
-        });
-        let schedule = &schedule;
+        let schedule = &Mutex::new(Schedule::new(
+            first_source.iter().chain(others),
+            Instant::now(),
+        ));
         let attempts = std::iter::from_fn(|| {
-            let candidate = schedule.lock().take_candidate(self)?;
+            let candidate = schedule.lock().take_candidate(
+                |source| self.assembly.lock().is_liar(source),
+                |source| self.start_pace(source),
+                Instant::now(),
+            )?;
             Some(self.run_attempt(schedule, candidate, opening.take()))
         });
         let triggers = stream::unfold((), |()| async {
@@ -106,7 +153,8 @@ impl<'a> BlobDownload<'a> {
                 for _ in 0..SLEEP_COUNT {
                     sleep(SLEEP_DURATION).await;
                 }
-                let remaining_bytes = self.count_remaining_chunks() * BLOB_CHUNK_BYTES;
+                let remaining_bytes =
+                    self.assembly.lock().find_missing_chunks().len() * BLOB_CHUNK_BYTES;
                 if schedule
                     .lock()
                     .request_probe(remaining_bytes, Instant::now())
@@ -127,26 +175,25 @@ impl<'a> BlobDownload<'a> {
     async fn run_attempt<'s>(
         &self,
         schedule: &Mutex<Schedule<'s>>,
-        mut candidate: Candidate<'s>,
+        candidate: Candidate<'s>,
         opening: Option<BoxFuture<'static, Result<Download, Status>>>,
     ) -> Result<(), Status> {
         let source = candidate.source;
+        let start = Instant::now();
         let result = self.use_source(schedule, source, opening).await;
+        tracing::debug!(
+            source = %source.principal,
+            duration = ?start.elapsed(),
+            remaining_chunk_count = self.count_remaining_chunks(),
+            error = result.as_ref().err().map(Status::message),
+            "a source of a download has finished"
+        );
         if self.count_remaining_chunks() == 0 {
             return Ok(());
         }
-        let mut schedule = schedule.lock();
         schedule
-            .primary
-            .take_if(|(primary, _)| *primary == source.principal);
-        if result.is_err() {
-            candidate.failure_count += 1;
-            candidate.available_at = Instant::now() + RETRY_DELAY;
-            schedule.is_probe_due = true;
-        }
-        if candidate.failure_count < MAX_FAILURE_COUNT {
-            schedule.candidates.push_back(candidate);
-        }
+            .lock()
+            .return_candidate(candidate, result.is_err(), Instant::now());
         result.and_then(|()| {
             Err(Status::unavailable(format!(
                 "{source} is slower than another source"
@@ -165,14 +212,13 @@ impl<'a> BlobDownload<'a> {
         if !is_primary && !self.run_probe(schedule, source).await? {
             return Ok(());
         }
-        // A second pass replaces the chunks of a probe that turn out to be wrong.
         while self.count_remaining_chunks() > 0
             && schedule.lock().get_pace(source.principal).is_some()
         {
             let (chunks, stream) = match opening.take() {
                 Some(opening) => (0..count_chunks(self.blob.length), opening),
                 None => {
-                    let chunks = self.assembly.lock().get_remaining_chunks();
+                    let chunks = self.assembly.lock().find_missing_chunks();
                     (chunks.clone(), self.open_stream(source, chunks))
                 }
             };
@@ -194,31 +240,26 @@ impl<'a> BlobDownload<'a> {
         schedule: &Mutex<Schedule<'_>>,
         source: &Endpoint,
     ) -> Result<bool, Status> {
-        let (start, mut pace) = (Instant::now(), self.start_pace(source));
-        let initial_rate = schedule
-            .lock()
-            .primary
-            .map_or(0.0, |(_, pace)| pace.estimate_rate(start));
+        let started_at = Instant::now();
+        let initial_rate = schedule.lock().estimate_rate(started_at);
+        let mut probe = Probe {
+            started_at,
+            initial_rate,
+            pace: self.start_pace(source),
+        };
         let chunks = self.assembly.lock().assign_probe_chunks();
         let stream = self.open_stream(source, chunks.clone());
         let update_pace = |byte_count| {
-            self.update_pace(&mut pace, source, byte_count);
+            self.update_pace(&mut probe.pace, source, byte_count);
             // A probe that delivers needs no successor yet.
             schedule.lock().record_probe_progress(Instant::now());
             true
         };
         self.read_chunks(source, chunks, stream, update_pace)
             .await?;
-        let (mut schedule, now) = (schedule.lock(), Instant::now());
-        let is_better = (schedule.primary)
-            .is_none_or(|(_, primary)| pace.is_faster(&primary, initial_rate, now));
-        schedule.unanswered_probe_count = 0;
-        if is_better {
-            schedule.primary = Some((source.principal, self.start_pace(source)));
-        } else {
-            schedule.pause_end = now + (now - start) * PROBE_PAUSE_FACTOR;
-        }
-        Ok(is_better)
+        Ok(schedule
+            .lock()
+            .finish_probe(source.principal, probe, Instant::now()))
     }
 
     fn start_pace(&self, source: &Endpoint) -> Pace {
@@ -241,7 +282,7 @@ impl<'a> BlobDownload<'a> {
         let (client, source, blob) = (self.client.clone(), source.clone(), self.blob);
         let open = async move {
             client
-                .download(&source, ReadBlob { blob, chunks }, IDLE_TIMEOUT)
+                .download(&source, ReadBlob::Chunks(blob, chunks), IDLE_TIMEOUT)
                 .await
         };
         open.map_ok(|((), stream)| stream).boxed()
@@ -255,9 +296,9 @@ impl<'a> BlobDownload<'a> {
         opening: BoxFuture<'_, Result<Download, Status>>,
         mut update_pace: impl FnMut(usize) -> bool,
     ) -> Result<(), Status> {
-        let describe = |defect: &str| format!("{source} {defect} blob {}", self.blob.hash);
-        let to_timeout = |_| Status::deadline_exceeded(describe("has stopped sending"));
-        let mut stream = timeout(IDLE_TIMEOUT, opening).await.map_err(to_timeout)??;
+        let mut stream = timeout(IDLE_TIMEOUT, opening)
+            .await
+            .map_err(|_| self.describe_silence(source))??;
         let (mut pieces, mut is_needed) = (BytesMut::new(), update_pace(0));
         for index in chunks.rev() {
             let stream_bytes = self.assembly.lock().count_stream_bytes(index);
@@ -265,92 +306,21 @@ impl<'a> BlobDownload<'a> {
                 if !is_needed {
                     return Ok(());
                 }
-                let piece = timeout(IDLE_TIMEOUT, stream.read_piece())
-                    .await
-                    .map_err(to_timeout)??;
-                let piece = piece.ok_or_else(|| Status::data_loss(describe("has truncated")))?;
+                let piece = self.read_piece(source, &mut stream).await?;
                 is_needed = update_pace(piece.len());
                 pieces.extend_from_slice(&piece);
             }
             let mut assembly = self.assembly.lock();
             assembly.store_chunk(source.principal, index, &mut pieces);
             if assembly.is_liar(source.principal) {
-                return Err(Status::data_loss(describe("has sent a wrong chunk of")));
-            } else if assembly.get_remaining_chunks().is_empty() {
+                return Err(Status::data_loss(format!(
+                    "{source} has sent a wrong chunk of blob {}",
+                    self.blob.hash
+                )));
+            } else if assembly.count_unverified_chunks() == 0 {
                 break;
             }
         }
         Ok(())
-    }
-}
-
-/// A source that is not in use.
-struct Candidate<'s> {
-    source: &'s Endpoint,
-    failure_count: u32,
-    available_at: Instant,
-}
-
-/// The roles of the sources.
-struct Schedule<'s> {
-    candidates: VecDeque<Candidate<'s>>,
-    primary: Option<(Principal, Pace)>,
-    is_probe_due: bool,
-    /// The probes since the latest one that completed. Each doubles the wait for the next.
-    unanswered_probe_count: u32,
-    /// When a probe last started or advanced.
-    last_probe_at: Instant,
-    /// Until then, only silence causes a probe.
-    pause_end: Instant,
-}
-
-impl<'s> Schedule<'s> {
-    /// Returns the pace of `source` if it is the primary.
-    fn get_pace(&mut self, source: Principal) -> Option<&mut Pace> {
-        let (primary, pace) = self.primary.as_mut()?;
-        (*primary == source).then_some(pace)
-    }
-
-    fn record_probe_progress(&mut self, now: Instant) {
-        (self.last_probe_at, self.pause_end) = (now, now + PROBE_STEP_DURATION);
-    }
-
-    /// Returns whether another attempt should start.
-    fn request_probe(&mut self, remaining_bytes: usize, now: Instant) -> bool {
-        self.is_probe_due = self.primary.is_none_or(|(_, pace)| {
-            let wait = pace.wait * (1 << self.unanswered_probe_count.saturating_sub(1).min(5));
-            now >= self.last_probe_at + wait
-                && (pace.is_silent(now)
-                    || (now >= self.pause_end && pace.is_slow(remaining_bytes, now)))
-        });
-        self.is_probe_due
-    }
-
-    /// Returns the next source, as the primary if there is none, or else for a probe that is due.
-    fn take_candidate(&mut self, download: &BlobDownload) -> Option<Candidate<'s>> {
-        if !std::mem::take(&mut self.is_probe_due) && self.primary.is_some() {
-            return None;
-        }
-        let (assembly, now) = (download.assembly.lock(), Instant::now());
-        self.candidates
-            .retain(|candidate| !assembly.is_liar(candidate.source.principal));
-        let index = self
-            .candidates
-            .iter()
-            .position(|candidate| candidate.available_at <= now)?;
-        let candidate = self.candidates.remove(index)?;
-        match self.primary {
-            None => {
-                self.primary = Some((
-                    candidate.source.principal,
-                    download.start_pace(candidate.source),
-                ))
-            }
-            Some(_) => {
-                self.unanswered_probe_count += 1;
-                self.record_probe_progress(now);
-            }
-        }
-        Some(candidate)
     }
 }

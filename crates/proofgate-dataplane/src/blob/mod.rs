@@ -5,6 +5,7 @@
 //! | `chunks` | Splits a blob into chunks that verify one by one against that hash |
 //! | `assembly` | Collects and verifies the chunks of several sources |
 //! | `pace` | Decides when a source is slow |
+//! | `schedule` | Assigns the sources their roles |
 //! | `download` | Runs the streams |
 //! | `cache` | Keeps recent blobs in memory |
 
@@ -13,6 +14,7 @@ mod cache;
 mod chunks;
 mod download;
 mod pace;
+mod schedule;
 
 pub use cache::BlobCache;
 pub use chunks::{BLOB_CHUNK_BYTES, ChunkedBlob, count_chunks};

@@ -43,6 +43,14 @@ impl Pace {
         }
     }
 
+    /// Returns the pace of a new stream from the same source.
+    pub fn restart(self, now: Instant) -> Self {
+        Self {
+            wait: self.wait,
+            ..Self::new(now, Duration::ZERO)
+        }
+    }
+
     pub fn record_bytes(&mut self, byte_count: usize, now: Instant) {
         self.byte_count += byte_count;
         self.updated_at = now;

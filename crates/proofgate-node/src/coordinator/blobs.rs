@@ -34,6 +34,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps maintenance out of the time in which banks download the model.
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
 
+/// Each pass reads and hashes the model, so a large one is checked less often.
+const MAINTENANCE_BYTES_PER_SECOND: f64 = 50e6;
+
 pub(super) struct BlobStore {
     directory: PathBuf,
     cache: BlobCache,
@@ -117,8 +120,9 @@ impl BlobStore {
 pub(super) async fn handle_read(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    ReadBlob { blob, chunks }: ReadBlob,
+    request: ReadBlob,
 ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+    let blob = request.get_blob();
     let not_found = || {
         Status::not_found(format!(
             "coordinator {} does not serve blob {}",
@@ -148,7 +152,7 @@ pub(super) async fn handle_read(
             return Err(not_found());
         }
     };
-    Ok(((), stored.list_chunks(chunks)))
+    Ok(((), stored.answer_read(request)))
 }
 
 pub(super) async fn handle_store(
@@ -318,6 +322,15 @@ impl Coordinator {
                     tracing::warn!(cause = status.message(), "cannot maintain the stored blobs")
                 }
             }
+            let model_bytes = self
+                .applied
+                .read()
+                .model
+                .map_or(0, |(state, _)| state.model.length);
+            sleep(Duration::from_secs_f64(
+                model_bytes as f64 / MAINTENANCE_BYTES_PER_SECOND,
+            ))
+            .await;
         }
     }
 

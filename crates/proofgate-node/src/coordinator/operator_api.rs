@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use proofgate_core::{
-    Charter, Digest, Principal, Signed, Violation,
+    BlobRef, Charter, Digest, Principal, Signed, Violation,
     state::{ClusterState, Command, Operation, Order, Phase},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
+    MAX_BLOB_BYTES,
     operator::{
         Administration, GetAdministration, GetChainHead, GetStatus, ListOrders, LoadModel, Operate,
         OrderOutcome, SignCharter,
     },
     status::ClusterStatus,
 };
-use proofgate_transport::{Peer, Router, Status};
+use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
 use super::Coordinator;
 use crate::node::run_blocking;
@@ -25,7 +27,7 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route(coordinator, list_orders)
         .route(coordinator, sign_charter)
         .route(coordinator, operate)
-        .route(coordinator, load_model)
+        .route_upload(coordinator, load_model)
         .route(coordinator, get_administration)
         .route(coordinator, get_status)
 }
@@ -134,9 +136,17 @@ async fn wait_for_abort(coordinator: &Coordinator, number: u64) -> Result<OrderO
 async fn load_model(
     coordinator: Arc<Coordinator>,
     _: Peer,
-    request: LoadModel,
+    LoadModel(order): LoadModel,
+    mut chunks: ChunkReader,
 ) -> Result<OrderOutcome, Status> {
-    let (model, optimizer_state) = (request.model.clone(), request.optimizer_state.clone());
+    let Operation::LoadModel { state, .. } = order.statement.operation else {
+        return Err(Status::invalid_argument(
+            "expected an order to load a model",
+        ));
+    };
+    let model_bytes = receive_blob(&mut chunks, state.model).await?;
+    let state_bytes = receive_blob(&mut chunks, state.optimizer_state).await?;
+    let (model, optimizer_state) = (model_bytes.clone(), state_bytes.clone());
     let decode = move || {
         Operation::from_model(
             &Model::decode(model)?,
@@ -144,7 +154,7 @@ async fn load_model(
         )
     };
     match run_blocking(decode).await {
-        Ok(operation) if operation == request.order.statement.operation => {}
+        Ok(operation) if operation == order.statement.operation => {}
         Ok(operation) => {
             return Err(Status::invalid_argument(format!(
                 "expected an order to {operation}"
@@ -153,11 +163,34 @@ async fn load_model(
         Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
     }
     tokio::try_join!(
-        coordinator.replicate_blob(request.model),
-        coordinator.replicate_blob(request.optimizer_state)
+        coordinator.replicate_blob(model_bytes),
+        coordinator.replicate_blob(state_bytes)
     )?;
     coordinator.replica.catch_up().await?;
-    log_order(&coordinator, request.order).await
+    log_order(&coordinator, order).await
+}
+
+/// Reads the chunks of `blob`, without checking their hash.
+async fn receive_blob(chunks: &mut ChunkReader, blob: BlobRef) -> Result<Bytes, Status> {
+    let describe = |defect| {
+        Status::invalid_argument(format!(
+            "blob {} of {} bytes {defect}",
+            blob.hash, blob.length
+        ))
+    };
+    if blob.length > MAX_BLOB_BYTES as u64 {
+        return Err(describe(format!(
+            "exceeds the limit of {MAX_BLOB_BYTES} bytes"
+        )));
+    }
+    let mut bytes = Vec::with_capacity(blob.length as usize);
+    while (bytes.len() as u64) < blob.length {
+        let chunk = chunks.read_chunk().await?;
+        bytes.extend_from_slice(
+            &chunk.ok_or_else(|| describe(format!("ends after {}", bytes.len())))?,
+        );
+    }
+    Ok(bytes.into())
 }
 
 async fn log_order(

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Certificate, CommitteeChain, Endorsed, Principal};
-use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, download_blob};
+use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{sync::watch, time::sleep};
@@ -13,12 +13,15 @@ use tokio::{sync::watch, time::sleep};
 use super::{sources::list_suppliers, stream_result};
 use crate::{
     link::{Link, LinkState},
-    node::{Node, relay_status, to_retry},
+    node::{Node, relay_status, run_blocking, to_retry},
     rpc::PushResult,
 };
 
 /// Few banks need the model itself, so its copy waits until the others have their aggregate.
 const MODEL_FETCH_DELAY: Duration = Duration::from_secs(5);
+
+/// A trained coordinate has 32 bits, and at least about 8 in an aggregate.
+const MAX_TRAINED_RATIO: u64 = 4;
 
 pub(crate) struct Relay {
     node: Arc<Node>,
@@ -126,8 +129,9 @@ impl Relay {
     async fn handle_read(
         self: Arc<Self>,
         _: Peer,
-        ReadBlob { blob, chunks }: ReadBlob,
+        request: ReadBlob,
     ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+        let blob = request.get_blob();
         let is_in_view = |state: &LinkState| state.view.public_blobs.contains(&blob);
         if !self.is_latest_result(blob) && self.link.wait_for_state(is_in_view).await.is_none() {
             return Err(Status::not_found(format!(
@@ -135,7 +139,7 @@ impl Relay {
                 blob.hash
             )));
         }
-        Ok(((), self.fetch_blob(blob, None).await?.list_chunks(chunks)))
+        Ok(((), self.fetch_blob(blob, None).await?.answer_read(request)))
     }
 
     fn is_latest_result(&self, blob: BlobRef) -> bool {
@@ -146,6 +150,16 @@ impl Relay {
                 .map(|publication| publication.aggregate);
             blob == latest.statement.state.model || Some(blob) == aggregate
         })
+    }
+
+    /// Returns a cached model whose frozen tensors `blob` shares, if it is the model of the latest
+    /// certificate and much larger than its aggregate.
+    fn find_previous_model(&self, blob: BlobRef) -> Option<ChunkedBlob> {
+        let latest = self.certificate.borrow().clone()?;
+        let aggregate = latest.statement.get_publication()?.aggregate;
+        let is_mostly_frozen = blob == latest.statement.state.model
+            && blob.length > MAX_TRAINED_RATIO * aggregate.length;
+        is_mostly_frozen.then(|| self.blobs.find_by_length(blob.length))?
     }
 
     /// Returns `blob`, which only `holder` may have yet. The download goes on if the caller goes away,
@@ -163,7 +177,13 @@ impl Relay {
                 let mut suppliers =
                     list_suppliers(&self.link.get_state().view, self.node.principal);
                 suppliers.sort_by_key(|supplier| Some(supplier.principal) != holder);
-                download_blob(&self.node.client, &suppliers, blob).await
+                let mut download = BlobDownload::new(&self.node.client, blob)?;
+                if let Some(previous) = self.find_previous_model(blob) {
+                    let previous = run_blocking(move || previous.as_bytes().to_vec()).await;
+                    download.reuse_chunks(&suppliers, previous).await;
+                }
+                download.fetch_chunks(&suppliers, None).await?;
+                Ok(download.into_blob())
             };
             self.blobs.get_or_load(blob, download).await
         });

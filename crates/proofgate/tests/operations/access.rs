@@ -249,10 +249,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                     })
                     .await,
                 connection
-                    .send_request(&ReadBlob {
-                        blob,
-                        chunks: large as usize..usize::MAX,
-                    })
+                    .send_request(&ReadBlob::Chunks(blob, large as usize..usize::MAX))
                     .await,
                 connection
                     .send_request(&Submit {

@@ -1,0 +1,222 @@
+//! How models reach banks: who serves them, when, and how many bytes that takes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use proofgate_client::Bank;
+use proofgate_core::{BankId, BlobRef, Digest, Role, Statement};
+use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
+use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
+use proofgate_transport::Code;
+
+use crate::support::{
+    STEP, TIMEOUT,
+    cluster::{BANK_COUNT, TestCluster, create_settings},
+    wait_until,
+};
+
+const TRAINED_COUNT: usize = 100_000;
+const FROZEN_BYTES: usize = 8 << 20;
+
+/// Starts three coordinators and two ingest nodes, with a model that is mostly frozen.
+/// The failpoints of the coordinators are files in the cluster's directory.
+async fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::create(0, 2, create_settings());
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.set_environment(
+            node,
+            "PROOFGATE_FAILPOINTS",
+            cluster.get_directory().get_path().to_str(),
+        );
+    }
+    let cluster = cluster.start_nodes().await;
+    let (trained, frozen) = (vec![0; 4 * TRAINED_COUNT], vec![7; FROZEN_BYTES]);
+    let tensors = [
+        TensorView::new("adapter", Dtype::F32, vec![TRAINED_COUNT], &trained),
+        TensorView::new("base", Dtype::U8, vec![FROZEN_BYTES], &frozen),
+    ];
+    let model = Model::from_tensors(&tensors, &[]).unwrap();
+    cluster
+        .operator
+        .load_model(&model, &OptimizerState::default())
+        .await
+        .unwrap();
+    cluster
+}
+
+async fn take_part(bank: &Bank) -> Vec<f32> {
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16; TRAINED_COUNT])
+        .await
+        .unwrap();
+    bank.await_round_end(&round).await.unwrap().model.to_flat()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frozen_tensors_cross_the_network_once() {
+    let cluster = start_cluster().await;
+    let mut received_bytes = 0;
+    for round in 1..=2 {
+        cluster.open_round().await;
+        // A new process has nothing but the state directory.
+        let bank = cluster.open_bank(BankId(1)).unwrap();
+        let weights = take_part(&bank).await;
+        assert!(weights == vec![round as f32 * STEP; TRAINED_COUNT]);
+        assert!(bank.get_session().get_model(None).await.unwrap().to_flat() == weights);
+        received_bytes += bank.get_session().get_client().get_byte_counts().1 as usize;
+    }
+    assert!(
+        (FROZEN_BYTES..2 * FROZEN_BYTES).contains(&received_bytes),
+        "{received_bytes}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_node_streams_the_certified_result_to_its_share_of_the_banks() {
+    let cluster = start_cluster().await;
+    cluster.open_round().await;
+    let banks = cluster.open_banks();
+    let mut first_sources = BTreeMap::new();
+    let has_one_bank_per_node = async || {
+        first_sources.clear();
+        for bank in &banks {
+            let source = bank
+                .get_session()
+                .get_round()
+                .await
+                .unwrap()
+                .sources
+                .remove(0);
+            first_sources.insert(source.principal, source);
+        }
+        first_sources.len() == BANK_COUNT as usize
+    };
+    wait_until(
+        "each node is the first source of one bank",
+        has_one_bank_per_node,
+    )
+    .await;
+
+    let session = banks[0].get_session();
+    let announcement = session
+        .get_announcement(1)
+        .await
+        .unwrap()
+        .statement
+        .compute_digest();
+    let subscribe = async |source, announcement, timeout| {
+        let request = SubscribeToResult {
+            round: 1,
+            announcement,
+            can_derive: true,
+        };
+        let (certificate, mut stream) = session
+            .get_client()
+            .download(source, request, timeout)
+            .await?;
+        let mut length = 0;
+        while let Some(piece) = stream.read_piece().await? {
+            length += piece.len() as u64;
+        }
+        Ok::<_, proofgate_transport::Status>((certificate, length))
+    };
+    let subscriptions = join_all(
+        first_sources
+            .values()
+            .map(|source| subscribe(source, announcement, TIMEOUT)),
+    );
+    for result in tokio::join!(subscriptions, take_part(&banks[1])).0 {
+        let (certificate, length) = result.unwrap();
+        assert!(
+            length
+                > certificate
+                    .statement
+                    .get_publication()
+                    .unwrap()
+                    .aggregate
+                    .length
+        );
+    }
+    let ingest = first_sources
+        .values()
+        .find(|source| source.principal.role == Role::Ingest);
+    let denied = subscribe(ingest.unwrap(), Digest::default(), Duration::from_secs(60)).await;
+    assert_eq!(denied.unwrap_err().code(), Code::PermissionDenied);
+}
+
+fn list_stored_blobs(cluster: &TestCluster) -> BTreeSet<BlobRef> {
+    let list_files = |node| {
+        fs::read_dir(
+            cluster
+                .get_directory()
+                .get_node(node)
+                .get_data_path()
+                .join("blobs"),
+        )
+        .unwrap()
+    };
+    let files = cluster
+        .list_nodes(Role::Coordinator)
+        .into_iter()
+        .flat_map(list_files);
+    files
+        .filter_map(|file| Some(BlobRef::compute(&fs::read(file.ok()?.path()).ok()?)))
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_byte_of_a_result_reaches_a_bank_before_its_certificate() {
+    let cluster = start_cluster().await;
+    let failpoint = cluster.get_directory().get_path().join("sign_certificate");
+    fs::write(&failpoint, "fail").unwrap();
+    cluster.open_round().await;
+    let (bank, initial_blobs) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        list_stored_blobs(&cluster),
+    );
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![1_i16; TRAINED_COUNT])
+        .await
+        .unwrap();
+    wait_until("the result is stored", async || {
+        failpoint.with_extension("fired").exists()
+    })
+    .await;
+
+    let (session, blobs) = (
+        bank.get_session(),
+        &list_stored_blobs(&cluster) - &initial_blobs,
+    );
+    let (client, sources) = (
+        session.get_client(),
+        session.get_round().await.unwrap().sources,
+    );
+    let request = SubscribeToResult {
+        round: 1,
+        announcement: round.announcement.statement.compute_digest(),
+        can_derive: true,
+    };
+    let check_source = async |source| {
+        for &blob in &blobs {
+            for read in [ReadBlob::Chunks(blob, 0..1), ReadBlob::ChainingValues(blob)] {
+                let error = client.download(source, read, TIMEOUT).await.err().unwrap();
+                assert_eq!(error.code(), Code::NotFound, "{error}");
+            }
+        }
+        let error = client
+            .download(source, request, Duration::from_secs(1))
+            .await
+            .err()
+            .unwrap();
+        assert_eq!(error.code(), Code::DeadlineExceeded, "{error}");
+    };
+    join_all(sources.iter().map(check_source)).await;
+
+    fs::remove_file(failpoint).unwrap();
+    let certificate = bank.await_round_end(&round).await.unwrap().certificate;
+    assert!(blobs.contains(&certificate.statement.get_publication().unwrap().aggregate));
+}
