@@ -230,7 +230,13 @@ impl Session {
             return Err(Status::data_loss(cause));
         }
         if !schedule.wait.is_zero() && request.to_answer(&response).is_pending() {
-            sleep_until((started_at + MIN_POLL_DURATION).into()).await;
+            // A coordinator that withholds the event must not win a broadcast by answering early.
+            let min_duration = if schedule.is_broadcast {
+                schedule.wait
+            } else {
+                MIN_POLL_DURATION
+            };
+            sleep_until((started_at + min_duration).into()).await;
         }
         Ok(response)
     }
