@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    Certificate, Committee, Endorsed, Member, Signed, Statement,
+    BlobRef, Certificate, Committee, Endorsed, Member, Signed, Statement,
     signer::{Seal, Tally},
 };
 use proofgate_proto::get_endpoint;
@@ -30,6 +30,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(4);
 pub(super) struct Results {
     pub seal: SignatureSlot<Seal>,
     pub certificate: SignatureSlot<Certificate>,
+    /// The latest fold on this coordinator's disk, with its round and participant count.
+    pub stored_sum: watch::Sender<Option<((u64, u32), BlobRef)>>,
 }
 
 impl Results {

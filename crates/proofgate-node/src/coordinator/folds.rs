@@ -75,9 +75,13 @@ impl FoldStore {
         });
         let stored = coordinator.store_blob(encoded.await.into()).await;
         let blob = stored.map_err(|_| FoldError::NoMajority)?;
-        self.stored
-            .lock()
-            .push(((job.round, participant_count), blob));
+        let position = (job.round, participant_count);
+        self.stored.lock().push((position, blob));
+        coordinator.results.stored_sum.send_modify(|latest| {
+            if latest.is_none_or(|(known, _)| known <= position) {
+                *latest = Some((position, blob));
+            }
+        });
         failpoint::trigger("fold_stored");
         Ok(blob)
     }

@@ -137,3 +137,31 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     cluster.run_round().await;
     cluster.assert_no_exits();
 }
+
+/// That coordinator has sealed the round and objects to its abort, so it must share the sum.
+#[tokio::test]
+async fn sum_that_one_coordinator_has_stored_survives_the_loss_of_every_body() {
+    let cluster = Cluster::start(Setup::new(4, 3)).await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    round.close().await;
+    let mut others = cluster.list_leader_first().await;
+    let holder = others.pop().unwrap();
+    cluster.arm_failpoint(holder, "sign_seal", "fail");
+    cluster.arm_failpoint(holder, "sign_abort_vote", "fail");
+    for &other in &others {
+        cluster.arm_failpoint(other, "blob_write", "fail");
+    }
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    cluster.wait_for_failpoint(holder, "sign_seal").await;
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
+    cluster.release_clock();
+    cluster.wait_for_failpoint(holder, "sign_abort_vote").await;
+    for &other in &others {
+        cluster.disarm_failpoint(other, "blob_write");
+    }
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,187 @@
+//! Unmasks and audits the aggregate, takes the server step and stores the result.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, CoordinatorId, Digest, Endorsed, ModelState, Publication,
+    RoundResult,
+    signer::{Audit, Seal, Unmasked},
+};
+use proofgate_model::{Evaluation, Model, OptimizerState, apply_aggregate, evaluate_aggregate};
+use proofgate_proof::{MaskSum, MaskedSum};
+
+use super::{Failure, Finalizer};
+use crate::{coordinator::delivery::store_aggregate, failpoint, node::run_blocking};
+
+type Weights = (Model, OptimizerState);
+
+fn take_server_step(
+    announcement: &Announcement,
+    (model, optimizer_state): Weights,
+    values: &[i32],
+    participant_count: u32,
+) -> anyhow::Result<(Weights, Evaluation)> {
+    let (plan, profile) = (&announcement.plan, &announcement.base.profile);
+    let next = apply_aggregate(&model, &optimizer_state, plan, values, participant_count)
+        .context("cannot apply the aggregate")?;
+    let statistic_count = model.get_statistic_count();
+    let evaluation = evaluate_aggregate(plan, profile, statistic_count, values, participant_count)?;
+    Ok((next, evaluation))
+}
+
+impl Finalizer<'_> {
+    /// Returns the audited and stored result. What needs no mask sum overlaps the wait for `seal`.
+    pub(super) async fn compute_result(
+        &self,
+        seal: impl Future<Output = Endorsed<Seal>>,
+    ) -> Result<(Audit, Certificate), Failure> {
+        let (coordinator, participant_count) = (self.coordinator, self.participant_count);
+        let store_step = async {
+            let ((masked_sum, unmasked), base) =
+                tokio::try_join!(self.unmask_aggregate(seal), self.load_base())?;
+            let (audited, summed, announcement) = (
+                unmasked.clone(),
+                unmasked.clone(),
+                self.announcement.clone(),
+            );
+            let take_step = move || {
+                let values = summed.get_aggregate().get_values();
+                take_server_step(&announcement.statement, base?, values, participant_count)
+            };
+            let (audit, step, aggregate) = tokio::join!(
+                run_blocking(move || audited.audit()),
+                run_blocking(take_step),
+                run_blocking(move || unmasked.get_aggregate().encode())
+            );
+            let audit = audit.map_err(|error| Failure::Audit(masked_sum, error.into()))?;
+            tracing::debug!(round = self.number, "the audit passed");
+            let ((model, optimizer_state), evaluation) =
+                step.map_err(|error| Failure::Audit(masked_sum, error))?;
+            let blobs = tokio::try_join!(
+                coordinator.store_blob(model.as_bytes().clone()),
+                coordinator.store_blob(optimizer_state.as_bytes().clone()),
+                store_aggregate(coordinator, aggregate.into())
+            )?;
+            Ok((audit, evaluation, blobs))
+        };
+        let ((participants, accepted_root), (audit, evaluation, blobs)) =
+            tokio::try_join!(self.store_participants(), store_step)?;
+        let (model, optimizer_state, aggregate) = blobs;
+        let state = ModelState {
+            model,
+            optimizer_state,
+            profile: evaluation.profile,
+        };
+        let result = RoundResult::Published(Publication {
+            participant_count,
+            accepted_root,
+            participants,
+            aggregate,
+            report: evaluation.report.map(Box::new),
+        });
+        Ok((
+            audit,
+            self.announcement.statement.to_certificate(state, result),
+        ))
+    }
+
+    /// Returns the stored participants, and the Merkle root of their acceptances.
+    async fn store_participants(&self) -> Result<(BlobRef, Digest), Failure> {
+        let sums = self
+            .coordinator
+            .mask_sums
+            .wait_for_complete(self.number)
+            .await;
+        let encode = move || {
+            let participants = sums.to_participants();
+            (participants.encode(), participants.compute_root())
+        };
+        let (bytes, accepted_root) = run_blocking(encode).await;
+        Ok((
+            self.coordinator.store_blob(bytes.into()).await?,
+            accepted_root,
+        ))
+    }
+
+    /// Fetches the round's base. The inner error is that of its decoding.
+    async fn load_base(&self) -> Result<anyhow::Result<Weights>, Failure> {
+        let base = self.announcement.statement.base;
+        let (model, optimizer_state) = tokio::try_join!(
+            self.coordinator.get_blob(base.model),
+            self.coordinator.get_blob(base.optimizer_state)
+        )?;
+        let decode = move || {
+            Ok((
+                Model::decode(model)?,
+                OptimizerState::decode(optimizer_state)?,
+            ))
+        };
+        Ok(run_blocking(decode).await)
+    }
+
+    /// Returns the masked sum and the aggregate.
+    async fn unmask_aggregate(
+        &self,
+        seal: impl Future<Output = Endorsed<Seal>>,
+    ) -> Result<(BlobRef, Arc<Unmasked>), Failure> {
+        let (coordinator, number, parameters) = (self.coordinator, self.number, self.parameters);
+        let load_masked_sum = async {
+            let blob = self.wait_for_masked_sum(None).await;
+            let bytes = match coordinator.get_blob(blob).await {
+                // A majority stored the sum, so if a leader's majority lacks it, it must be recounted.
+                Err(status) if coordinator.replica.has_quorum() => {
+                    let error = anyhow::anyhow!("the masked sum is lost: {}", status.message());
+                    return Err(Failure::Audit(blob, error));
+                }
+                result => result?,
+            };
+            let decoded = run_blocking(move || MaskedSum::decode(&parameters, &bytes)).await;
+            Ok((blob, decoded))
+        };
+        let load_masks = async {
+            let seal = seal.await;
+            tracing::debug!(round = number, "a majority has signed the seal");
+            let sums = coordinator
+                .mask_sums
+                .open_sums(coordinator.node.principal, &seal)
+                .await?;
+            let (subsets, holders) = (sums.list_foreign_subsets(), self.order_holders(&seal));
+            let releases = coordinator
+                .mask_sums
+                .fetch_releases((&self.committee, &parameters), &seal, &subsets, &holders)
+                .await?;
+            let decode = |bytes: Bytes| run_blocking(move || MaskSum::decode(&parameters, &bytes));
+            Ok::<_, Failure>((sums, try_join_all(releases.into_iter().map(decode)).await))
+        };
+        let ((blob, masked_sum), (sums, releases)) = tokio::try_join!(load_masked_sum, load_masks)?;
+        tracing::debug!(round = number, "unmasking");
+        let unmasked = run_blocking(move || sums.unmask(&masked_sum?, &releases?)).await;
+        failpoint::trigger("unmasked");
+        let unmasked = unmasked.map_err(|error| Failure::Audit(blob, error.into()))?;
+        Ok((blob, Arc::new(unmasked)))
+    }
+
+    /// Orders the other members: the signers of `seal` first, since they were the fastest, from a
+    /// start that spreads the load. Each failed audit avoids another member.
+    fn order_holders(&self, seal: &Endorsed<Seal>) -> Vec<CoordinatorId> {
+        let own = self.coordinator.id;
+        let mut holders: Vec<_> = self
+            .committee
+            .members
+            .iter()
+            .map(|member| member.id)
+            .collect();
+        let start = holders.iter().position(|&id| id == own).unwrap_or_default();
+        holders.rotate_left(start);
+        holders.retain(|&id| id != own);
+        let failure_count = self.coordinator.count_audit_failures(self.number);
+        let suspect = failure_count
+            .checked_sub(1)
+            .map(|index| holders[index % holders.len()]);
+        holders.sort_by_key(|id| (Some(*id) == suspect, !seal.signatures.contains_key(id)));
+        holders
+    }
+}
