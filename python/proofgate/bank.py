@@ -109,6 +109,14 @@ class Round:
         """The time until the deadline, which the service may extend."""
         return self._native.get_remaining_seconds()
 
+    @property
+    def training_seconds(self) -> float:
+        """The time until training should stop, or 0.
+
+        It leaves the time that this bank has recently needed to prove and upload an update.
+        """
+        return self._native.get_training_seconds()
+
     def submit(self, weights: Weights, metrics: Mapping[str, float] | None = None) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.
 

@@ -40,6 +40,7 @@ impl Bank {
         let round = run_call(py, self.0.await_next_round())?;
         Ok(Round {
             bank: self.0.clone(),
+            training_deadline: self.0.get_training_deadline(&round),
             round,
         })
     }
@@ -55,6 +56,7 @@ impl Bank {
 pub struct Round {
     bank: proofgate_client::Bank,
     round: proofgate_client::Round,
+    training_deadline: Instant,
 }
 
 #[pymethods]
@@ -83,6 +85,12 @@ impl Round {
     fn get_remaining_seconds(&self) -> f64 {
         self.round
             .deadline
+            .saturating_duration_since(Instant::now())
+            .as_secs_f64()
+    }
+
+    fn get_training_seconds(&self) -> f64 {
+        self.training_deadline
             .saturating_duration_since(Instant::now())
             .as_secs_f64()
     }

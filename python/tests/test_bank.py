@@ -120,6 +120,7 @@ def test_a_revoked_bank_gets_the_reason(create_cluster, join_round):
     cluster = create_cluster(WEIGHTS, bank_count=2, duration="1h")
     training_round = join_round(cluster)
     assert 3000 < training_round.remaining_seconds <= 3600
+    assert 3000 < training_round.training_seconds < training_round.remaining_seconds - 0.5
     cluster.operate("revoke", "bank-1")
     with pytest.raises(proofgate.RefusedError) as failure:
         training_round.submit(WEIGHTS)

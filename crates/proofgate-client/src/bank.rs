@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
+    Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
     Submission, state::Phase,
 };
 use proofgate_model::{ClipReport, Model};
@@ -23,6 +23,7 @@ use crate::{
     read_receipt, run_blocking, run_computation,
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
+    timing::{Sample, Timings},
 };
 
 /// A larger body stays on disk until a node asks for it.
@@ -204,6 +205,18 @@ impl Bank {
         }
     }
 
+    /// Returns when training for `round` should stop, which may be in the past. It leaves the time that
+    /// this bank has recently needed to prove and upload an update.
+    pub fn get_training_deadline(&self, round: &Round) -> Instant {
+        let announcement = &round.announcement.statement;
+        let body_length =
+            (announcement.to_context()).map_or(0, |it| Body::get_length(&it.parameters));
+        let duration = Duration::from_millis(announcement.duration_ms);
+        let lead_time =
+            Timings::load(&self.0.store.directory).compute_lead_time(body_length, duration);
+        (round.deadline.checked_sub(lead_time)).unwrap_or_else(Instant::now)
+    }
+
     /// Prepares and sends `update`. A round has one submission per bank, so a repeated call returns
     /// the first outcome. If that is a receipt for another update, it is [`Error::AlreadySubmitted`].
     pub async fn submit(
@@ -270,7 +283,8 @@ impl Bank {
                 None => Refusal::Late { round: number }.into(),
             });
         }
-        let (bank, announcement) = (self.clone(), round.announcement.clone());
+        let (bank, announcement, start) =
+            (self.clone(), round.announcement.clone(), Instant::now());
         let proven =
             run_computation(move || bank.prove_update(&announcement.statement, update)).await?;
         let header = proven.submission.header.clone();
@@ -281,7 +295,15 @@ impl Bank {
         };
         let saved = self.access_store(save).await?;
         let is_resumed = saved.submission.header != header;
-        Ok(self.to_prepared(saved, is_resumed))
+        let timing = Some(Sample {
+            body_length: saved.submission.body.len(),
+            preparation: start.elapsed(),
+            upload: None,
+        });
+        Ok(PreparedSubmission {
+            timing,
+            ..self.to_prepared(saved, is_resumed)
+        })
     }
 
     /// Returns whether `submission` was made from the update with `fingerprint`.
@@ -308,13 +330,20 @@ impl Bank {
         prepared: &PreparedSubmission,
         options: SendOptions,
     ) -> Result<Accepted, Error> {
-        let session = &self.0.session;
+        let (session, start) = (&self.0.session, Instant::now());
         let outcome = match session.send_outgoing(&prepared.outgoing, options).await {
             Ok(outcome) => outcome,
             Err(error) => {
                 Box::pin(session.recover_outcome(&prepared.outgoing.header, error)).await?
             }
         };
+        let is_repeated = (self.0.history.lock().decided.as_ref())
+            .is_some_and(|decided| decided.get_header() == prepared.get_header());
+        if let Some(mut sample) = prepared.timing.filter(|_| !is_repeated) {
+            sample.upload = matches!(outcome, Outcome::Accepted(_)).then(|| start.elapsed());
+            let directory = self.0.store.directory.clone();
+            tokio::task::spawn_blocking(move || Timings::record_sample(&directory, sample));
+        }
         let result = match outcome {
             Outcome::Accepted(receipt) => {
                 let accepted = Accepted {
@@ -450,6 +479,7 @@ impl Bank {
             clipping: saved.clipping,
             is_resumed,
             holds_other_update: false,
+            timing: None,
         }
     }
 

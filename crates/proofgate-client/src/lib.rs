@@ -35,6 +35,7 @@ mod session;
 mod storage;
 mod submission;
 mod subscription;
+mod timing;
 mod update;
 mod upload;
 

@@ -7,7 +7,7 @@ use proofgate_core::{
 };
 use proofgate_model::{ClipReport, Model, RoundReport};
 
-use crate::{Error, submission::Outgoing};
+use crate::{Error, submission::Outgoing, timing::Sample};
 
 /// A verified round that the bank can take part in.
 #[derive(Clone, Debug)]
@@ -37,6 +37,8 @@ pub struct PreparedSubmission {
     pub is_resumed: bool,
     /// Whether it holds another update than the given one, so that its acceptance is an error.
     pub(crate) holds_other_update: bool,
+    /// How long this process took to prepare it.
+    pub(crate) timing: Option<Sample>,
 }
 
 impl PreparedSubmission {

@@ -30,6 +30,26 @@ fn get_first_receipt(result: Result<Accepted, Error>) -> Accepted {
 }
 
 #[tokio::test]
+async fn a_restarted_bank_leaves_time_for_an_upload_as_slow_as_its_last() {
+    const UPLOAD_DURATION: std::time::Duration = std::time::Duration::from_secs(1);
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let mut round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![STEP]).await.unwrap();
+    Arc::make_mut(&mut round.announcement).statement.duration_ms = 60_000;
+    let first_deadline = bank.get_training_deadline(&round);
+    let options = proofgate_client::SendOptions {
+        upload_duration: UPLOAD_DURATION,
+        ..Default::default()
+    };
+    bank.send_with_options(&prepared, options).await.unwrap();
+    let restarted = cluster.open_bank(0);
+    let is_earlier =
+        || restarted.get_training_deadline(&round) < first_deadline - UPLOAD_DURATION / 2;
+    crate::mock_cluster::wait_until(is_earlier).await;
+}
+
+#[tokio::test]
 async fn a_submission_without_a_stored_digest_is_compared_by_its_norm() {
     let cluster = Cluster::start(1).await;
     let bank = cluster.open_bank(0);

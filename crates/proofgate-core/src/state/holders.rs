@@ -49,11 +49,11 @@ impl ClusterState {
         changes: &mut Changes,
     ) {
         let (node, batch) = (signed.signer, signed.statement);
-        let is_revoked = self.roster.exclusions.revoked_principals.contains(&node);
+        let revoked = &self.roster.exclusions.revoked_principals;
         let Some(round) = self.round.as_mut().filter(|round| {
             matches!(round.phase, Phase::Open | Phase::Closed | Phase::Sealed)
                 && round.announcement.statement.compute_digest() == batch.announcement
-                && !is_revoked
+                && !revoked.contains(&node)
         }) else {
             return;
         };
@@ -62,6 +62,9 @@ impl ClusterState {
         for (id, report) in batch.reports {
             match report {
                 BodyReport::Stored => {
+                    if let Some(attempt) = find_attempt_mut(&mut ledger.banks, id) {
+                        (attempt.early_holders).retain(|holder| !revoked.contains(&holder.node));
+                    }
                     ledger.add_holder(id, Holder { node, incarnation }, copy_count, registry)
                 }
                 BodyReport::Mismatch(refusal) => {

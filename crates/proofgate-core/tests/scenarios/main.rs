@@ -7,6 +7,7 @@ mod closing;
 mod evidence;
 mod folding;
 mod formats;
+mod holders;
 mod lease_queue;
 mod operations;
 mod rounds;

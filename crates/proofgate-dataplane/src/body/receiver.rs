@@ -8,7 +8,7 @@ use proofgate_proto::upload::{Credit, EAGER_BYTES};
 use proofgate_transport::{ChunkReader, Status};
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -26,6 +26,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A bank's upload gives way to a copy of the same body after this long without a byte.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const UNPACED_RESUMPTION_COUNT: u32 = 4;
+const MAX_REHASH_BYTES_PER_SECOND: f64 = 20e6;
 
 /// Who sends a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +67,19 @@ struct Partial {
     slot: Option<u64>,
     /// The blocks at which the next transfer continues.
     record: Option<Arc<Record>>,
+    resumption_count: u32,
+    next_resumption: Option<Instant>,
+}
+
+impl Partial {
+    /// A short call makes the node hash every written block again, so a bank that keeps reconnecting
+    /// gets no more of that work than it could cause by sending.
+    fn record_resumption(&mut self, record: &Record) {
+        self.resumption_count += 1;
+        let seconds = record.count_written_bytes() as f64 / MAX_REHASH_BYTES_PER_SECOND;
+        self.next_resumption = (self.resumption_count >= UNPACED_RESUMPTION_COUNT)
+            .then(|| Instant::now() + Duration::from_secs_f64(seconds));
+    }
 }
 
 /// A transfer that may write its body.
@@ -131,6 +146,9 @@ impl Receiver {
         {
             return create_receiver(record, None);
         }
+        if let Some(time) = partial.next_resumption {
+            sleep_until(time).await;
+        }
         let (parameters, segment) = (&bodies.context.parameters, &bodies.segment);
         let reservation = (bodies.resources.budget)
             .reserve(
@@ -141,7 +159,11 @@ impl Receiver {
         let mut resumed = None;
         if let Some(record) = partial.record.clone().filter(|_| !is_restart) {
             let owner = bodies.clone();
-            resumed = run_blocking(move || resume_record(&owner, record)).await;
+            let resume = move || {
+                partial.record_resumption(&record);
+                (partial, resume_record(&owner, record))
+            };
+            (partial, resumed) = run_blocking(resume).await;
         }
         let (record, digester, payload_start) = resumed.unwrap_or_else(|| {
             let slot = *partial.slot.get_or_insert_with(|| segment.allocate_slot());

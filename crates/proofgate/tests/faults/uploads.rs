@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use proofgate_client::{Answer, SendOptions};
-use proofgate_core::{Outcome, Principal, Role};
+use proofgate_core::{BankId, Outcome, Principal, Role};
 use proofgate_proto::{
     bank::{MAX_WAIT_MS, Progress, Submit},
     upload::{Upload, UploadStatus},
@@ -260,6 +260,51 @@ async fn body_is_not_accepted_while_its_second_copy_cannot_be_synced() {
     round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();
+}
+
+define_tests! {
+    upload_resumes_at_the_partner_of_a_killed_node: fail_node_during_upload(Cluster::kill_nodes);
+    upload_resumes_at_the_partner_of_a_paused_node: fail_node_during_upload(|cluster, nodes| cluster.nodes.pause_node(nodes[0]));
+}
+
+/// The node fails after 70% of the body, so starting again would send 170%.
+async fn fail_node_during_upload(fail_nodes: fn(&Cluster, &[Principal])) {
+    const DIMENSION: usize = 1_000_000;
+    let mut setup = Setup::new(3, 4);
+    setup.dimension = DIMENSION;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
+    let round = bank.await_round(1).await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    let body_length = prepared.load_submission().await.unwrap().body.len() as u64;
+    let target = bank
+        .get_session()
+        .get_round()
+        .await
+        .unwrap()
+        .upload_targets
+        .remove(0);
+    let count_sent_bytes = || bank.get_session().get_client().get_byte_counts().0;
+    let options = SendOptions {
+        upload_duration: Duration::from_secs(6),
+        ..SendOptions::default()
+    };
+    let fail_target = async {
+        wait_until("most of the body", async || {
+            count_sent_bytes() > body_length * 7 / 10
+        })
+        .await;
+        fail_nodes(&cluster, &[target.principal]);
+    };
+    tokio::join!(bank.send_with_options(&prepared, options), fail_target)
+        .0
+        .unwrap();
+    let sent_percent = count_sent_bytes() * 100 / body_length;
+    assert!(
+        sent_percent < 165,
+        "the bank sent {sent_percent}% of its body"
+    );
 }
 
 /// The body is lost with the first coordinator, and the bank learns this only from the fourth. Its

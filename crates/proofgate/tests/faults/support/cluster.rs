@@ -30,6 +30,8 @@ static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
 pub struct Setup {
     pub topology: Topology,
     pub settings: RoundSettings,
+    /// The helpers of `Round` prove and check updates of the default only.
+    pub dimension: usize,
 }
 
 impl Setup {
@@ -48,6 +50,7 @@ impl Setup {
                 verifiers: 3,
                 ..Topology::default()
             },
+            dimension: DIMENSION,
             settings: RoundSettings {
                 duration,
                 recovery_window,
@@ -84,7 +87,7 @@ impl Cluster {
     pub async fn start_with(setup: Setup, prepare: impl FnOnce(&Self)) -> Self {
         let permit = CLUSTER_PERMITS.acquire().await.unwrap();
         let specification =
-            ClusterSpecification::new(setup.topology, BANK_COUNT, DIMENSION, setup.settings)
+            ClusterSpecification::new(setup.topology, BANK_COUNT, setup.dimension, setup.settings)
                 .unwrap();
         let nodes = LocalCluster::create_temporary(env!("CARGO_BIN_EXE_proofgate"), &specification)
             .unwrap();
