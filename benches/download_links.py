@@ -97,7 +97,9 @@ def main() -> None:
         cluster = [binary, "cluster", "up", directory / "cluster", "--banks=3", "--verifiers=2"]
         cluster += [f"--dimension={options.dimension}", "--ingest-nodes=4"]
         cluster += [f"--coordinator-addresses={','.join(addresses[:3])}"]
-        stack.enter_context(start_process(*cluster, f"--ingest-addresses={','.join(addresses[3:])}"))
+        stack.enter_context(
+            start_process(*cluster, f"--ingest-addresses={','.join(addresses[3:])}")
+        )
         web_server = ["-m", "http.server", "--bind", SERVICE_ADDRESS, "--directory", directory]
         stack.enter_context(start_process(sys.executable, *web_server))
         get_model = [binary, "model", "get", "--config", directory / "cluster/banks/1/bank.toml"]
@@ -109,7 +111,9 @@ def main() -> None:
         for link in options.links:
             for _ in range(options.repeat_count):
                 curl_time, proofgate_time = (
-                    time_command([*in_bank.split(), *tool, "--output", directory / "copy"], ends, link)
+                    time_command(
+                        [*in_bank.split(), *tool, "--output", directory / "copy"], ends, link
+                    )
                     for tool in (curl, get_model)
                 )
                 print(f"{link}: curl {curl_time}, proofgate {proofgate_time}", flush=True)

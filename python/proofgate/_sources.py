@@ -55,14 +55,13 @@ def read_source(weights: Any, leaf_names: Collection[str] = ()) -> Source:
             if name in tensors:
                 raise InvalidTensorError(f'tensor "{name}" occurs more than once')
             tensors[name] = parent[key]
-        is_flower_record = hasattr(weights, "to_numpy_ndarrays")
         # JAX lists the leaves of a tree in another order than its dicts have.
         is_flat = not any(isinstance(value, Mapping) for value in weights.values())
         return Source(
             tensors,
             is_ordered=isinstance(weights, OrderedDict)
             or (is_flat and not _has_file_order(tensors)),
-            is_positional=is_flower_record and list(tensors) == list_positions(len(tensors)),
+            is_positional=list(tensors) == list_positions(len(tensors)),
         )
     if isinstance(weights, Sequence) and not isinstance(weights, str | bytes):
         tensors = dict(zip(list_positions(len(weights)), weights, strict=True))

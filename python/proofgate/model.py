@@ -1,5 +1,6 @@
 """Models as named NumPy arrays."""
 
+import logging
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from os import PathLike
@@ -17,6 +18,7 @@ from proofgate._targets import assign_arrays, has_adapter, is_obsolete_buffer
 from proofgate._tensors import EncodedTensor, Weights, convert_array, decode_tensor, encode_tensors
 from proofgate.errors import InvalidTensorError
 
+_logger = logging.getLogger("proofgate")
 _loaded_modules: WeakValueDictionary[int, Any] = WeakValueDictionary()
 """The modules, by id, that have received the initial values of the tensors that they keep."""
 
@@ -128,7 +130,7 @@ class Model(Mapping[str, NDArray[Any]]):
         is_bare_list = local_names == list_positions(len(local_names))
         matches = match_names(local_names, self)
         is_model_a_list = order == list_positions(len(self)) and not matches
-        if order is None and source.is_positional and is_bare_list:
+        if order is None and is_bare_list:
             raise TypeError(
                 "weights is a list, but the model does not record the order of its tensors;"
                 " expected a mapping from names to tensors"
@@ -176,6 +178,12 @@ class Model(Mapping[str, NDArray[Any]]):
         for name, value in source.tensors.items():
             if name in matches or not (name in ignored_names or _is_counter(name)):
                 tensors[matches.get(name, name)] = value
+        omitted_names = self.keys() - tensors
+        if statistics := [name for name in omitted_names if self.get_role(name) == "statistic"]:
+            _logger.warning(
+                "the running statistics %s were not submitted, and count as unchanged",
+                _format_names(sorted(statistics)),
+            )
         return encode_tensors(tensors)
 
 
@@ -194,7 +202,7 @@ def write_initial_model(
     tensors = encode_tensors(source.tensors)
     ties = find_ties(source.tensors)
     statistics = []
-    if source.is_positional and list(source.tensors) == list_positions(len(tensors)):
+    if list(source.tensors) == list_positions(len(tensors)):
         arrays = [decode_tensor(*tensor) for tensor in tensors]
         indices = find_variances(arrays, lambda index: matches_pattern(str(index), patterns))
         statistics = [(str(index - 1), str(index)) for index in indices if str(index) not in ties]

@@ -61,6 +61,31 @@ def test_the_example_matches_plain_fedavg_on_synthetic_rows(tmp_path):
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
 
 
+def run_example(name, *arguments):
+    """Return the cells of each row of the table that the example prints."""
+    command = [sys.executable, ROOT / "examples" / name, "--banks=2", *arguments]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return [line.strip("| ").split(" | ") for line in output.splitlines()[2:]]
+
+
+def test_the_published_batch_norm_model_matches_plain_fedavg():
+    rows = run_example("batch_norm_credit.py", "--rounds=2")
+    roc_aucs = [float(row[2].split(", ")[-1]) for row in rows]
+    np.testing.assert_allclose(roc_aucs[1::2], roc_aucs[::2], atol=0.005)
+    assert len(roc_aucs) == 4 and min(roc_aucs) > 0.6
+
+
+def test_the_flower_example_learns_and_reports_its_metric():
+    ((_, plain, published, clipped_count, metric),) = run_example("flower_digits.py", "--rounds=1")
+    assert float(plain) > float(published) > float(metric) and clipped_count == "2"
+
+
+def test_opacus_defeats_the_attack_on_embeddings():
+    without_noise, with_noise = run_example("private_credit.py", "--rounds=2")
+    assert min(map(float, without_noise[3:])) > 0.85 and max(map(float, with_noise[3:])) < 0.6
+    assert float(with_noise[1]) < 2
+
+
 def test_a_csv_file_from_a_spreadsheet_loads(tmp_path):
     (tmp_path / "rows.csv").write_bytes(b'\xef\xbb\xbfID,amount,label\r\n1,"2.5",0\r\n2,4,1\r\n')
     table = load_table(tmp_path / "rows.csv")

@@ -188,6 +188,8 @@ def test_an_ambiguous_list_is_refused(write_model, options):
     network(np.random.default_rng(0).random((16, 8), "f4"), training=True)
     with pytest.raises(proofgate.InvalidTensorError, match="pass the Keras model, the PyTorch mod"):
         write_model(network.get_weights())
+    with pytest.raises(proofgate.InvalidTensorError, match="can be a running mean and variance"):
+        write_model(dict(enumerate(network.get_weights())))
     assert len(list_names(write_model(network), "statistic")) == 2
 
 

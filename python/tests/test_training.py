@@ -89,6 +89,12 @@ def test_statistics_are_averaged_and_no_optimizer_moves_them(create_cluster, fra
     np.testing.assert_allclose(published, np.mean(trained, axis=0), rtol=0.01, atol=0.005)
 
 
+def test_omitted_statistics_are_logged(create_cluster, join_round, caplog):
+    network = nn.BatchNorm1d(1)
+    join_round(create_cluster(network)).submit(dict(network.named_parameters()))
+    assert '"running_mean", "running_var" were not submitted' in caplog.text
+
+
 def test_the_means_of_metrics_are_certified(create_cluster, caplog):
     weights = {"weights": np.zeros(2)}
     metrics = {"metrics.auc": [0.0, 1.0], "metrics.loss": [0.0, 10.0]}
