@@ -123,7 +123,7 @@ fn no_signal_leaves_a_process_of_the_demo() {
     for signal in ["INT", "TERM", "KILL"] {
         let directory = tempfile::tempdir().unwrap();
         let (mut process, _) = start_until(directory.path(), "demo --banks 3", "PR-AUC");
-        wait_for_process_count(directory.path(), 9);
+        wait_for_process_count(directory.path(), 10);
         send_signal(&process, signal);
         assert!(!process.0.wait().unwrap().success());
         wait_for_process_count(directory.path(), 0);
@@ -164,7 +164,7 @@ fn cluster_starts_again_on_its_directory() {
 
     let (process, _) = start_until(directory.path(), "cluster up cluster", "The cluster is up");
     // Each coordinator starts a stand-in verifier.
-    wait_for_process_count(directory.path(), 6);
+    wait_for_process_count(directory.path(), 8);
     drop(process);
     wait_for_process_count(directory.path(), 0);
 }

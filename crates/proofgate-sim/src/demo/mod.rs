@@ -63,7 +63,7 @@ pub async fn run_demo(
         classifier::create_parameters(),
         Topology {
             verifiers: 3,
-            ..Topology::default()
+            ..Topology::create_recommended()
         },
     );
     let cheater_count = (1..=bank_count).filter_map(bank::choose_cheat).count();

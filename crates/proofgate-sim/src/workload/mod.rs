@@ -83,6 +83,15 @@ impl Default for Topology {
 }
 
 impl Topology {
+    /// Returns the topology of a cluster without a workload file. Four coordinators are the fewest
+    /// whose majorities share an honest one when one lies.
+    pub fn create_recommended() -> Self {
+        Self {
+            coordinators: 4,
+            ..Self::default()
+        }
+    }
+
     /// Returns whether both nodes belong to one site.
     pub fn is_same_site(&self, [first, second]: [Principal; 2]) -> bool {
         self.get_site(first) == self.get_site(second)

@@ -30,7 +30,7 @@ struct ContentOptions {
     /// Take the nodes, banks, dimension and settings from a workload file
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
-    /// The number of coordinators: 3 to 7 [default: 3]
+    /// The number of coordinators: 3 to 7 [default: 4, or that of the workload]
     #[arg(long, value_name = "COUNT")]
     coordinators: Option<u32>,
     /// The number of verifiers [default: 4]
@@ -74,7 +74,12 @@ impl ContentOptions {
                     min_participants: Some(bank_count.clamp(1, 3)),
                     ..RoundSettings::default()
                 };
-                ClusterSpecification::new(Topology::default(), bank_count, 4_096, settings)?
+                ClusterSpecification::new(
+                    Topology::create_recommended(),
+                    bank_count,
+                    4_096,
+                    settings,
+                )?
             }
         };
         let count_addresses =

@@ -287,11 +287,11 @@ async fn restored_leader_is_exposed_by_peers_that_answer_late() {
 /// A signer's record keeps the certificate after the data disk has lost its model.
 #[tokio::test]
 async fn wiped_signer_signs_no_certificate_without_the_model() {
-    let cluster = Cluster::start(Setup::default()).await;
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
     let [holder, wiped, without_model] = cluster.list_leader_first().await[..] else {
-        unreachable!("the default cluster has three coordinators");
+        unreachable!("the cluster has three coordinators");
     };
     cluster.arm_failpoint(without_model, "blob_write", "fail");
     cluster.arm_failpoint(holder, "result_stored", "fail");

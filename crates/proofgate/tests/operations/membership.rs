@@ -261,8 +261,8 @@ async fn added_nodes_get_work_and_drained_nodes_get_none() {
     load.wait_for_rounds(1).await;
 }
 
-/// Follows the guide's steps, and kills `old` afterwards.
-async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
+/// Follows the guide's steps to start a further coordinator, which `new.toml` then describes.
+fn start_newcomer(cluster: &TestCluster) -> Principal {
     let (new, _) = cluster.add_node(Role::Coordinator).unwrap();
     let address = cluster.get_listen_address(new);
     let description = cluster.get_node_shell(new).run_script(&format!(
@@ -270,6 +270,68 @@ async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
     ));
     cluster.operator_shell.write_file("new.toml", description);
     cluster.start_node(new).unwrap();
+    new
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn committee_grows_to_four_and_evicts_its_leader_while_banks_train() {
+    let cluster = TestCluster::create(2, 0, create_settings())
+        .start_nodes()
+        .await;
+    let mut load = Load::start(&cluster).await;
+    let new = start_newcomer(&cluster);
+    assert_contains(
+        &cluster.run_operator("add-coordinator new.toml"),
+        "add coordinator 4",
+    );
+    cluster
+        .wait_for_status("four voters", |status| status.voters.len() == 4)
+        .await;
+    wait_until_ready(cluster.get_monitor_address(new)).await;
+    load.wait_for_rounds(1).await;
+    let shell = &cluster.operator_shell;
+    shell.expect_error(
+        "proofgate operator add-coordinator new.toml",
+        "already used",
+    );
+    shell.expect_error(
+        "proofgate operator evict coordinator-9",
+        "not in the committee",
+    );
+    shell.expect_exit(
+        "proofgate operator evict verifier-1",
+        2,
+        "expected a coordinator",
+    );
+
+    // An eviction aborts the round in progress, which `load` would take for a failure.
+    cluster.run_operator("pause");
+    cluster
+        .wait_for_status("the end of the round", |status| {
+            status.rounds[0].model_hash.is_some()
+        })
+        .await;
+    let leader = cluster.wait_for_leader().await.unwrap();
+    cluster.pause_node(leader);
+    assert_contains(
+        &cluster.run_operator(&format!("evict {leader}")),
+        "done: evict",
+    );
+    cluster.run_operator("resume");
+    load.wait_for_rounds(2).await;
+    assert_contains(
+        &cluster.run_operator("log"),
+        &format!("evict coordinator {}", leader.id),
+    );
+    assert_contains(
+        &cluster.run_operator("roster"),
+        &format!("revoked {leader}"),
+    );
+}
+
+/// Follows the guide's steps, and kills `old` afterwards.
+async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
+    let new = start_newcomer(cluster);
     cluster.run_operator(&format!("replace-coordinator {old} --with new.toml"));
     let is_replaced = |voters: &[CoordinatorId]| {
         voters.contains(&CoordinatorId(new.id)) && !voters.contains(&CoordinatorId(old.id))

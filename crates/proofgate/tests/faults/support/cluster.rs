@@ -62,9 +62,16 @@ impl Setup {
     }
 }
 
+/// Returns `PROOFGATE_TEST_COORDINATORS`, or 3: the size of the committee of a test that works with any.
+fn get_default_coordinator_count() -> u32 {
+    std::env::var("PROOFGATE_TEST_COORDINATORS").map_or(3, |text| {
+        text.parse().expect("PROOFGATE_TEST_COORDINATORS is 3 to 7")
+    })
+}
+
 impl Default for Setup {
     fn default() -> Self {
-        Self::new(3, 0)
+        Self::new(get_default_coordinator_count(), 0)
     }
 }
 
