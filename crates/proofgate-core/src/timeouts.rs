@@ -9,9 +9,10 @@ use crate::RoundSettings;
 pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause between the answer to a node's heartbeat and its next one.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A node that has been silent for this long is down: it gets no new work, and extends no deadline.
+/// A node that has been silent for this long is down, and gets no new work.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// A node that has been silent for this long is lost: its copies of bodies no longer count.
+/// A node that has been silent for this long is lost: it extends no deadline, and its copies of
+/// bodies no longer count. Banks check their coordinator within this time before the deadline.
 pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);

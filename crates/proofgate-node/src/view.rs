@@ -35,6 +35,8 @@ pub struct View {
     pub verifiers: Vec<(Principal, u64)>,
     /// Whether coordinators should run their stand-in verifiers.
     pub needs_stand_ins: bool,
+    /// The coordinator that built this view.
+    pub leader: Option<Principal>,
     /// The time since this leader took over.
     pub leader_uptime_ms: u64,
     /// The longest round trip between the leader and a coordinator that is up.

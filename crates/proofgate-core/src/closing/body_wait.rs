@@ -121,15 +121,15 @@ impl BodyWait {
             let has_advanced = body
                 .rate
                 .observe(streams.remove(id).unwrap_or_default(), elapsed);
-            let is_blocked = may_pause && body.rate.is_blocked();
-            if has_advanced || is_blocked || is_outage || has_node_failed {
+            // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
+            if has_advanced || body.rate.is_blocked() || is_outage || has_node_failed {
                 body.silence = Duration::ZERO;
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
             }
             if is_outage {
                 body.waited = Duration::ZERO;
-            } else if !is_window_paused && !is_blocked {
+            } else if !is_window_paused {
                 body.waited += window_elapsed;
             }
         }

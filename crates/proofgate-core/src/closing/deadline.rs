@@ -77,14 +77,14 @@ impl DeadlineGuard {
         false
     }
 
-    /// Lists the coordinators to flush at the deadline. It omits those that are down, and
+    /// Lists the coordinators to flush at the deadline. It omits those that are known to be down, and
     /// a minority that failed its latest flush and can cause no further extension.
     pub fn list_flush_targets(&self, round: &Round, health: &ClusterHealth) -> Vec<Principal> {
         let is_exhausted = |node| {
             let cause = self.unconfirmed.get(&node);
             cause.is_some_and(|&cause| round.clock.compute_window_ms(cause) == 0)
         };
-        let reachable = list_coordinators(round).filter(|&node| health.is_up(node));
+        let reachable = list_coordinators(round).filter(|&node| !health.is_lost(node));
         let (exhausted, mut targets): (Vec<_>, Vec<_>) =
             reachable.partition(|&node| is_exhausted(node));
         if targets.len() < round.committee.get_subset_size() {

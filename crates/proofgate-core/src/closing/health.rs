@@ -69,7 +69,7 @@ impl ClusterHealth {
         self.get_silence(node) >= self.timeouts.node_suspect
     }
 
-    /// Returns whether the copies on `node` no longer count.
+    /// Returns whether `node` has been silent for [`NODE_LOST_TIMEOUT`].
     pub fn is_lost(&self, node: Principal) -> bool {
         self.get_silence(node) >= NODE_LOST_TIMEOUT
     }

@@ -127,8 +127,7 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
 #[test]
 fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
     type Delay = fn(&mut TestLeader) -> Option<(u64, bool)>;
-    let delays: [(Delay, u64); 4] = [
-        (|_| Some((100, true)), 600_000),
+    let delays: [(Delay, u64); 3] = [
         (
             |leader| {
                 leader.get_node(get_ingest(2)).is_backlogged = true;
@@ -161,6 +160,13 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
         let is_stall = |alarm: &RoundAlarm| alarm.get_kind() == "round_stalled";
         assert!(scenario.leader.alarms.iter().any(is_stall));
     }
+}
+
+#[test]
+fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
+    let mut scenario = Scenario::start(1_000);
+    let waited_ms = scenario.wait_for_refusal(|_, _| Some((100, true)));
+    scenario.assert_whole_window(waited_ms);
 }
 
 #[test]

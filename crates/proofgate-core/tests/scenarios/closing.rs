@@ -72,7 +72,7 @@ fn stuttering_follower_costs_one_recovery_window_at_most_and_raises_an_alarm() {
 
 #[test]
 fn coordinator_that_is_known_to_be_down_costs_nothing() {
-    for (silence, expected_ms) in [(NODE_DOWN_TIMEOUT, 0), (NODE_DOWN_TIMEOUT / 2, 500)] {
+    for (silence, expected_ms) in [(NODE_LOST_TIMEOUT, 0), (NODE_DOWN_TIMEOUT, 500)] {
         let (closed_at_ms, _) =
             close_round(|leader, _| leader.get_node(get_coordinator(3)).silence = silence);
         assert_eq!(closed_at_ms - DURATION_MS, expected_ms);

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use proofgate_core::{closing::*, decision::*, state::*, *};
-use proofgate_proof::{MaskSum, MaskedSum, unmask};
+use proofgate_proof::{MaskSum, unmask};
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
+    folds::Folds,
     support::{driver::create_health, proofs::*, *},
     world::*,
 };
@@ -52,6 +53,7 @@ pub struct Leader {
     /// Proposed until their submissions are no longer pending.
     pub agreements: Vec<Agreement>,
     driver: RoundDriver,
+    folds: Folds,
     paused_until_ms: u64,
 }
 
@@ -206,6 +208,7 @@ impl World {
                     stored_cursor: 0,
                     agreements: Vec::new(),
                     driver: RoundDriver::new(Duration::ZERO),
+                    folds: Folds::default(),
                     paused_until_ms: 0,
                 });
             }
@@ -234,6 +237,7 @@ impl World {
             (leader.round, leader.stored_cursor) = (number, 0);
             leader.driver = RoundDriver::new(Duration::from_millis(self.now_ms));
             leader.queue = LeaseQueue::new(round.settings.get_verdict_site_count());
+            leader.folds = Folds::default();
             leader.agreements.clear();
         }
         let is_pending = |id| {
@@ -271,27 +275,24 @@ impl World {
             let decisions = decide_agreements(&self.head, leader.agreements.clone(), &holders);
             self.propose_to_round(number, RoundCommand::Decide(decisions));
         }
-        // A real leader seals only when `is_ready_to_seal`. The state machine must ignore an early seal.
-        if round.is_ready_to_seal() || self.rng.random_bool(self.rates.disturbance) {
-            self.propose_seal(&round);
-        }
-        self.drive_round(leader);
+        self.drive_round(leader, &round);
     }
 
-    /// Steps the leader's driver until it sleeps. The nodes report overloads and backlogs at random.
-    fn drive_round(&mut self, leader: &mut Leader) {
+    /// Steps the folds, and the driver until it sleeps. The nodes report overloads and backlogs at random.
+    fn drive_round(&mut self, leader: &mut Leader, round: &Round) {
         let voters = self
             .replicas
             .iter()
             .filter(|replica| self.is_voting(replica));
         let nodes = voters.map(|replica| replica.id.into());
         let mut health = create_health(nodes.chain(self.disks.keys().copied()));
-        if self.rng.random_bool(self.rates.disturbance) {
+        if self.rng.random_bool(self.rates.overload) {
             health.can_store_bodies = self.rng.random();
             for node in &mut health.nodes {
                 (node.is_overloaded, node.is_backlogged) = self.rng.random();
             }
         }
+        self.step_folds(&mut leader.folds, round, &health);
         let (now, mut event) = (Duration::from_millis(self.now_ms), DriverEvent::Resumed);
         while let Some(round) = &self.head.round
             && round.get_number() == leader.round
@@ -303,7 +304,7 @@ impl World {
                     let replies = targets.into_iter().map(|node| {
                         let failures = [FlushReply::Overloaded, FlushReply::Unreachable];
                         let failure = failures.into_iter().choose(&mut self.rng).unwrap();
-                        let has_failed = self.rng.random_bool(self.rates.disturbance);
+                        let has_failed = self.rng.random_bool(self.rates.overload);
                         (
                             node,
                             if has_failed {
@@ -322,26 +323,6 @@ impl World {
                 }
             }
         }
-    }
-
-    fn propose_seal(&mut self, round: &Round) {
-        let mut sum = MaskedSum::new(&round.to_context().parameters);
-        for attempt in round.ledger.list_accepted(0) {
-            if !self.has_readable_copy(attempt) {
-                return;
-            }
-            sum.add(&self.find_request(attempt.id).proof.update.masked_update)
-                .unwrap();
-        }
-        let masked_sum = BlobRef::compute(&sum.encode());
-        self.masked_sums.insert(masked_sum, sum);
-        self.propose_to_round(
-            round.get_number(),
-            RoundCommand::Seal {
-                participant_count: round.ledger.get_accepted_count(),
-                masked_sum,
-            },
-        );
     }
 
     pub fn record_verdict(

@@ -10,6 +10,7 @@ mod answers;
 mod banks;
 mod coordinators;
 mod faults;
+mod folds;
 mod invariants;
 mod seeds;
 mod signers;
@@ -61,6 +62,9 @@ const REQUIRED_EVENTS: &[&str] = &[
     "decision repeated",
     "command of an earlier round",
     "seal repeated",
+    "fold replaced",
+    "holder of a fold failed",
+    "base of a fold missing",
     "verdicts disagree",
     "body uploaded again",
     "snapshot restored",

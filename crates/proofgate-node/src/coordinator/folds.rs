@@ -11,6 +11,7 @@ use proofgate_core::{
 };
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_transport::{Peer, Status};
+use tokio::sync::watch;
 
 use super::Coordinator;
 use crate::{
@@ -23,6 +24,8 @@ pub(super) struct FoldStore {
     coordinator: Arc<Coordinator>,
     /// The sums that this process has stored and not yet deleted, each with its round and participant count.
     stored: Mutex<Vec<((u64, u32), BlobRef)>>,
+    /// The round and the participant count of the latest request.
+    requested: watch::Sender<(u64, u32)>,
 }
 
 impl FoldStore {
@@ -30,6 +33,7 @@ impl FoldStore {
         Arc::new(Self {
             coordinator,
             stored: Mutex::default(),
+            requested: watch::Sender::default(),
         })
     }
 
@@ -68,14 +72,20 @@ impl FoldStore {
             sum.map_err(|_| FoldError::BaseMissing)
         };
         let increment = fetch_increment(&coordinator.node.client, parameters, &job);
-        let (mut sum, parts) = tokio::try_join!(load_base, increment)?;
+        let position = (job.round, participant_count);
+        self.requested.send_replace(position);
+        let mut requests = self.requested.subscribe();
+        // Otherwise the folds that a slow coordinator has not finished would pile up on its link.
+        let (mut sum, parts) = tokio::select! {
+            fetched = async { tokio::try_join!(load_base, increment) } => fetched?,
+            _ = requests.wait_for(|&latest| latest > position) => return Err(FoldError::NoMajority),
+        };
         let encoded = run_computation(length, move || {
             parts.iter().for_each(|part| sum.merge(part));
             sum.encode()
         });
         let stored = coordinator.store_blob(encoded.await.into()).await;
         let blob = stored.map_err(|_| FoldError::NoMajority)?;
-        let position = (job.round, participant_count);
         self.stored.lock().push((position, blob));
         coordinator.results.stored_sum.send_modify(|latest| {
             if latest.is_none_or(|(known, _)| known <= position) {

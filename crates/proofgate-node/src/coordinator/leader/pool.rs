@@ -38,7 +38,8 @@ enum Kind {
 
 impl Pool {
     /// Starts from the previous leader's view. The nodes that were up count as suspect, but as up,
-    /// while they find this leader; those that were down stay down.
+    /// while they find this leader; those that were down stay down. The previous leader has been
+    /// silent since it sent that view.
     pub fn from_view(link_state: &LinkState) -> Self {
         let (view, started_at) = (&link_state.view, Instant::now());
         let ingest = view.ingest.iter().map(|ingest| {
@@ -60,7 +61,11 @@ impl Pool {
         let verifiers = (view.verifiers.iter())
             .map(|&(node, silent_ms)| ((node, Kind::Verifier), silent_ms, Heartbeat::default()));
         let nodes = ingest.chain(verifiers).map(|(key, silent_ms, heartbeat)| {
-            let silence = if is_up(silent_ms) {
+            let silence = if Some(key.0) == view.leader {
+                link_state
+                    .received_at
+                    .map_or(Duration::ZERO, |instant| started_at - instant)
+            } else if is_up(silent_ms) {
                 Timeouts::from_round_trip_ms(0).node_suspect
             } else {
                 Duration::from_millis(silent_ms)
@@ -134,6 +139,7 @@ impl Leader {
                 .map(|round| round.get_number())
                 .collect(),
             public_blobs: state.list_public_blobs().collect(),
+            leader: Some(self.coordinator.node.principal),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
             waits,
             ..View::default()
