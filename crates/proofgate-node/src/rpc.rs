@@ -225,7 +225,7 @@ pub struct FetchedProof {
     pub projection: Result<Projection, Refusal>,
 }
 
-/// Tells an ingest node of a round's result.
+/// Tells a serving node of a round's result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PushResult {
     /// The caller has audited this aggregate. The node copies it, but serves none of it yet.

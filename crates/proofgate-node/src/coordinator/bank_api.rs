@@ -21,6 +21,7 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route(coordinator, get_round)
         .route(coordinator, get_outcomes)
         .route(coordinator, super::revocation::get_revocation)
+        .route(coordinator, super::delivery::handle_push)
         .route(coordinator, get_announcement)
         .route(coordinator, await_certificate)
         .route(coordinator, list_certificates)

@@ -20,7 +20,7 @@ use proofgate_proto::{blob::ReadBlob, call_hedged};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::Coordinator;
+use super::{Coordinator, delivery::Supply};
 use crate::{
     failpoint,
     files::{list_file_names, prepare_directory, write_durably},
@@ -42,8 +42,7 @@ pub(super) struct BlobStore {
     cache: BlobCache,
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<Digest>>,
-    /// The one blob that ingest nodes may read before it is certified.
-    staged: Mutex<Option<BlobRef>>,
+    pub supply: Supply,
     monitor: Arc<Monitor>,
 }
 
@@ -56,13 +55,9 @@ impl BlobStore {
             directory,
             cache: BlobCache::default(),
             garbage: Mutex::default(),
-            staged: Mutex::default(),
+            supply: Supply::default(),
             monitor,
         }))
-    }
-
-    pub fn share_with_ingest_nodes(&self, blob: BlobRef) {
-        *self.staged.lock() = Some(blob);
     }
 
     fn get_path(&self, hash: Digest) -> PathBuf {
@@ -130,8 +125,8 @@ pub(super) async fn handle_read(
         ))
     };
     let (role, blobs) = (peer.principal.role, &coordinator.blobs);
-    let is_staged = role == Role::Ingest && *blobs.staged.lock() == Some(blob);
-    let stored = if role == Role::Coordinator || is_staged {
+    let is_supplied = role == Role::Ingest && blobs.supply.contains(blob);
+    let stored = if role == Role::Coordinator || is_supplied {
         // A peer gets only what is here, or two coordinators could wait for each other.
         match blobs.cache.get(blob) {
             Some(cached) => cached,
@@ -208,7 +203,7 @@ impl Coordinator {
         }
     }
 
-    async fn get_blob_from(
+    pub(super) async fn get_blob_from(
         &self,
         blob: BlobRef,
         mut sources: Vec<Endpoint>,

@@ -10,7 +10,7 @@ use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{sync::watch, time::sleep};
 
-use super::{sources::list_suppliers, stream_result};
+use super::{sources::list_suppliers, stream_result, wait_for_own_site};
 use crate::{
     link::{Link, LinkState},
     node::{Node, relay_status, run_blocking, to_retry},
@@ -51,10 +51,7 @@ impl Relay {
     async fn handle_push(self: Arc<Self>, peer: Peer, push: PushResult) -> Result<(), Status> {
         let (committee_changes, certificate) = match push {
             PushResult::Audited(aggregate) => {
-                return self
-                    .fetch_blob(aggregate, Some(peer.principal))
-                    .await
-                    .map(drop);
+                return self.fetch_aggregate(aggregate, peer.principal).await;
             }
             PushResult::Certified(committee_changes, certificate) => {
                 (committee_changes, certificate)
@@ -82,12 +79,27 @@ impl Relay {
             let mut certificates = self.certificate.subscribe();
             tokio::spawn(async move {
                 tokio::select! {
-                    () = sleep(MODEL_FETCH_DELAY) => drop(self.fetch_blob(state.model, None).await),
+                    () = sleep(MODEL_FETCH_DELAY) => drop(self.fetch_blob(state.model, &[]).await),
                     _ = certificates.changed() => {}
                 }
             });
         }
         Ok(())
+    }
+
+    async fn fetch_aggregate(
+        self: Arc<Self>,
+        aggregate: BlobRef,
+        holder: Principal,
+    ) -> Result<(), Status> {
+        let suppliers = list_suppliers(&self.link.get_state().view, self.node.principal);
+        if let Some(index @ 1..) = suppliers
+            .iter()
+            .position(|supplier| supplier.principal == holder)
+        {
+            wait_for_own_site(&self.node.client, &suppliers[index..]).await;
+        }
+        self.fetch_blob(aggregate, &[holder]).await.map(drop)
     }
 
     async fn handle_subscription(
@@ -120,7 +132,10 @@ impl Relay {
         // The caller may have been revoked while it waited.
         self.link.authorize(&peer)?;
         let blob = match request.select_blob(&certificate.statement) {
-            Some(blob) => Some(self.fetch_blob(blob, None).await?),
+            Some(blob) => {
+                let signers: Vec<_> = certificate.signatures.keys().map(|&id| id.into()).collect();
+                Some(self.fetch_blob(blob, &signers).await?)
+            }
             None => None,
         };
         Ok((certificate, stream_result(blob)))
@@ -139,7 +154,7 @@ impl Relay {
                 blob.hash
             )));
         }
-        Ok(((), self.fetch_blob(blob, None).await?.answer_read(request)))
+        Ok(((), self.fetch_blob(blob, &[]).await?.answer_read(request)))
     }
 
     fn is_latest_result(&self, blob: BlobRef) -> bool {
@@ -162,21 +177,20 @@ impl Relay {
         is_mostly_frozen.then(|| self.blobs.find_by_length(blob.length))?
     }
 
-    /// Returns `blob`, which only `holder` may have yet. The download goes on if the caller goes away,
+    /// Returns `blob`, which only `holders` may have yet. The download goes on if the caller goes away,
     /// since other banks wait for it.
     async fn fetch_blob(
         self: Arc<Self>,
         blob: BlobRef,
-        holder: Option<Principal>,
+        holders: &[Principal],
     ) -> Result<ChunkedBlob, Status> {
         if let Some(cached) = self.blobs.get(blob) {
             return Ok(cached);
         }
+        let mut suppliers = list_suppliers(&self.link.get_state().view, self.node.principal);
+        suppliers.sort_by_key(|supplier| !holders.contains(&supplier.principal));
         let load = tokio::spawn(async move {
             let download = async {
-                let mut suppliers =
-                    list_suppliers(&self.link.get_state().view, self.node.principal);
-                suppliers.sort_by_key(|supplier| Some(supplier.principal) != holder);
                 let mut download = BlobDownload::new(&self.node.client, blob)?;
                 if let Some(previous) = self.find_previous_model(blob) {
                     let previous = run_blocking(move || previous.as_bytes().to_vec()).await;

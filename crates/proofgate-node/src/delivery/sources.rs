@@ -64,18 +64,3 @@ pub(super) fn list_suppliers(view: &View, relay: Principal) -> Vec<Endpoint> {
     });
     suppliers
 }
-
-/// Lists the dedicated ingest nodes whose first supplier is `coordinator`.
-pub(crate) fn list_own_relays(view: &View, coordinator: Principal) -> Vec<Endpoint> {
-    let is_own = |relay: &&Endpoint| {
-        let first_supplier = list_suppliers(view, relay.principal).into_iter().next();
-        relay.principal.role == Role::Ingest
-            && first_supplier.is_some_and(|first| first.principal == coordinator)
-    };
-    view.ingest
-        .iter()
-        .map(|ingest| &ingest.endpoint)
-        .filter(is_own)
-        .cloned()
-        .collect()
-}

@@ -39,15 +39,6 @@ fn list_rpcs() -> Vec<(&'static str, &'static [Role])> {
     .concat()
 }
 
-/// Returns a node that has the RPC at `path`.
-fn get_server(path: &str) -> Principal {
-    if path.ends_with("/PushResult") {
-        INGEST
-    } else {
-        COORDINATOR
-    }
-}
-
 fn get_identity_path(cluster: &TestCluster, principal: Principal) -> PathBuf {
     let shell = match principal.role {
         Role::Bank => cluster.get_bank_shell(principal.id),
@@ -99,7 +90,7 @@ async fn every_rpc_admits_exactly_its_roles() {
                 } else {
                     Code::PermissionDenied
                 };
-                let is_absent = node != get_server(path)
+                let is_absent = node == INGEST
                     && status.code() == Code::Unimplemented
                     && !path.ends_with("/Upload");
                 assert!(
@@ -151,7 +142,7 @@ async fn malformed_requests_get_an_error_that_names_the_cause() {
         .start_nodes()
         .await;
     for (path, roles) in list_rpcs() {
-        let connection = connect_as(&cluster, Principal::new(roles[0], 1), get_server(path)).await;
+        let connection = connect_as(&cluster, Principal::new(roles[0], 1), COORDINATOR).await;
         for (stream_bytes, code, message) in [
             (
                 vec![0, 0],

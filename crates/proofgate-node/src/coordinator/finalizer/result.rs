@@ -63,7 +63,7 @@ impl Finalizer<'_> {
             let blobs = tokio::try_join!(
                 coordinator.store_blob(model.as_bytes().clone()),
                 coordinator.store_blob(optimizer_state.as_bytes().clone()),
-                store_aggregate(coordinator, aggregate.into())
+                store_aggregate(coordinator, self.number, aggregate.into())
             )?;
             Ok((audit, evaluation, blobs))
         };
