@@ -42,5 +42,60 @@ pub(crate) fn configure_socket(
     // Where the administrator does not permit BBR, the call fails and the default remains.
     #[cfg(target_os = "linux")]
     let _ = options.set_tcp_congestion(b"bbr");
+    #[cfg(target_os = "linux")]
+    open_receive_window(&socket);
     Ok(MonitoredStream::new(socket, traffic))
+}
+
+/// Raises the limit of the receive buffer at once, which allocates nothing.
+///
+/// Linux starts at 128 KiB and follows the sender. With jumbo frames that is two segments, and the window
+/// then holds a distant sender back until BBR takes it for the link's capacity: a transfer of 8 MB at 80 ms
+/// takes up to four times as long. `SO_RCVBUF` would turn auto-tuning off and is capped at 208 KiB by default,
+/// whereas a low-water mark grows the buffer to fit, and the buffer stays when the mark is reset.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn open_receive_window(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const WINDOW_BYTES: libc::c_int = 4 << 20;
+    for mark in [WINDOW_BYTES, 1] {
+        let (value, length) = (
+            (&raw const mark).cast(),
+            size_of_val(&mark) as libc::socklen_t,
+        );
+        // SAFETY: the call only reads `length` bytes of `mark`. It cannot fail on an open TCP socket.
+        unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                value,
+                length,
+            )
+        };
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn receive_buffer_grows_and_one_byte_is_still_readable() {
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let (mut socket, _) = listener.accept().await.unwrap();
+        let get_size =
+            |socket: &TcpStream| socket2::SockRef::from(socket).recv_buffer_size().unwrap();
+        let initial_size = get_size(&socket);
+        open_receive_window(&socket);
+        assert!(get_size(&socket) > initial_size);
+        let (byte, _) = tokio::join!(socket.read_u8(), sender.write_u8(7));
+        assert_eq!(byte.unwrap(), 7);
+    }
 }
