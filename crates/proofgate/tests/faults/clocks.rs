@@ -11,7 +11,7 @@ use proofgate_core::state::{Operation, Phase};
 
 use crate::support::{Cluster, Setup};
 
-/// Shifts the wall clocks, and confirms it with the time that a coordinator records for an operation.
+/// Shifts the wall clocks, and confirms it with the time at which a coordinator logs an operation.
 async fn shift_wall_clocks(cluster: &Cluster, offset_s: i64) {
     fs::write(
         cluster.nodes.get_directory().get_path().join("offset"),
@@ -19,20 +19,34 @@ async fn shift_wall_clocks(cluster: &Cluster, offset_s: i64) {
     )
     .unwrap();
     cluster.operate(Operation::Pause).await;
-    let recorded_s = cluster
-        .operator
-        .get_administration()
-        .await
-        .unwrap()
-        .operations
-        .last()
-        .unwrap()
-        .unix_time_s;
-    let measured_offset_s =
-        recorded_s as i64 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let to_seconds = |time: SystemTime| {
+        time.duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap()
+            .as_secs() as i64
+    };
+    let measure_offset = |coordinator| {
+        let path = cluster
+            .nodes
+            .get_directory()
+            .get_node(coordinator)
+            .get_log_path();
+        let log = fs::read_to_string(path).unwrap();
+        let line = log
+            .lines()
+            .rfind(|line| line.contains(r#"action="pause""#))?;
+        let logged_at = humantime::parse_rfc3339(line.split_once(' ')?.0).unwrap();
+        Some(to_seconds(logged_at) - to_seconds(SystemTime::now()))
+    };
+    let offsets_s: Vec<_> = cluster
+        .list_coordinators()
+        .into_iter()
+        .filter_map(measure_offset)
+        .collect();
     assert!(
-        (measured_offset_s - offset_s).abs() < 300,
-        "the offset is {measured_offset_s} s; expected {offset_s} s"
+        offsets_s
+            .iter()
+            .any(|measured_s| (measured_s - offset_s).abs() < 300),
+        "the offsets are {offsets_s:?} s; expected {offset_s} s"
     );
 }
 
