@@ -283,6 +283,7 @@ impl Bank {
                 None => Refusal::Late { round: number }.into(),
             });
         }
+        (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
         let (bank, announcement, start) =
             (self.clone(), round.announcement.clone(), Instant::now());
         let proven =

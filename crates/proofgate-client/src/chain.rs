@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use proofgate_core::{
-    Certificate, Committee, CommitteeChain, Digest, Endorsed, Header, ModelState, Outcome,
-    Statement,
+    Announcement, Certificate, Charter, Committee, CommitteeChain, Digest, Endorsed, Header,
+    ModelState, Outcome, Statement,
 };
 use proofgate_proto::bank::RoundInfo;
 
 /// The verified committees and the newest verified certificate. Neither ever goes backwards.
 pub(crate) struct Chain {
     pub committees: Arc<CommitteeChain>,
+    /// The charter in `consortium.toml`; `None` in a file of version 1.
+    pub charter: Option<Charter>,
     pub head: Option<Arc<Endorsed<Certificate>>>,
 }
 
@@ -90,6 +92,25 @@ impl Chain {
                 "the announcement of round {} does not follow the certificate of round {ended_round}",
                 announcement.round
             ));
+        }
+        Ok(())
+    }
+
+    /// Checks that `announcement` hides an update among as many as `consortium.toml` requires.
+    pub fn check_floor(&self, announcement: &Announcement) -> Result<(), crate::Error> {
+        let Announcement {
+            round,
+            min_participants,
+            ..
+        } = *announcement;
+        let floor = self
+            .charter
+            .as_ref()
+            .map_or(1, |charter| charter.get_floor(round));
+        if min_participants < floor {
+            return Err(crate::Error::Inconsistent(format!(
+                "round {round} has min_participants {min_participants}, below the participant_floor of {floor} in consortium.toml; nothing was sent"
+            )));
         }
         Ok(())
     }

@@ -91,16 +91,33 @@ impl Operator {
             let cause = proofgate_core::state::OperationError::AlreadyUpgraded;
             return Err(Error::OperationRefused(cause.to_string()));
         }
+        loop {
+            let first_round = self.get_next_round().await?;
+            match self
+                .send_upgrade(first_round, participant_floor, nodes.clone())
+                .await
+            {
+                Err(Error::OperationRefused(_)) if self.get_next_round().await? > first_round => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn get_next_round(&self) -> Result<u64, Error> {
+        let rounds = self.get_status().await?.rounds;
+        Ok(rounds.first().map_or(0, |newest| newest.round) + 1)
+    }
+
+    async fn send_upgrade(
+        &self,
+        first_round: u64,
+        participant_floor: u32,
+        nodes: Vec<(Principal, Registration)>,
+    ) -> Result<(), Error> {
         let (administration, identity) = (self.get_administration().await?, self.0.get_identity());
-        let newest_round = self
-            .get_status()
-            .await?
-            .rounds
-            .first()
-            .map(|round| round.round);
         let charter = Charter {
             cluster_id: self.0.get_committees().get_latest().cluster_id,
-            first_round: newest_round.unwrap_or(0) + 1,
+            first_round,
             participant_floor,
             operators: vec![OperatorKey {
                 id: identity.get_principal().id,

@@ -72,6 +72,7 @@ impl Session {
                     .to_chain()
                     .map_err(|error| FileError::new(&config.consortium, error))?,
             ),
+            charter: consortium.get_charter(),
             head: None,
         };
         let chain_file = directory.join(CHAIN_FILE);

@@ -129,16 +129,15 @@ impl Store {
     pub fn save_receipt(&self, accepted: &Accepted) -> Result<(), FileError> {
         let path = self.get_receipt_path(accepted.receipt.get_round());
         let Accepted { receipt, clipping } = accepted.clone();
-        let save = || {
-            let json = serde_json::to_vec(&ReceiptFile {
-                format_version: FORMAT_VERSION,
+        let format_version = FORMAT_VERSION;
+        replace_json(
+            &path,
+            &ReceiptFile {
+                format_version,
                 receipt,
                 clipping,
-            })?;
-            write_temporary_file(&path, &json)?.persist(&path)?;
-            Ok(())
-        };
-        save().map_err(|error: io::Error| FileError::new(&path, error))
+            },
+        )
     }
 
     /// Removes the submission of an ended round, after making its receipt durable.
@@ -224,6 +223,15 @@ fn read_checked<T>(
             "the file is corrupt: its checksum does not match",
         )),
     }
+}
+
+/// Replaces the JSON file at `path` atomically, without syncing it.
+pub(crate) fn replace_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let replace = || {
+        write_temporary_file(path, &serde_json::to_vec(value)?)?.persist(path)?;
+        Ok(())
+    };
+    replace().map_err(|error: io::Error| FileError::new(path, error))
 }
 
 /// Replaces the record at `path` atomically.

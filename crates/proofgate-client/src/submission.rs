@@ -145,9 +145,35 @@ impl Session {
         outgoing: &Outgoing,
         options: SendOptions,
     ) -> Result<Outcome, Error> {
-        let send = Box::pin(self.send_until_decided(outgoing, options));
+        let send = Box::pin(self.send_until_confirmed(outgoing, options));
         self.run_with_timeout("submission", Some(self.0.timeouts.submission), send)
             .await
+    }
+
+    /// Sends again whenever no second coordinator confirms a refusal.
+    async fn send_until_confirmed(
+        &self,
+        outgoing: &Outgoing,
+        mut options: SendOptions,
+    ) -> Result<Outcome, Error> {
+        let (commitment, mut failure_count) = (
+            (!options.omit_commitment).then_some(&outgoing.commitment),
+            0,
+        );
+        loop {
+            let claimed = match self.send_until_decided(outgoing, options).await? {
+                Outcome::Refused(claimed) => claimed,
+                accepted => return Ok(accepted),
+            };
+            if let Some(refusal) = self
+                .confirm_refusal(&outgoing.header, commitment, &claimed)
+                .await?
+            {
+                return Ok(Outcome::Refused(refusal));
+            }
+            tokio::time::sleep(compute_backoff(failure_count)).await;
+            (options.first_coordinator, failure_count) = (None, failure_count + 1);
+        }
     }
 
     /// Runs one call to the coordinators and at most one upload at a time. The first upload starts together

@@ -100,24 +100,6 @@ impl Refusal {
         self.into()
     }
 
-    /// Returns whether the reason says that the bank broke the protocol, rather than that it was
-    /// too late, is no member or met a fault of the service.
-    pub fn blames_bank(&self) -> bool {
-        matches!(
-            self,
-            Self::Replayed { .. }
-                | Self::ModelMismatch { .. }
-                | Self::NoCommitment { .. }
-                | Self::CommitmentConflict { .. }
-                | Self::UpdateMismatch { .. }
-                | Self::InvalidProof { .. }
-                | Self::MaskMismatch { .. }
-                | Self::Malformed { .. }
-                | Self::TooLarge { .. }
-                | Self::TooManyAttempts { .. }
-        )
-    }
-
     /// Creates a [`Refusal::Malformed`].
     pub fn from_malformed(detail: impl ToString) -> Self {
         Self::Malformed {
@@ -164,7 +146,7 @@ pub struct RefusalNotice {
     pub round: u64,
     /// The bank.
     pub bank: BankId,
-    /// The digest of the refused header or commitment.
+    /// The digest of the refused header.
     pub subject: Digest,
     /// The reason.
     pub refusal: Refusal,

@@ -68,6 +68,9 @@ pub struct Announcement {
     pub min_participants: u32,
     /// The public key of each coordinator subset.
     pub subset_keys: Vec<PublicKey>,
+    /// The head of the operators' chain, from which the roster and the settings follow; `None` before
+    /// a cluster's upgrade from version 1.
+    pub operator_chain: Option<Digest>,
 }
 
 impl Statement for Announcement {
@@ -85,6 +88,7 @@ impl Statement for Announcement {
             bank_count,
             min_participants,
             subset_keys,
+            operator_chain,
         } = self;
         let TrainingPlan {
             dimension,
@@ -95,7 +99,11 @@ impl Statement for Announcement {
             statistics,
             report,
         } = plan;
-        if base.profile != UpdateProfile::EMPTY || statistics.is_some() || report.is_some() {
+        if base.profile != UpdateProfile::EMPTY
+            || statistics.is_some()
+            || report.is_some()
+            || operator_chain.is_some()
+        {
             return hash_fields(Self::DOMAIN, self);
         }
         let plan = (

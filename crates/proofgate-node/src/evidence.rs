@@ -2,7 +2,8 @@
 
 use std::fmt::Display;
 
-use proofgate_core::{Signed, Statement, Violation};
+use proofgate_core::{Principal, Signed, Statement, Violation, state::ClusterState};
+use proofgate_proto::status::{Alarm, NodeStatus};
 
 use crate::{monitor::Monitor, node::Node};
 
@@ -19,4 +20,38 @@ impl Monitor {
         let message = format!("{source} sent an invalid command: {violation}");
         self.raise_alarm("invalid_command", message);
     }
+}
+
+/// Lists what the operator must still pin, as the alarms of `coordinator`. Each ends with its cause.
+pub(crate) fn list_registry_alarms(
+    coordinator: Principal,
+    state: &ClusterState,
+    nodes: &[NodeStatus],
+) -> Vec<Alarm> {
+    let is_unregistered =
+        |status: &&NodeStatus| status.is_up && state.registry.get_site(status.node).is_none();
+    let unregistered: Vec<_> = nodes
+        .iter()
+        .filter(is_unregistered)
+        .map(|status| status.node.to_string())
+        .collect();
+    let (kind, message) = match (state.operator_chain.get_charter(), &unregistered[..]) {
+        (None, _) => (
+            "upgrade_needed",
+            "no operator's key is pinned; run `proofgate operator upgrade`".into(),
+        ),
+        (_, []) => return Vec::new(),
+        (_, nodes) => (
+            "unregistered_node",
+            format!(
+                "no work goes to {}; run `proofgate operator register`",
+                nodes.join(", ")
+            ),
+        ),
+    };
+    vec![Alarm {
+        node: coordinator,
+        kind: kind.into(),
+        message,
+    }]
 }

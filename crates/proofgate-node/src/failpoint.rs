@@ -70,6 +70,19 @@ pub(crate) fn flip_bit(name: &str, mut encoded: Vec<u8>) -> Vec<u8> {
     encoded
 }
 
+/// Flips a bit in the last byte of the encoding of `value` while failpoint `name` is armed with `fail`.
+pub(crate) fn falsify<T: serde::Serialize + serde::de::DeserializeOwned>(
+    name: &str,
+    value: T,
+) -> T {
+    if !trigger(name) {
+        return value;
+    }
+    let mut encoded = proofgate_core::encoding::encode(&value);
+    *encoded.last_mut().expect("the value is not empty") ^= 1;
+    proofgate_core::encoding::decode(&encoded).expect("the value ends with an integer")
+}
+
 /// Waits while failpoint `name` is armed with `fail`.
 pub(crate) async fn wait_while_armed(name: &str) {
     while trigger(name) {

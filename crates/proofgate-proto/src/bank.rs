@@ -8,7 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankSigned, Certificate, Commitment, Committee, Digest, Endorsed, Header,
-    Outcome, Refusal, SubmissionId, state::Phase,
+    Outcome, Refusal, RefusalNotice, Signed, SubmissionId,
+    state::{Order, Phase},
 };
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
@@ -32,10 +33,12 @@ define_rpcs! { "Bank":
     GetRound -> RoundInfo, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     Commit -> Result<(), Refusal>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Submit -> Progress, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, MIB;
+    SignRefusal -> Option<Signed<RefusalNotice>>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     GetRevocation -> Revocation, [Bank], SMALL_MESSAGE_BYTES, MIB;
     AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
+    ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -113,6 +116,19 @@ pub enum Progress {
     /// The final answer.
     Decided(Outcome),
 }
+
+/// Asks a coordinator to sign its own refusal of a header; `None` if it has none. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignRefusal {
+    /// The header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The commitment that was sent with it.
+    pub commitment: Option<Arc<BankSigned<Commitment>>>,
+}
+
+/// Asks for the operators' chain, oldest order first. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOrders;
 
 /// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
 /// This is a linearizable read.

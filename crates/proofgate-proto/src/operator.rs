@@ -20,7 +20,6 @@ define_rpcs! { "Operator":
     Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
-    ListOrders -> Vec<Arc<Signed<Order>>>, [Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
 
@@ -53,10 +52,6 @@ pub enum OrderOutcome {
 /// Asks a coordinator of a cluster that awaits its upgrade to endorse a charter that lists the caller.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignCharter(pub Charter);
-
-/// Asks for the operators' chain, oldest order first. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListOrders;
 
 /// Stores the initial model on a majority of coordinators, then logs the order that names it. The
 /// model and the optimizer state follow as chunks, in their canonical encodings.

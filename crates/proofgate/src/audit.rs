@@ -6,7 +6,7 @@ use anyhow::Context;
 use clap::Subcommand;
 use proofgate_client::{
     audit::{self, AuditBundle, AuditReport},
-    read_receipt,
+    read_receipt, read_refusal,
 };
 use proofgate_core::RoundResult;
 use proofgate_proto::load_consortium;
@@ -62,6 +62,39 @@ pub enum ReceiptCommand {
         #[command(flatten)]
         client: ClientOptions,
     },
+}
+
+#[derive(Subcommand)]
+pub enum RefusalCommand {
+    /// Verify a saved refusal without a network, and print who signed it
+    Verify {
+        /// A file from refusals/ in a bank's state directory
+        refusal: PathBuf,
+        /// The cluster's root of trust
+        #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
+        consortium: PathBuf,
+    },
+}
+
+impl RefusalCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self::Verify {
+            refusal: path,
+            consortium,
+        } = self;
+        let signed = read_refusal(&path)?;
+        let notice = signed
+            .verify(&load_consortium(&consortium)?.to_chain()?)
+            .with_context(|| format!("{} is not a valid refusal", path.display()))?;
+        let [first, second] = signed.notices.each_ref().map(|notice| notice.signer);
+        print_line(format_args!(
+            "verified: {first} and {second} refused submission {} of bank {} in round {}: {:?}",
+            notice.subject,
+            notice.bank,
+            notice.round,
+            notice.refusal.to_string()
+        ))
+    }
 }
 
 impl AuditCommand {

@@ -54,6 +54,9 @@ enum Command {
     /// Verify a receipt
     #[command(subcommand)]
     Receipt(audit::ReceiptCommand),
+    /// Verify a signed refusal
+    #[command(subcommand)]
+    Refusal(audit::RefusalCommand),
     /// Check that a round's model follows from its proven updates
     #[command(subcommand)]
     Audit(audit::AuditCommand),
@@ -79,6 +82,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Model(command) => run_single_threaded(command.run()),
         Command::Submit(options) => run_single_threaded(options.run()),
         Command::Receipt(command) => command.run(),
+        Command::Refusal(command) => command.run(),
         Command::Audit(command) => run_single_threaded(command.run()),
         Command::Operator(options) => run_single_threaded(options.run()),
         Command::Ca(command) => command.run(),

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofgate_core::{Announcement, Header, Participants, RoundResult, Signed, state::Order};
 use proofgate_proof::Parameters;
-use proofgate_proto::{bank::ReadProof, call_hedged, operator::ListOrders};
+use proofgate_proto::{
+    bank::{ListOrders, ReadProof},
+    call_hedged,
+};
 use proofgate_transport::{Code, Endpoint, Status};
 
 use super::{AuditBundle, PublishedData};

@@ -6,5 +6,6 @@ mod bank;
 mod config;
 mod delivery;
 mod failover;
+mod floor;
 mod mock_cluster;
 mod mock_service;

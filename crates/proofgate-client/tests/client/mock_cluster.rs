@@ -17,7 +17,7 @@ use proofgate_transport::{BankLimits, ChunkReader, Identity, Peer, Router, Statu
 use tempfile::TempDir;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
 
-use crate::mock_service::{Entry, Service};
+use crate::mock_service::{Entry, Service, get_operator_key};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -50,6 +50,7 @@ pub enum Fault {
 }
 
 pub struct Node {
+    id: CoordinatorId,
     service: Arc<Mutex<Service>>,
     pub fault: Mutex<Fault>,
     /// The name of each call, in order.
@@ -95,7 +96,7 @@ impl Cluster {
         }
         let operator = proofgate_core::OperatorKey {
             id: 1,
-            key: proofgate_core::PublicKey([1; 32]),
+            key: proofgate_core::PublicKey(get_operator_key().verifying_key().to_bytes()),
         };
         let consortium = Consortium::new(
             Digest(rand::random()),
@@ -113,10 +114,20 @@ impl Cluster {
             signing_keys,
             dimension,
         )));
+        let enroll = |id: BankId| {
+            let identity_directory = directory.path().join(Principal::from(id).to_string());
+            (
+                id,
+                pki::issue_identity(&authority, &identity_directory, id.into()).unwrap(),
+            )
+        };
+        let banks = (0..10).map(BankId).map(enroll).collect();
+        service.lock().push_order(state::Operation::Enroll(banks));
         service.lock().open_round();
         let (mut nodes, mut servers) = (Vec::new(), JoinSet::new());
         for (listener, identity) in listeners {
             let node = Arc::new(Node {
+                id: CoordinatorId(identity.get_principal().id),
                 service: service.clone(),
                 fault: Mutex::default(),
                 calls: Mutex::default(),
@@ -221,6 +232,10 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route_download(node, Node::read_blob)
         .route_download(node, Node::subscribe)
         .route(node, Node::operate)
+        .route(node, Node::sign_refusal)
+        .route(node, |node: Arc<Node>, _, ListOrders| async move {
+            Ok(node.service.lock().orders.clone())
+        })
         .route(node, |_: Arc<Node>, _, GetChainHead| async {
             Ok(Some(Digest::default()))
         })
@@ -286,16 +301,33 @@ impl Node {
         }
     }
 
+    async fn sign_refusal(
+        self: Arc<Self>,
+        _: Peer,
+        request: SignRefusal,
+    ) -> Result<Option<Signed<RefusalNotice>>, Status> {
+        self.begin_call("SignRefusal").await?;
+        let (header, service) = (&request.header.statement, self.service.lock());
+        Ok(service.find_refusal(header).map(|refusal| {
+            let notice = RefusalNotice {
+                cluster_id: header.cluster_id,
+                round: header.round,
+                bank: header.bank,
+                subject: header.compute_digest(),
+                refusal,
+            };
+            Signed::sign(notice, self.id.into(), &service.signing_keys[&self.id])
+        }))
+    }
+
     async fn submit(self: Arc<Self>, _: Peer, request: Submit) -> Result<Progress, Status> {
         let fault = self.begin_call("Submit").await?;
         let (header, mut service) = (&request.header.statement, self.service.lock());
         let key = (header.round, header.bank);
+        if let Some(refusal) = service.find_refusal(header) {
+            return Ok(Progress::Decided(Outcome::Refused(refusal)));
+        }
         if !service.entries.contains_key(&key) {
-            if header.round <= service.certificates.len() as u64 {
-                return Ok(Progress::Decided(Outcome::Refused(Refusal::Late {
-                    round: header.round,
-                })));
-            }
             let participant = Participant {
                 commitment: request.commitment.clone().unwrap(),
                 header: request.header.clone(),
@@ -310,13 +342,6 @@ impl Node {
         }
         let entry = &service.entries[&key];
         let mut acceptance = entry.participant.to_acceptance();
-        if acceptance.commitment != header.commitment {
-            let refusal = Refusal::CommitmentConflict {
-                expected: acceptance.commitment,
-                received: header.commitment,
-            };
-            return Ok(Progress::Decided(Outcome::Refused(refusal)));
-        }
         if matches!(fault, Fault::Lying) {
             acceptance.submission = Digest::default();
         } else if entry.body.is_none() && request.is_uploading {

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use ed25519_dalek::{Signer, SigningKey};
-use proofgate_core::{state::Phase, *};
+use proofgate_core::{
+    state::{Operation, Order, Phase},
+    *,
+};
 use proofgate_model::{
     Model, OptimizerKind, OptimizerState, TrainingSettings, UpdateProfile, apply_aggregate,
     evaluate_aggregate,
@@ -15,6 +18,10 @@ use proofgate_transport::Endpoint;
 
 pub const COORDINATE_BOUND: u16 = 1_000;
 pub const L2_BOUND: u64 = 4_000;
+
+pub fn get_operator_key() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
 
 pub struct Entry {
     pub participant: Participant,
@@ -33,7 +40,9 @@ pub struct Service {
     pub optimizer: OptimizerKind,
     pub training: TrainingSettings,
     profile: UpdateProfile,
+    pub orders: Vec<Arc<Signed<Order>>>,
     pub operation_ids: Vec<Digest>,
+    chain_head: Digest,
     subset_keys: Vec<SecretKey>,
 }
 
@@ -55,6 +64,8 @@ impl Service {
             optimizer: OptimizerKind::FedAvg,
             training: TrainingSettings::from_integer_bounds(COORDINATE_BOUND, L2_BOUND),
             profile: UpdateProfile::EMPTY,
+            orders: Vec::new(),
+            chain_head: consortium.get_charter().unwrap().compute_digest(),
             operation_ids: Vec::new(),
             subset_keys: (0..3).map(|_| SecretKey::generate()).collect(),
         }
@@ -92,11 +103,30 @@ impl Service {
         }
     }
 
+    /// Appends the order of operator 1 for `operation` to the chain.
+    pub fn push_order(&mut self, operation: Operation) {
+        let order = Order {
+            cluster_id: self.committees.get_latest().cluster_id,
+            id: Digest(rand::random()),
+            previous: self.chain_head,
+            unix_time_s: 0,
+            operation,
+        };
+        self.chain_head = order.compute_digest();
+        let operator = Principal::new(Role::Operator, 1);
+        (self.orders).push(Signed::sign(order, operator, &get_operator_key()).into());
+    }
+
     pub fn open_round(&mut self) {
         let settings = TrainingSettings {
             optimizer: self.optimizer,
             ..self.training.clone()
         };
+        self.push_order(Operation::Configure(RoundSettings {
+            min_participants: Some(1),
+            training: settings.clone(),
+            ..RoundSettings::default()
+        }));
         let announcement = Announcement {
             cluster_id: self.committees.get_latest().cluster_id,
             round: self.announcements.len() as u64 + 1,
@@ -112,6 +142,7 @@ impl Service {
             duration_ms: 1_000,
             bank_count: 10,
             min_participants: 1,
+            operator_chain: Some(self.chain_head),
             subset_keys: self
                 .subset_keys
                 .iter()
@@ -120,6 +151,15 @@ impl Service {
         };
         self.announcements
             .push(Arc::new(self.endorse(announcement)));
+    }
+
+    pub fn find_refusal(&self, header: &Header) -> Option<Refusal> {
+        let (round, received) = (header.round, header.commitment);
+        let Some(entry) = self.entries.get(&(round, header.bank)) else {
+            return (round <= self.certificates.len() as u64).then_some(Refusal::Late { round });
+        };
+        let expected = entry.participant.header.statement.commitment;
+        (expected != received).then_some(Refusal::CommitmentConflict { expected, received })
     }
 
     pub fn get_context(&self) -> RoundContext {

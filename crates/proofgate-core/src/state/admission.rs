@@ -55,6 +55,26 @@ impl ClusterState {
         Ok(round)
     }
 
+    /// Does the same as [`Self::check_header`] for a header that comes with a commitment or, unless
+    /// `has_commitment`, alone. Without any commitment it is not recorded, since a coordinator may have
+    /// dropped that.
+    pub fn check_submit(
+        &self,
+        header: &BankSigned<Header>,
+        has_commitment: bool,
+    ) -> Result<&Round, Refusal> {
+        let round = self.check_header(header)?;
+        let Header {
+            bank,
+            commitment: received,
+            ..
+        } = header.statement;
+        if !has_commitment && round.ledger.get_commitment_digest(bank).is_none() {
+            return Err(Refusal::NoCommitment { received });
+        }
+        Ok(round)
+    }
+
     /// Checks whether `commitment` is, or would become, the bank's commitment in its round.
     pub fn check_commitment(&self, commitment: &BankSigned<Commitment>) -> Result<&Round, Refusal> {
         let statement = &commitment.statement;
@@ -118,7 +138,7 @@ impl ClusterState {
     ) {
         let id = header.statement.compute_id();
         if !self
-            .check_header(&header)
+            .check_submit(&header, commitment.is_some())
             .is_ok_and(|round| round.ledger.find_attempt(id).is_none())
         {
             return;

@@ -285,6 +285,8 @@ impl ClusterState {
                 .unwrap_or_default(),
             base,
             plan,
+            operator_chain: (self.operator_chain.get_charter())
+                .map(|_| self.operator_chain.get_head()),
             duration_ms: self.settings.duration.as_millis() as u64,
             bank_count,
             min_participants: self.settings.resolve_min_participants(bank_count, floor),

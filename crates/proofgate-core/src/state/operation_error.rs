@@ -61,6 +61,8 @@ pub enum OperationError {
     NotInProgress(u64),
     #[error("the operators' keys are pinned already; only a cluster of version 1 needs an upgrade")]
     AlreadyUpgraded,
-    #[error("the roster or the settings differ from those that the upgrade names")]
+    #[error(
+        "a round has opened, or the roster or the settings have changed, since the upgrade was signed"
+    )]
     StaleUpgrade,
 }

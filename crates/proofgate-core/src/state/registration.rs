@@ -98,7 +98,8 @@ impl ClusterState {
         upgrade.charter.statement.validate()?;
         let is_current = self.roster.list_keys().eq(upgrade.banks)
             && self.roster.exclusions.revoked_principals == upgrade.revoked_principals
-            && self.settings == upgrade.settings;
+            && self.settings == upgrade.settings
+            && self.get_next_round_number() <= upgrade.charter.statement.first_round;
         if !is_current {
             return Err(OperationError::StaleUpgrade);
         }

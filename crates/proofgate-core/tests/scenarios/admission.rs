@@ -199,10 +199,15 @@ fn header_without_a_commitment_needs_an_earlier_one() {
         "the first commitment wins"
     );
     assert_eq!(
-        cluster.get_refusal(&uncommitted),
+        cluster.state.check_submit(&uncommitted.header, false).err(),
         Some(Refusal::NoCommitment {
             received: uncommitted.header.statement.commitment
         })
+    );
+    assert_eq!(
+        cluster.submit(&uncommitted),
+        None,
+        "the refusal was not logged"
     );
 }
 

@@ -254,7 +254,10 @@ fn upgrade_needs_a_majority_and_happens_once() {
         Violation::UnknownSigner(OPERATOR)
     );
     let create_upgrade = |state: &ClusterState, signers: &[CoordinatorId]| {
-        let mut charter = Endorsed::new(create_consortium(3).get_charter().unwrap());
+        let mut charter = Endorsed::new(Charter {
+            first_round: 1,
+            ..create_consortium(3).get_charter().unwrap()
+        });
         for &id in signers {
             charter
                 .signatures

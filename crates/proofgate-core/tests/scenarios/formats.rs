@@ -171,6 +171,7 @@ fn announcement_is_frozen() {
         duration_ms: 600_000,
         bank_count: 3_000,
         min_participants: 10,
+        operator_chain: None,
         subset_keys: vec![PublicKey([8; 32])],
     };
     assert_upgraded::<v1::Announcement>(

@@ -244,12 +244,15 @@ impl World {
                 },
             };
             // A refusal that is not in the log needs a ReadIndex barrier, and so a leader.
-            let is_refused =
-                replica.state.check_header(&submission.header).is_err() && self.leader.is_some();
-            if let Some(outcome) = is_refused
-                .then(|| find_answer(&self.head, submission))
-                .flatten()
-            {
+            let has_commitment = behavior != Behavior::OmitsCommitment;
+            let check =
+                |state: &ClusterState| state.check_submit(&submission.header, has_commitment).err();
+            let is_refused = check(&replica.state).is_some() && self.leader.is_some();
+            let find_outcome = || {
+                find_answer(&self.head, submission)
+                    .or_else(|| check(&self.head).map(Outcome::Refused))
+            };
+            if let Some(outcome) = is_refused.then(find_outcome).flatten() {
                 self.check_answer(index, outcome);
             }
             return self.send(Message::Propose(command));

@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{
-    BankId, BankSigned, Body, Digest, Outcome, Principal, Refusal, Statement, SubmissionId,
+    BankId, BankSigned, Body, Commitment, Digest, Header, Outcome, Principal, Refusal,
+    RefusalNotice, Signed, Statement, SubmissionId,
     state::{Attempt, ClusterState, Command, Round},
 };
 use proofgate_proto::{
-    bank::{Commit, MAX_WAIT_MS, Progress, Submit},
+    bank::{Commit, MAX_WAIT_MS, Progress, SignRefusal, Submit},
     upload::EAGER_BYTES,
 };
 use proofgate_transport::{Endpoint, Peer, Status};
@@ -50,6 +51,11 @@ pub(super) async fn handle_submit(
         .applied
         .wait_for_index(submit.min_log_index)
         .await?;
+    if failpoint::trigger("refuse_header") {
+        return Ok(Progress::Decided(Outcome::Refused(
+            Refusal::from_malformed("failpoint"),
+        )));
+    }
     let find_header = || {
         Principal::from(id.bank) == peer.principal
             && find_attempt(&coordinator.applied.read(), round, id).is_some()
@@ -89,6 +95,53 @@ fn find_attempt(state: &ClusterState, round: u64, id: SubmissionId) -> Option<(&
     Some((round, round.ledger.find_attempt(id)?))
 }
 
+pub(super) async fn handle_sign_refusal(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    SignRefusal { header, commitment }: SignRefusal,
+) -> Result<Option<Signed<RefusalNotice>>, Status> {
+    coordinator.replica.catch_up().await?;
+    let (round, id) = (header.statement.round, header.statement.compute_id());
+    let checked = check_signers(&header, commitment.as_deref(), &peer);
+    let state = coordinator.applied.read();
+    let refusal = match find_attempt(&state, round, id).filter(|_| peer.principal == id.bank.into())
+    {
+        Some((_, attempt)) => attempt.get_refusal().cloned(),
+        None => checked
+            .and_then(|()| state.check_submit(&header, commitment.is_some()))
+            .err(),
+    };
+    drop(state);
+    Ok(refusal.map(|refusal| {
+        coordinator.node.sign(RefusalNotice {
+            cluster_id: coordinator.node.consortium.cluster_id,
+            round,
+            bank: id.bank,
+            subject: id.digest,
+            refusal,
+        })
+    }))
+}
+
+fn check_signers(
+    header: &BankSigned<Header>,
+    commitment: Option<&BankSigned<Commitment>>,
+    peer: &Peer,
+) -> Result<(), Refusal> {
+    check_signer(header, header.statement.bank, peer)?;
+    let round = header.statement.round;
+    match commitment {
+        Some(commitment) if commitment.statement.round != round => {
+            Err(Refusal::from_malformed(format!(
+                "expected a commitment for round {round}, received one for round {}",
+                commitment.statement.round
+            )))
+        }
+        Some(commitment) => check_signer(commitment, commitment.statement.bank, peer),
+        None => Ok(()),
+    }
+}
+
 /// Only the bank itself can send in its name, so nobody else can have its submission refused.
 fn check_signer<T: Statement>(
     signed: &BankSigned<T>,
@@ -118,22 +171,13 @@ impl Coordinator {
         let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
         trace_stage("received", round, [id.bank]);
-        let checked = check_signer(&header, id.bank, peer).and_then(|()| match &commitment {
-            Some(commitment) if commitment.statement.round != round => {
-                Err(Refusal::from_malformed(format!(
-                    "expected a commitment for round {round}, received one for round {}",
-                    commitment.statement.round
-                )))
-            }
-            Some(commitment) => check_signer(commitment, commitment.statement.bank, peer),
-            None => Ok(()),
-        });
-        if let Err(refusal) = checked {
+        if let Err(refusal) = check_signers(&header, commitment.as_deref(), peer) {
             return Ok(Err(refusal));
         }
+        let has_commitment = commitment.is_some();
         let is_logged = |state: &ClusterState| match find_attempt(state, round, id) {
             Some(_) => Ok(true),
-            None => state.check_header(&header).map(|_| false),
+            None => state.check_submit(&header, has_commitment).map(|_| false),
         };
         failpoint::trigger("header_received");
         let commands = vec![Command::Submit {

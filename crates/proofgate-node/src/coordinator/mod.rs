@@ -181,6 +181,7 @@ impl Coordinator {
         let router = router
             .route(self, rejoin::handle_committee_changes)
             .route(self, intake::handle_commit)
+            .route(self, intake::handle_sign_refusal)
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(self, claim_checks::handle_claims)

@@ -10,8 +10,9 @@ use proofgate_core::{
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     MAX_BLOB_BYTES,
+    bank::ListOrders,
     operator::{
-        Administration, GetAdministration, GetChainHead, GetStatus, ListOrders, LoadModel, Operate,
+        Administration, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
         OrderOutcome, SignCharter,
     },
     status::ClusterStatus,

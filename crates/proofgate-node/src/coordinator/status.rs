@@ -49,6 +49,8 @@ impl Coordinator {
             .iter()
             .filter(|alarm| alarm.node != self.node.principal)
             .cloned();
+        let registry_alarms =
+            crate::evidence::list_registry_alarms(self.node.principal, &state, &nodes);
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
             coordinator: self.id,
@@ -76,6 +78,7 @@ impl Coordinator {
                 .monitor
                 .list_alarms()
                 .into_iter()
+                .chain(registry_alarms)
                 .chain(remote_alarms)
                 .collect(),
         }

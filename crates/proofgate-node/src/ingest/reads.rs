@@ -39,6 +39,7 @@ pub(super) async fn handle_fetch(
 
 fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
     let (bytes, projection) = bodies.read_proof(id)?;
+    let projection = projection.map(|projection| failpoint::falsify("projection", projection));
     Some(FetchedProof { bytes, projection })
 }
 

@@ -143,7 +143,7 @@ impl Replica {
     ) -> Result<(), Status> {
         let check =
             || (commands.iter()).try_for_each(|command| self.applied.read().check_command(command));
-        if check().is_ok() {
+        if crate::failpoint::trigger("check_proposal") || check().is_ok() {
             return Ok(());
         }
         // The sender may have applied a registration that this coordinator has not.

@@ -25,6 +25,7 @@ mod folds;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
+mod lying_evidence;
 mod lying_raft;
 mod lying_signers;
 mod support;

@@ -35,7 +35,7 @@ fn read_sample(name: &str) -> String {
 
 /// Runs the guide's code block whose info string is `sh NAME`.
 #[track_caller]
-fn run_guide_block(shell: &Shell, name: &str) -> String {
+pub fn run_guide_block(shell: &Shell, name: &str) -> String {
     let (_, rest) = GUIDE.split_once(&format!("```sh {name}\n")).expect(name);
     shell.run_script(rest.split_once("```").unwrap().0)
 }
@@ -84,7 +84,7 @@ impl Deployment {
         authority.run_script("cp -r certificates ../operator-1");
     }
 
-    /// Steps 3 and 4, with the command of the systemd unit.
+    /// Steps 3 to 5, with the command of the systemd unit.
     async fn start_nodes(&mut self) {
         let mut monitor_addresses = Vec::new();
         for name in NODES {
@@ -106,7 +106,8 @@ impl Deployment {
                 machine.run_script("cp $PRINCIPAL.toml ../operator-1");
             }
         }
-        run_guide_block(&self.get_machine("operator-1"), "create-consortium");
+        let operator = self.get_machine("operator-1").with_variable("FLOOR", 2);
+        run_guide_block(&operator, "create-consortium");
         for name in NODES.into_iter().chain(BANKS) {
             self.get_machine(name)
                 .run_script("cp ../operator-1/consortium.toml .");
@@ -139,6 +140,20 @@ impl Deployment {
         for address in monitor_addresses {
             wait_until_ready(address).await;
         }
+        wait_until("an alarm for both unregistered nodes", async || {
+            operator
+                .run_script("proofgate status")
+                .contains("no work goes to ingest-1, verifier-1")
+        })
+        .await;
+        operator.run_script(
+            "mkdir -p sites/2; cp certificates/ingest/* certificates/verifier/* sites/2",
+        );
+        run_guide_block(&operator.with_variable("SITE", 2), "register-nodes");
+        assert_contains(
+            &operator.run_script("proofgate operator registry"),
+            "verifier-1 at site 2",
+        );
     }
 
     async fn wait_for_round(&self, is_ended: bool) {
@@ -204,6 +219,10 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
     deployment.issue_certificates();
     deployment.start_nodes().await;
     run_guide_block(&operator, "start-training");
+    operator.expect_error(
+        "echo min_participants = 1 > low.toml; proofgate operator configure low.toml",
+        "participant_floor in consortium.toml requires at least 2",
+    );
     assert_eq!(deployment.run_first_round().await, [4.0 * STEP; DIMENSION]);
     run_guide_block(&operator, "export");
     for line in deployment

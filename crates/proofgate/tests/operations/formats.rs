@@ -2,9 +2,11 @@
 
 use proofgate_core::{BankId, Principal, Role, state::Operation};
 use proofgate_model::OptimizerState;
+use proofgate_proto::load_consortium;
 use proofgate_sim::{ClusterDirectory, LocalCluster};
 use proofgate_transport::pki::{Authority, issue_identity};
 
+use crate::deployment::run_guide_block;
 use crate::support::{
     TIMEOUT, assert_contains,
     command::{BINARY, Shell},
@@ -46,25 +48,20 @@ fn the_public_files_of_version_1_verify() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_of_version_1_completes_its_interrupted_round() {
-    let (_directory, shell) = extract_fixture();
+/// Opens the fixture's cluster, which stopped in round 3.
+async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
     // The archived certificates expire, so the archived keys get new ones.
     let directory = ClusterDirectory::open(&shell.directory).unwrap();
     let authority = Authority::create(&directory.get_authority_path()).unwrap();
     for node in directory.list_nodes().unwrap() {
         issue_identity(&authority, &node.get_identity_path(), node.node).unwrap();
     }
-    for (path, role) in [
-        ("operator/identity", Role::Operator),
-        ("banks/1/identity", Role::Bank),
+    for (path, principal) in [
+        ("operator/identity", Principal::new(Role::Operator, 1)),
+        ("banks/1/identity", BankId(1).into()),
+        ("banks/2/identity", BankId(2).into()),
     ] {
-        issue_identity(
-            &authority,
-            &shell.directory.join(path),
-            Principal::new(role, 1),
-        )
-        .unwrap();
+        issue_identity(&authority, &shell.directory.join(path), principal).unwrap();
     }
     // The addresses are part of the log, and another test may hold one of them for a while.
     let mut opened = None;
@@ -73,7 +70,86 @@ async fn a_cluster_of_version_1_completes_its_interrupted_round() {
         opened.is_some()
     })
     .await;
-    let cluster = opened.unwrap();
+    opened.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
+    let (_directory, shell) = extract_fixture();
+    let cluster = open_fixture_cluster(&shell).await;
+    let (verifier, _) = cluster.add_node(Role::Verifier).unwrap();
+    for node in cluster
+        .list_nodes(Role::Coordinator)
+        .into_iter()
+        .chain([verifier])
+    {
+        cluster.start_node(node).unwrap();
+    }
+    cluster.wait_for_leader().await.unwrap();
+    let operator = Shell::from_config(&cluster.get_directory().get_operator_config_path())
+        .with_variable("FLOOR", 2);
+    operator.expect_error(
+        "proofgate operator resume",
+        "run `proofgate operator upgrade` first",
+    );
+    assert_contains(&operator.run_script("proofgate status"), "upgrade_needed");
+
+    operator.run_script("mkdir -p sites/2; cp ../nodes/verifier-1/identity/identity.crt sites/2");
+    run_guide_block(&operator, "upgrade");
+    operator.expect_error("proofgate operator upgrade", "pinned already");
+    assert_contains(
+        &operator.run_script("proofgate operator registry"),
+        "verifier-1 at site 2",
+    );
+    let consortium = load_consortium(&cluster.get_directory().get_consortium_path()).unwrap();
+    assert_eq!(consortium.get_charter().unwrap().participant_floor, 2);
+    operator.expect_error(
+        "echo min_participants = 1 > low.toml; proofgate operator configure low.toml",
+        "participant_floor",
+    );
+
+    // The nodes replay their version-1 logs under the updated file.
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.restart_node(node).unwrap();
+    }
+    let session = cluster.open_operator().unwrap().get_session().clone();
+    let await_certificate = async |round| {
+        let certified = tokio::time::timeout(TIMEOUT, session.await_certificate(round, None, None));
+        assert!(
+            certified
+                .await
+                .unwrap()
+                .unwrap()
+                .certificate
+                .statement
+                .get_publication()
+                .is_some()
+        );
+    };
+    await_certificate(3).await;
+    operator.run_script("proofgate operator resume --rounds 1");
+    let submit = async |id| {
+        let bank = cluster.open_bank(BankId(id)).unwrap();
+        let round = bank.await_next_round().await.unwrap();
+        assert_eq!(round.get_number(), 4);
+        bank.submit(&round, vec![1_i16; 4]).await.unwrap();
+    };
+    tokio::join!(submit(1), submit(2));
+    await_certificate(4).await;
+    for (round, order_count) in [(1, 0), (3, 0), (4, 2)] {
+        operator.run_script(&format!(
+            "proofgate audit fetch --round {round} --proofs --output ../fetched.audit"
+        ));
+        let report = shell.read_json("proofgate audit verify fetched.audit --json");
+        assert_eq!(report["verified_order_count"], order_count, "round {round}");
+    }
+    shell.run_script("proofgate audit verify round.audit --receipt receipt.json");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_version_1_completes_its_interrupted_round() {
+    let (_directory, shell) = extract_fixture();
+    let cluster = open_fixture_cluster(&shell).await;
     let operator = cluster.start().await.unwrap();
     let session = operator.get_session();
 

@@ -17,6 +17,7 @@ impl Upgrade for Announcement {
             cluster_id: self.cluster_id,
             round: self.round,
             previous_certificate: self.previous_certificate,
+            operator_chain: None,
             duration_ms: self.duration_ms,
             bank_count: self.bank_count,
             min_participants: self.min_participants,
