@@ -156,6 +156,14 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
     print_line(format_args!(
         "verified: the chain of certificates up to round {round}"
     ))?;
+    match report.verified_order_count {
+        0 => print_line(
+            "not checked: the roster and the settings (the round precedes the cluster's upgrade)",
+        ),
+        count => print_line(format_args!(
+            "verified: the roster and the settings follow from {count} signed orders of the operators"
+        )),
+    }?;
     let (participant_count, round_report) = match &report.result {
         RoundResult::Published(publication) => (publication.participant_count, &publication.report),
         RoundResult::Aborted(reason) => {

@@ -1,6 +1,6 @@
 //! The checks that an audit can fail.
 
-use proofgate_core::{AbortReason, BankId, Digest, SignatureError};
+use proofgate_core::{AbortReason, BankId, Digest, SignatureError, state::OrdersError};
 use proofgate_proof::VerifyError;
 
 /// The first check that failed.
@@ -31,6 +31,12 @@ pub enum AuditError {
         "round {round} was aborted, but its certificate changes the model or the optimizer state"
     )]
     AbortChangedModel { round: u64 },
+    #[error(transparent)]
+    Orders(#[from] OrdersError),
+    #[error("round {round} was aborted in an operator's name, but no order aborts it")]
+    UnorderedAbort { round: u64 },
+    #[error("no operator enrolled bank {bank} with its key before the round")]
+    NotEnrolled { bank: BankId },
     #[error("the bundle lacks the {0} of the round")]
     MissingPart(&'static str),
     #[error("the {part} in the bundle has the hash {found}, but the signed hash is {expected}")]

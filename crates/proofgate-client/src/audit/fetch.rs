@@ -65,6 +65,7 @@ impl Session {
         let committee_changes = self.get_committees().get_changes_after(0).to_vec();
         Ok(AuditBundle {
             committee_changes,
+            orders: self.list_orders().await?,
             certificates,
             announcement,
             publication: data,

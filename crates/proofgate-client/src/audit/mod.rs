@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use error::AuditError;
 use proofgate_core::{
-    Announcement, Certificate, Committee, Endorsed, encoding,
+    Announcement, Certificate, Committee, Endorsed, Signed, encoding,
+    state::Order,
     v1::{self, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ type BundleV1 = (
 pub struct AuditBundle {
     /// Every committee change, oldest first.
     pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The operators' chain, oldest order first.
+    pub orders: Vec<Arc<Signed<Order>>>,
     /// The certificates from round 1 to the audited round.
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
     /// The announcement of the audited round.
@@ -65,6 +68,7 @@ impl AuditBundle {
         let payload = bytes.strip_prefix(MAGIC).ok_or(AuditError::NotABundle)?;
         let upgrade = |(changes, certificates, announcement, publication): BundleV1| Self {
             committee_changes: changes.upgrade(),
+            orders: Vec::new(),
             certificates: certificates.upgrade(),
             announcement: announcement.upgrade(),
             publication,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, CommitteeChain, Consortium, Digest, Participant,
-    Participants, Publication, Receipt, RoundResult, Statement,
+    Participants, Publication, Receipt, RoundResult, Statement, state::RoundOrders,
 };
 use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
 use proofgate_proof::{Aggregate, CommitmentSum, RoundContext, verify_bounds};
@@ -28,6 +28,9 @@ pub struct AuditReport {
     pub included_bank: Option<BankId>,
     /// The number of proofs whose bounds were verified; 0 if the bundle has none.
     pub verified_proof_count: usize,
+    /// The number of operators' orders from which the roster and the settings were verified to follow;
+    /// 0 for a round that opened before its cluster's upgrade from version 1.
+    pub verified_order_count: usize,
 }
 
 /// Checks `bundle` against the keys in `consortium`, and that it includes the update of `receipt`.
@@ -61,6 +64,7 @@ pub fn verify(
             },
         )?;
     }
+    let mut participants = Participants(Vec::new());
     let verified_proof_count = match &certificate.result {
         RoundResult::Aborted(reason) => {
             check_condition(
@@ -81,17 +85,47 @@ pub fn verify(
                 .publication
                 .as_ref()
                 .ok_or(AuditError::MissingPart("published data"))?;
-            verify_publication(announcement, certificate, publication, data, receipt)?;
+            participants =
+                verify_publication(announcement, certificate, publication, data, receipt)?;
             data.proofs.as_ref().map_or(0, Vec::len)
         }
     };
+    let orders = RoundOrders::verify(consortium, &committees, &bundle.orders, announcement)?;
+    (orders.iter())
+        .try_for_each(|orders| verify_authorization(orders, certificate, &participants))?;
     Ok(AuditReport {
         round,
         result: certificate.result.clone(),
         model_hash: certificate.state.model.hash,
         included_bank: receipt.map(|receipt| receipt.acceptance.bank),
         verified_proof_count,
+        verified_order_count: orders.map_or(0, |orders| orders.count_orders()),
     })
+}
+
+/// Checks that operators enrolled the participants, and ordered an abort that is in their name.
+fn verify_authorization(
+    orders: &RoundOrders,
+    certificate: &Certificate,
+    participants: &Participants,
+) -> Result<(), AuditError> {
+    if let RoundResult::Aborted(reason) = &certificate.result {
+        let round = certificate.round;
+        check_condition(
+            orders.is_abort_ordered(round, reason),
+            AuditError::UnorderedAbort { round },
+        )?;
+    }
+    participants
+        .0
+        .iter()
+        .try_for_each(|Participant { header, .. }| {
+            let bank = header.statement.bank;
+            check_condition(
+                orders.is_enrolled(bank, header.key),
+                AuditError::NotEnrolled { bank },
+            )
+        })
 }
 
 fn check_condition(condition: bool, error: AuditError) -> Result<(), AuditError> {
@@ -145,7 +179,7 @@ fn verify_publication(
     publication: &Publication,
     data: &PublishedData,
     receipt: Option<&Receipt>,
-) -> Result<(), AuditError> {
+) -> Result<Participants, AuditError> {
     for (part, bytes, expected) in [
         (
             "participant list",
@@ -226,7 +260,8 @@ fn verify_publication(
     )?;
     data.proofs.as_ref().map_or(Ok(()), |proofs| {
         verify_proofs(&context, &participants, proofs)
-    })
+    })?;
+    Ok(participants)
 }
 
 fn verify_participants(

@@ -515,3 +515,64 @@ async fn a_report_or_a_profile_that_does_not_follow_from_the_aggregate_fails() {
     });
     assert_eq!(error, AuditError::ProfileMismatch);
 }
+
+#[tokio::test]
+async fn a_round_that_does_not_follow_from_the_operators_chain_fails() {
+    use state::OrdersError::*;
+    let fixture = Fixture::create().await;
+    assert_eq!(
+        fixture
+            .verify(&fixture.bundle)
+            .unwrap()
+            .verified_order_count,
+        4
+    );
+    let error = fixture
+        .alter_bundle(|bundle| Arc::make_mut(&mut bundle.orders[0]).statement.unix_time_s += 1);
+    assert_error!(
+        error,
+        AuditError::Orders(InvalidChain(Violation::InvalidSignature { .. }))
+    );
+    let error = fixture.alter_bundle(|bundle| _ = bundle.orders.remove(1));
+    assert_error!(error, AuditError::Orders(InvalidChain(_)));
+    let error = fixture.alter_bundle(|bundle| bundle.orders.truncate(3));
+    assert_error!(error, AuditError::Orders(UnknownHead));
+
+    let alterations: [(_, fn(&mut Announcement)); 4] = [
+        (UnknownHead, |announcement| {
+            announcement.operator_chain = None
+        }),
+        (UnorderedField("bank_count"), |announcement| {
+            announcement.bank_count += 1
+        }),
+        (UnorderedField("min_participants"), |announcement| {
+            announcement.min_participants += 1
+        }),
+        (UnorderedField("duration_ms"), |announcement| {
+            announcement.duration_ms += 1
+        }),
+    ];
+    for (expected, alter) in alterations {
+        assert_eq!(fixture.alter_announcement(alter), expected.into());
+    }
+
+    // A majority replaces a bank with a key of its own.
+    let error = fixture.alter_participants(|participants| {
+        let (Participant { commitment, header }, key) =
+            (&mut participants[0], SigningKey::from_bytes(&[9; 32]));
+        *commitment = BankSigned::sign(commitment.statement.clone(), &key).into();
+        *header = BankSigned::sign(header.statement.clone(), &key).into();
+    });
+    assert_error!(error, AuditError::NotEnrolled { bank: BankId(0) });
+
+    let mut bundle = fixture.bundle.clone();
+    let mut certificate = bundle.certificates.pop().unwrap().statement.clone();
+    let (operator, reason) = (Principal::new(Role::Operator, 1), "forged".into());
+    certificate.result = RoundResult::Aborted(AbortReason::Operator { operator, reason });
+    certificate.state = bundle.announcement.statement.base;
+    (bundle.certificates).push(fixture.cluster.lock_service().endorse(certificate).into());
+    assert_eq!(
+        verify(&fixture.cluster.consortium, &bundle, None),
+        Err(AuditError::UnorderedAbort { round: 3 })
+    );
+}

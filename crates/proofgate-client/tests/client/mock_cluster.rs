@@ -327,20 +327,13 @@ impl Node {
         if let Some(refusal) = service.find_refusal(header) {
             return Ok(Progress::Decided(Outcome::Refused(refusal)));
         }
-        if !service.entries.contains_key(&key) {
-            let participant = Participant {
+        let entry = service.entries.entry(key).or_insert_with(|| Entry {
+            participant: Participant {
                 commitment: request.commitment.clone().unwrap(),
                 header: request.header.clone(),
-            };
-            service.entries.insert(
-                key,
-                Entry {
-                    participant,
-                    body: None,
-                },
-            );
-        }
-        let entry = &service.entries[&key];
+            },
+            body: None,
+        });
         let mut acceptance = entry.participant.to_acceptance();
         if matches!(fault, Fault::Lying) {
             acceptance.submission = Digest::default();

@@ -124,6 +124,7 @@ impl Service {
         };
         self.push_order(Operation::Configure(RoundSettings {
             min_participants: Some(1),
+            duration: std::time::Duration::from_secs(1),
             training: settings.clone(),
             ..RoundSettings::default()
         }));

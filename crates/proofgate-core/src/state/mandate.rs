@@ -23,8 +23,6 @@ pub struct Mandate {
     pub registry: NodeRegistry,
     /// The settings of the next round.
     pub settings: RoundSettings,
-    /// The settings under which a round may have opened, oldest first.
-    pub round_settings: Vec<RoundSettings>,
     /// The lowest `retained_rounds` that has been in force.
     pub min_retained_rounds: u32,
     /// The loaded model and its dimension, unless version 1 loaded it.
@@ -48,7 +46,6 @@ impl Mandate {
             exclusions: Exclusions::default(),
             registry: consortium.coordinators.iter().collect(),
             settings: RoundSettings::default(),
-            round_settings: Vec::new(),
             min_retained_rounds: RoundSettings::default().retained_rounds,
             initial_model: None,
             round_limit: Some(0),
@@ -110,9 +107,6 @@ impl Mandate {
             Operation::Abort { .. } | Operation::AddOperator(_) => {}
         }
         self.min_retained_rounds = self.min_retained_rounds.min(self.settings.retained_rounds);
-        if self.round_limit != Some(0) && self.round_settings.last() != Some(&self.settings) {
-            self.round_settings.push(self.settings.clone());
-        }
     }
 
     fn order_succession(&mut self, old: Option<CoordinatorId>, new: Member) {

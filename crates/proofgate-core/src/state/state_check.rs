@@ -6,7 +6,9 @@
 
 use itertools::Itertools;
 
-use super::{Attempt, AttemptStatus, ClusterState, Mandate, Operation, Round};
+use super::{
+    Attempt, AttemptStatus, ClusterState, Mandate, Operation, OrdersError, Round, RoundOrders,
+};
 use crate::{
     AbortReason, AcceptanceTree, CommitteeChain, Consortium, CoordinatorId, Digest, Member,
     Principal, Role, RoundResult, SignatureError, Statement, Violation, encoding::DecodeError,
@@ -22,6 +24,8 @@ pub enum StateError {
     Signature(#[from] SignatureError),
     #[error(transparent)]
     Violation(#[from] Violation),
+    #[error(transparent)]
+    Orders(#[from] OrdersError),
     #[error("no signed statement supports its {0}")]
     Unsupported(&'static str),
     #[error("it lacks {0} that this coordinator holds")]
@@ -48,6 +52,17 @@ impl ClusterState {
             own.operator_chain.get_orders(),
         );
         require_kept("operators' orders", orders.starts_with(own_orders))?;
+        // A round that opened after `own` cannot have the roster or the settings of an earlier order.
+        let later_round = self
+            .round
+            .as_ref()
+            .filter(|round| round.get_number() >= own.get_next_round_number());
+        let head = later_round.and_then(|round| round.announcement.statement.operator_chain);
+        let mut superseded = own_orders.iter().map(|order| order.statement.previous);
+        require_kept(
+            "the effect of orders",
+            !superseded.any(|previous| head == Some(previous)),
+        )?;
         let is_signed = |round: &&Round| round.is_endorsed(&round.announcement);
         for own_round in own.list_rounds().filter(is_signed) {
             let number = own_round.get_number();
@@ -103,7 +118,7 @@ impl ClusterState {
         self.verify_archive(&mandate)?;
         self.round
             .iter()
-            .try_for_each(|round| self.verify_round(round, &mandate))?;
+            .try_for_each(|round| self.verify_round(round, consortium, &mandate))?;
         Ok(self.check_round_evidence()?)
     }
 
@@ -224,29 +239,37 @@ impl ClusterState {
         require_support("choice of retained rounds", is_complete)
     }
 
-    fn verify_round(&self, round: &Round, mandate: &Mandate) -> Result<(), StateError> {
+    fn verify_round(
+        &self,
+        round: &Round,
+        consortium: &Consortium,
+        mandate: &Mandate,
+    ) -> Result<(), StateError> {
         let (announcement, number) = (&round.announcement.statement, round.get_number());
         let is_next = number == self.certificates.len() as u64 + 1
             && *round.committee == *self.committees.get_for_round(number)
             && announcement.to_context().is_ok();
         require_support("round", is_next)?;
-        if number
-            < mandate
-                .chain
-                .get_charter()
-                .map_or(0, |charter| charter.first_round)
-        {
-            return Ok(self.committees.verify_announcement(&round.announcement)?);
-        }
-        require_support(
-            "round settings",
-            mandate.round_settings.contains(&round.settings),
-        )?;
         if round.is_endorsed(&round.announcement) {
             self.committees.verify_announcement(&round.announcement)?;
-        } else {
-            require_support("announcement", self.follows_from_settings(round))?;
         }
+        let orders = self.operator_chain.get_orders();
+        let Some(orders) = RoundOrders::verify(consortium, &self.committees, orders, announcement)?
+        else {
+            return require_support("announcement", round.is_endorsed(&round.announcement));
+        };
+        require_support("round settings", orders.mandate.settings == round.settings)?;
+        let model = (announcement.base, announcement.plan.dimension as u64);
+        require_support("announcement", self.model == Some(model))?;
+        let mut attempts = round
+            .ledger
+            .banks
+            .values()
+            .flat_map(|record| &record.attempts);
+        require_support(
+            "participants",
+            attempts.all(|attempt| orders.is_enrolled(attempt.id.bank, attempt.header.key)),
+        )?;
         if let Some(certificate) = &round.certificate {
             if round.is_endorsed(certificate) {
                 self.committees.verify_certificate(certificate)?;
@@ -266,26 +289,6 @@ impl ClusterState {
             "abort",
             requests.all(|request| is_abort_supported(&request.reason, number, mandate)),
         )
-    }
-
-    /// Returns whether the announcement is what the round's settings give. Signers check the rest.
-    fn follows_from_settings(&self, round: &Round) -> bool {
-        let (announcement, settings) = (&round.announcement.statement, &round.settings);
-        let Some((base, dimension)) = self.model else {
-            return false;
-        };
-        let plan = settings
-            .training
-            .resolve_round(dimension as usize, &base.profile);
-        let floor = self.get_participant_floor(announcement.round);
-        let enrollments = self.roster.banks.values();
-        let enrolled = enrollments.filter(|bank| bank.first_round <= announcement.round);
-        announcement.base == base
-            && plan.is_ok_and(|plan| plan == announcement.plan)
-            && announcement.duration_ms == settings.duration.as_millis() as u64
-            && announcement.bank_count as usize >= enrolled.count()
-            && announcement.min_participants
-                == settings.resolve_min_participants(announcement.bank_count, floor)
     }
 }
 

@@ -87,7 +87,7 @@ impl ClusterState {
         })
     }
 
-    /// Checks the current round of a state that another node has sent: its banks' signatures and keys,
+    /// Checks the current round of a state that another node has sent: its banks' signatures,
     /// and the evidence of its acceptances and of its refusals of proofs.
     pub fn check_round_evidence(&self) -> Result<(), Violation> {
         let Some(round) = self.round.as_ref() else {
@@ -107,9 +107,7 @@ impl ClusterState {
             for attempt in &record.attempts {
                 let (header, id) = (&attempt.header, attempt.id);
                 verify_bank(header, bank)?;
-                let is_enrolled = self.roster.find_bank(bank, header.key).is_some()
-                    || self.roster.exclusions.revoked_keys.contains(&header.key);
-                if !is_enrolled || (id.bank, id) != (bank, header.statement.compute_id()) {
+                if (id.bank, id) != (bank, header.statement.compute_id()) {
                     return Err(Violation::UnknownSigner(bank.into()));
                 }
                 if let AttemptStatus::Refused(refusal) = &attempt.status

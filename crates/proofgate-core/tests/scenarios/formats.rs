@@ -195,7 +195,8 @@ fn announcement_is_frozen() {
         squared_norm_bound: 9,
         scale: 0.5,
     };
-    let extensions: [&dyn Fn(&mut Announcement); 3] = [
+    let extensions: [&dyn Fn(&mut Announcement); 4] = [
+        &|announcement| announcement.operator_chain = Some(create_digest(9)),
         &|announcement| announcement.base.profile = profile,
         &|announcement| announcement.plan.statistics = Some(statistics),
         &|announcement| {
@@ -214,8 +215,8 @@ fn announcement_is_frozen() {
     }
     assert_frozen(
         &extended,
-        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 c0cf24 b817 0a 01 08*32",
-        "14df8dea4ca804dce0f06c3d4752cbb14906007d7b2db38d4ea64738d4708820",
+        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 c0cf24 b817 0a 01 08*32 01 09*32",
+        "9c36e7ea98e914377813c1709229271bbbc59142a8306363db16f8760c3fde93",
     );
 }
 

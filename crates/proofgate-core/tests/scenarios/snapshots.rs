@@ -156,6 +156,49 @@ fn unsigned_announcement_must_follow_from_the_settings() {
 }
 
 #[test]
+fn round_has_only_the_banks_and_the_settings_of_the_latest_orders() {
+    let (consortium, mut cluster) = (create_consortium(3), Cluster::start());
+    // The stranger's key is listed as revoked, like that of a bank which was revoked during the round.
+    let (stranger, enrolled) = (BankId(BANK_COUNT), cluster.state.roster.clone());
+    let key = get_public_key(&derive_key(stranger, 0));
+    let enrollment = Enrollment {
+        key,
+        first_round: 1,
+    };
+    let mut forged = Cluster {
+        state: cluster.state.clone(),
+        ..Cluster::start()
+    };
+    Arc::make_mut(&mut forged.state.roster)
+        .banks
+        .insert(stranger, enrollment);
+    forged.process(stranger.0, proofs::ProofKind::Valid(0));
+    forged.state.roster = enrolled;
+    Arc::make_mut(&mut forged.state.roster)
+        .exclusions
+        .revoked_keys
+        .insert(key);
+    let error = forged
+        .state
+        .check_snapshot(&consortium, &cluster.state)
+        .unwrap_err();
+    assert!(error.to_string().contains("participants"), "{error}");
+
+    let older_head = cluster.state.operator_chain.get_head();
+    cluster
+        .operate(Operation::Resume { round_limit: None })
+        .unwrap();
+    let own = cluster.state.clone();
+    cluster.accept_banks(0..2);
+    cluster.publish();
+    get_announcement(&mut cluster.state).signatures.clear();
+    let forge = |state: &mut ClusterState| {
+        get_announcement(state).statement.operator_chain = Some(older_head)
+    };
+    assert_refused(&cluster.state, &own, &[("the effect of orders", &forge)]);
+}
+
+#[test]
 fn genuine_older_state_discards_nothing() {
     let mut cluster = Cluster::start();
     let steps: &[Step] = &[

@@ -248,10 +248,10 @@ impl World {
             let check =
                 |state: &ClusterState| state.check_submit(&submission.header, has_commitment).err();
             let is_refused = check(&replica.state).is_some() && self.leader.is_some();
-            let find_outcome = || {
-                find_answer(&self.head, submission)
-                    .or_else(|| check(&self.head).map(Outcome::Refused))
-            };
+            let uncommitted =
+                check(&self.head).filter(|refusal| refusal.get_reason() == "no_commitment");
+            let find_outcome =
+                || find_answer(&self.head, submission).or(uncommitted.map(Outcome::Refused));
             if let Some(outcome) = is_refused.then(find_outcome).flatten() {
                 self.check_answer(index, outcome);
             }

@@ -55,6 +55,9 @@ async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
     let authority = Authority::create(&directory.get_authority_path()).unwrap();
     for node in directory.list_nodes().unwrap() {
         issue_identity(&authority, &node.get_identity_path(), node.node).unwrap();
+        // Each fixed port may be in use, and no test reads this one.
+        node.update_config(|config| config.monitor_address = None)
+            .unwrap();
     }
     for (path, principal) in [
         ("operator/identity", Principal::new(Role::Operator, 1)),

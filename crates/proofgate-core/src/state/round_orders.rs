@@ -1,0 +1,105 @@
+//! What the operators' chain implies for one round. Audits and the check of snapshots share it.
+
+use std::sync::Arc;
+
+use super::{Mandate, Operation, Order};
+use crate::{
+    AbortReason, Announcement, BankId, CommitteeChain, Consortium, PublicKey, Signed, Statement,
+    Violation,
+};
+
+/// The operators' chain, split at the head that a round's announcement names.
+pub struct RoundOrders<'a> {
+    /// The result of the orders up to that head.
+    pub mandate: Mandate,
+    later: &'a [Arc<Signed<Order>>],
+}
+
+/// Why an announcement does not follow from an operators' chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrdersError {
+    /// An order is forged or out of sequence.
+    #[error("the operators' chain is invalid: {0}")]
+    InvalidChain(#[from] Violation),
+    /// The announcement names no head, or one that is not in the chain.
+    #[error("the announcement does not name an order of the operators' chain")]
+    UnknownHead,
+    /// A field is not what the orders give.
+    #[error("the {0} of the announcement does not follow from the operators' chain")]
+    UnorderedField(&'static str),
+}
+
+impl<'a> RoundOrders<'a> {
+    /// Verifies `orders`, and that `announcement` follows from them. Returns `None` for a round that
+    /// opened before its cluster's upgrade from version 1.
+    pub fn verify(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        orders: &'a [Arc<Signed<Order>>],
+        announcement: &Announcement,
+    ) -> Result<Option<Self>, OrdersError> {
+        let chain = Mandate::replay(consortium, committees, orders)?.chain;
+        let charter = (consortium.get_charter()).or_else(|| chain.get_charter().cloned());
+        let Some(head) = announcement.operator_chain else {
+            let is_earlier = charter.is_none_or(|charter| announcement.round < charter.first_round);
+            return is_earlier.then_some(None).ok_or(OrdersError::UnknownHead);
+        };
+        let position = (orders.iter()).position(|order| order.statement.compute_digest() == head);
+        let (earlier, later) = orders.split_at(position.ok_or(OrdersError::UnknownHead)? + 1);
+        let mandate = Mandate::replay(consortium, committees, earlier)?;
+
+        let (settings, base, bank_count) = (
+            &mandate.settings,
+            announcement.base,
+            mandate.banks.len() as u32,
+        );
+        let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
+        let plan = (settings.training).resolve_round(announcement.plan.dimension, &base.profile);
+        let is_loaded = mandate
+            .initial_model
+            .is_none_or(|(initial, _)| initial == base);
+        let checks = [
+            ("bank_count", announcement.bank_count == bank_count),
+            (
+                "min_participants",
+                announcement.min_participants
+                    == settings.resolve_min_participants(bank_count, floor),
+            ),
+            (
+                "duration_ms",
+                u128::from(announcement.duration_ms) == settings.duration.as_millis(),
+            ),
+            ("plan", plan.is_ok_and(|plan| plan == announcement.plan)),
+            ("base", announcement.round > 1 || is_loaded),
+        ];
+        match checks.into_iter().find(|(_, holds)| !holds) {
+            Some((field, _)) => Err(OrdersError::UnorderedField(field)),
+            None => Ok(Some(Self { mandate, later })),
+        }
+    }
+
+    /// Returns the number of orders that the announcement covers.
+    pub fn count_orders(&self) -> usize {
+        self.mandate.chain.get_orders().len()
+    }
+
+    /// Returns whether an operator enrolled `bank` before the round, and has given it `key`.
+    pub fn is_enrolled(&self, bank: BankId, key: PublicKey) -> bool {
+        let rotation = Operation::RotateKey(bank, key);
+        let is_rotated = || (self.later.iter()).any(|order| order.statement.operation == rotation);
+        (self.mandate.banks.get(&bank)).is_some_and(|&enrolled| enrolled == key || is_rotated())
+    }
+
+    /// Returns whether `reason` for the abort of `round` names no operator, or has an order.
+    pub fn is_abort_ordered(&self, round: u64, reason: &AbortReason) -> bool {
+        let AbortReason::Operator { operator, reason } = reason.clone() else {
+            return true;
+        };
+        let abort = Operation::Abort { round, reason };
+        self.later.iter().any(|order| {
+            let operation = &order.statement.operation;
+            order.signer == operator
+                && (*operation == abort || matches!(operation, Operation::Evict(_)))
+        })
+    }
+}
