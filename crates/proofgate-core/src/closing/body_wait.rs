@@ -52,7 +52,6 @@ pub(super) struct BodyWait {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum NodeFailure {
-    Suspect,
     Down,
     Restarted,
 }
@@ -105,9 +104,11 @@ impl BodyWait {
         let is_storage_outage = !health.can_store_bodies
             && self.storage_outage_time < compute_storage_outage_timeout(&round.settings);
         let is_outage = may_pause && (interval.is_outage || is_storage_outage);
-        let is_backlog = may_pause && (interval.is_overloaded || health.has_upload_backlog());
-        let is_window_paused = is_backlog || (may_pause && health.has_newly_silent_node());
-        let is_queue_suspected = is_backlog || self.charge_minority_pause(round, health, elapsed);
+        let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
+        let is_window_paused = is_overloaded || (may_pause && health.are_uploads_delayed());
+        // A queued upload is listed as blocked. Only a queue of connections can hide a bank.
+        let is_queue_suspected =
+            is_overloaded || self.charge_minority_pause(round, health, elapsed);
         let has_node_failed = self.detect_node_failure(health);
 
         let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -121,8 +122,10 @@ impl BodyWait {
             let has_advanced = body
                 .rate
                 .observe(streams.remove(id).unwrap_or_default(), elapsed);
+            // A bank that was already given up on was not silenced by this failure.
+            let is_excused = has_node_failed && body.silence < health.timeouts.bank_silence;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
-            if has_advanced || body.rate.is_blocked() || is_outage || has_node_failed {
+            if has_advanced || body.rate.is_blocked() || is_outage || is_excused {
                 body.silence = Duration::ZERO;
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
@@ -293,8 +296,6 @@ impl BodyWait {
                 NodeFailure::Restarted
             } else if node.silence >= NODE_DOWN_TIMEOUT {
                 NodeFailure::Down
-            } else if node.silence >= health.timeouts.node_suspect {
-                NodeFailure::Suspect
             } else {
                 continue;
             };

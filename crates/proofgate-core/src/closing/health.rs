@@ -80,21 +80,19 @@ impl ClusterHealth {
             .filter(|health| health.silence < NODE_DOWN_TIMEOUT)
     }
 
-    /// Returns whether uploads wait for the service on any node, or connections on most dedicated nodes.
-    pub(super) fn has_upload_backlog(&self) -> bool {
+    /// Returns whether banks' connections wait on most of the dedicated ingest nodes.
+    pub(super) fn is_ingest_overloaded(&self) -> bool {
         let (overloaded, healthy): (Vec<_>, Vec<_>) = self
             .list_live_nodes()
             .filter(|health| health.node.role == Role::Ingest)
             .partition(|health| health.is_overloaded);
         overloaded.len() > healthy.len()
-            || self.list_live_nodes().any(|health| health.is_backlogged)
     }
 
-    /// Returns whether a node went silent so recently that banks may still be waiting for it.
-    pub(super) fn has_newly_silent_node(&self) -> bool {
-        let range = self.timeouts.node_suspect..NODE_LOST_TIMEOUT;
-        self.nodes
-            .iter()
-            .any(|health| range.contains(&health.silence))
+    /// Returns whether a node has a backlog, or went silent so recently that banks may still wait for it.
+    pub(super) fn are_uploads_delayed(&self) -> bool {
+        self.nodes.iter().any(|health| {
+            !self.is_lost(health.node) && (health.is_backlogged || self.is_suspect(health.node))
+        })
     }
 }

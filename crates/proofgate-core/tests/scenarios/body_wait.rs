@@ -127,10 +127,17 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
 #[test]
 fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
     type Delay = fn(&mut TestLeader) -> Option<(u64, bool)>;
-    let delays: [(Delay, u64); 3] = [
+    let delays: [(Delay, u64); 4] = [
         (
             |leader| {
-                leader.get_node(get_ingest(2)).is_backlogged = true;
+                leader.get_node(get_ingest(1)).is_backlogged = true;
+                Some((0, true))
+            },
+            600_000,
+        ),
+        (
+            |leader| {
+                (1..=2).for_each(|id| leader.get_node(get_ingest(id)).is_overloaded = true);
                 None
             },
             600_000,
@@ -170,13 +177,26 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 }
 
 #[test]
-fn failure_of_a_node_restarts_the_silence_once() {
-    let waited_ms = Scenario::start(1_000).wait_for_refusal(|leader, now_ms| {
-        let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
-        leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
+fn failure_of_a_node_restarts_a_recent_silence_once() {
+    for (header_at_ms, expected_ms) in [(17_600, 2_600), (1_000, 0)] {
+        let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
+            let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
+            leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
+            None
+        });
+        assert_eq!(waited_ms, expected_ms);
+    }
+}
+
+#[test]
+fn late_heartbeats_and_the_backlog_of_other_banks_do_not_excuse_a_silent_bank() {
+    let waited_ms = Scenario::start(17_000).wait_for_refusal(|leader, now_ms| {
+        let node = leader.get_node(get_ingest(2));
+        node.silence = Duration::from_millis(now_ms % 1_000);
+        node.is_backlogged = true;
         None
     });
-    assert_eq!(waited_ms, 2_600);
+    assert_eq!(waited_ms, 0);
 }
 
 #[test]
