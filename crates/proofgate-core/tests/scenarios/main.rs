@@ -12,6 +12,7 @@ mod lease_queue;
 mod operations;
 mod rounds;
 mod signatures;
+mod signer;
 mod snapshots;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,162 @@
+//! The signer's record, and the cases that the simulation does not draw.
+
+use std::{convert::Infallible, sync::Arc};
+
+use proofgate_core::{signer::*, state::*, *};
+
+use crate::{
+    assert_matches,
+    support::{cluster::*, *},
+};
+
+fn open_signer(record: &[u8]) -> Signer {
+    let record = Record::decode(record).unwrap();
+    create_signer(CoordinatorId(3), &create_consortium(3), record)
+}
+
+fn create_new_signer() -> Signer {
+    open_signer(&Record::default().encode())
+}
+
+/// Returns the output and the bytes that were stored for it.
+fn sync_output<T>(unsynced: Unsynced<T>) -> (T, Vec<u8>) {
+    let mut bytes = Vec::new();
+    let Ok(output) = unsynced.sync(|record| {
+        bytes = record.encode();
+        Ok::<_, Infallible>(())
+    });
+    (output, bytes)
+}
+
+fn create_eviction(sequence_number: u64) -> Eviction {
+    Eviction {
+        evicted: CoordinatorId(1),
+        order: compute_hash(&sequence_number),
+        sequence_number,
+        reason: AbortReason::DataLost { lost_count: 0 },
+    }
+}
+
+/// Returns the record of a frozen signer that has signed the batches of `bank_count` banks and an abort.
+fn create_full_record(bank_count: u32) -> Vec<u8> {
+    let (mut cluster, mut signer) = (Cluster::start(), create_new_signer());
+    cluster.accept_banks(0..bank_count);
+    cluster.close();
+    sync_output(signer.sign_seal(&cluster.state).unwrap());
+    cluster.request_abort();
+    sync_output(signer.sign_logged(&cluster.state));
+    cluster.endorse(1);
+    cluster.endorse(2);
+    let (output, _) = sync_output(signer.sign_logged(&cluster.state));
+    assert_matches!(&output.signatures[..], [(Subject::Abort(1), _)]);
+    sync_output(signer.freeze(&create_eviction(u64::MAX)).unwrap()).1
+}
+
+#[test]
+fn record_does_not_grow_with_the_round() {
+    assert_eq!(create_full_record(2).len(), create_full_record(4).len());
+}
+
+#[test]
+fn every_flipped_bit_of_the_promises_is_detected() {
+    let record = create_full_record(2);
+    for index in 0..512 {
+        let mut corrupt = record.clone();
+        corrupt[index] ^= 1;
+        assert_matches!(Record::decode(&corrupt), Err(RecordError::Checksum));
+        assert_matches!(Record::decode(&record[..index]), Err(RecordError::Checksum));
+    }
+}
+
+#[test]
+fn torn_write_after_the_first_sector_loses_no_promise() {
+    let record = create_full_record(2);
+    let create_report = |bytes: &[u8]| {
+        let eviction = create_eviction(u64::MAX);
+        sync_output(open_signer(bytes).freeze(&eviction).unwrap()).0
+    };
+    let intact = create_report(&record);
+    assert!(intact.certificate.is_some());
+    assert_eq!(create_report(&[&record[..], &[7; 100]].concat()), intact);
+    let mut altered = record.clone();
+    altered[520] ^= 1;
+    for torn in [&record[..512], &record[..600], &altered] {
+        let report = create_report(torn);
+        assert_eq!((&report.record, report.certificate), (&intact.record, None));
+    }
+}
+
+#[test]
+fn replayed_eviction_does_not_replace_a_later_one() {
+    let mut signer = create_new_signer();
+    for sequence_number in [1, 2, 2] {
+        sync_output(signer.freeze(&create_eviction(sequence_number)).unwrap());
+    }
+    assert_eq!(
+        signer.freeze(&create_eviction(1)).err(),
+        Some(Denial::NotReady)
+    );
+}
+
+/// A former member of the subset may still hold that key.
+#[test]
+fn key_offer_of_an_earlier_round_is_refused() {
+    let mut cluster = Cluster::start();
+    let earlier = cluster.get_round().subset_keys[0].clone();
+    cluster.accept_banks(0..2);
+    cluster.close();
+    cluster.certify([1, 2], &[1]);
+    let find_denial =
+        |state: &ClusterState| sync_output(create_new_signer().sign_logged(state)).0.denial;
+    assert_eq!(
+        (
+            cluster.get_round().get_number(),
+            find_denial(&cluster.state)
+        ),
+        (2, None)
+    );
+    cluster.state.round.as_mut().unwrap().subset_keys[0] = earlier;
+    assert_eq!(
+        find_denial(&cluster.state),
+        Some(Rule::SubsetKeyOffers.into())
+    );
+}
+
+/// Version 1 signed no offers, and published a round before a majority had signed its certificate.
+#[test]
+fn new_signer_completes_a_round_that_version_1_has_published() {
+    let mut cluster = Cluster::start();
+    cluster.accept_banks(0..2);
+    cluster.close();
+    cluster.seal(2);
+    let round = cluster.state.round.as_mut().unwrap();
+    for offer in &mut round.subset_keys {
+        offer.signature = ed25519_dalek::Signature::from_bytes(&[0; 64]);
+    }
+    let participants = round.ledger.to_participants();
+    let certificate = create_publication(&round.announcement.statement, &participants, &[1]);
+    (round.phase, round.certificate) = (Phase::Published, Some(Endorsed::new(certificate.clone())));
+
+    let (state, mut signer) = (&cluster.state, create_new_signer());
+    assert!(
+        sync_output(signer.sign_logged(state))
+            .0
+            .signatures
+            .is_empty()
+    );
+    let sums = RunningSums::new(signer.get_round_keys(state).unwrap());
+    let additions = signer.list_additions(state, &sums).unwrap();
+    let sums = Arc::new(sums.add_participants(additions).unwrap());
+    let (own, _) = sync_output(signer.sign_seal(state).unwrap());
+    let (mut tally, committee) = (Tally::default(), state.committees.get_latest());
+    assert_eq!(tally.add(committee, own.clone()), Ok(None));
+    let seal = tally.add(committee, sign_as(CoordinatorId(1), own.statement));
+    let (sealed, _) = sync_output(
+        signer
+            .open_sums(state, &seal.unwrap().unwrap(), sums)
+            .unwrap(),
+    );
+    assert_eq!(sealed.list_foreign_subsets(), [0]);
+    cluster.certify([1, 3], &[1]);
+    assert_eq!(*cluster.get_certificate(1), certificate);
+}

@@ -1,0 +1,86 @@
+# The signer
+
+## The problem
+
+A coordinator signed whatever its log held, and the log believed every coordinator. On a real cluster, a follower proposed all subset keys of the next
+round and read every bank's plain update, with no alarm. Evidence on commands closes that, but not a leader that shows two logs: each is valid, and two
+sealed sets that differ by one bank reveal that bank. Something that survives a crash and a snapshot has to remember what was signed.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What the signer reads | The replicated state, as a proposal. It verifies certificates, committee changes, offers, roots, verdicts and commitments again | Requests that carry all evidence: a second wire format for the same data |
+| How batches are chained | The head is a running hash of the batches' digests | A `previous` field in the batch. It changes the receipt's format, and gains nothing: the majority of a receipt and that of the seal share an honest signer, whose chain holds the batch |
+| The record's file | One sector, overwritten in place, then the statements that an eviction reports, authenticated by their digests | Two alternating slots: a corrupt newer slot looks like a torn write, and silently rolls the signer back. A rename: two syncs |
+| Telling a new key from a lost record | The key file's prefix changes once the record exists | The write counter's presence: it is replaced when a disk is |
+| Sharing the write counter's sync | No: one more `fdatasync` per group of receipts | The counter is synced for uncommitted entries. A head that a new leader truncates would block honest signers |
+| Whom to ask for mask sums | The signers of the seal, who have just shown that they are fast; each subset meets each majority. One merged sum per holder: 2 messages in place of 3 with four coordinators, 4 in place of 15 with seven | Live holders in rotation, with a hedge of 200 ms whenever one is slow |
+| Asking for receipts' signatures | All signers at once | A majority and a hedge after 3 ms: with a sync in each answer, the hedge would nearly always fire |
+
+## Removing `Attest` deadlocks, unless aborts are voted on
+
+The first plan was to sign the certificate right after the audit and leave aborts as they were. With four signers and no liar, two can then sign the model
+while two apply the operator's abort and sign that. `Attest` had been ordering the two.
+
+| Option | Why not |
+|---|---|
+| Commit "publishing" between audit and signature | It keeps the commit that was to be removed |
+| Close the door to aborts at the seal | A round whose audit never passes could not be ended |
+| A signer that signed the model may sign the abort once a majority has consented | Consents are released by the log, so a lying leader uses one set of them twice and gets both certificates |
+| **A vote: consent or object; one objection dismisses** | Chosen. It costs an abort one more commit, and a normal round nothing |
+
+One case remains: a signer that has signed the model is unreachable during the vote, and a consenting one then fails before it signs the abort. The round waits for that one, or
+for its eviction. That is two failures among four, and no seed reached it.
+
+The vote also covers aborts for lost data, which allows signing the seal as soon as the sum is on the signer's own disk. That opened a gap: one coordinator has the sum and objects for ever,
+while the others cannot get it because the bodies are gone. The objector now copies the sum to a majority.
+
+## What it gained
+
+Three coordinators 200 ms apart, 20 banks, dimension 4,096, three rounds per run, on a machine with a load of 60 to 190. The figure is the time from the deadline until
+the operator sees the certificate.
+
+| Version | Banks send 6 s early | Banks send until 0.5 s before the deadline |
+|---|---|---|
+| `Attest`, and `Endorse` for the certificate | 2.47-3.06 s | 3.62-4.79 s |
+| Seal and certificate by direct calls | 2.23-2.38 s | not run |
+| The same, with folds and the seal signed before its commit | 1.41-1.63 s (four coordinators: 1.55-1.84 s) | 2.61-3.06 s |
+
+The last row has two changes, which were not measured apart, and each row includes the other work of its time. What is left in the first column is one round trip for the header flush,
+1.5 for the deadline's commit, 0.5 for the seal, 1 for the releases, 0.5 for the certificate and 1.5 to 2 for its commit.
+
+At 2,000,000 coordinates on one machine (load 200, second row), the seal took 10 ms, the releases 50 ms, unmasking and the audit with the step beside it 70 ms, and storing and signing 85 ms.
+
+Not built:
+
+- Requests for mask sums that wait at the holder before the seal exists would save half a round trip, but cannot know which holders are fast.
+- Mask sums could travel encrypted before the seal, and only their keys after it. At 5 MB each they take 50 ms of a turnaround of seconds.
+- Banks could get the certificate before its commit, 1.5 round trips earlier. Another bank's `GetRound` would then not be linearizable.
+- The next announcement could be signed with the certificate. It depends on operations that may be committed in between, so two honest signers could sign different ones.
+
+## The simulation
+
+Random commands almost never carry two forks as far as two certificates. The lying leader therefore works in episodes: it picks an audience and a saved state, may forge a part of it, and
+drives that fork as far as the audience lets it. The first run found one fault in the product: an honest signer that had signed the model raised the alarm for a liar when the others aborted.
+
+A test makes the signers ignore one rule at a time. The lowest seed that failed, of 2,000:
+
+| Rule | Seed | Violated invariant | Rule | Seed | Violated invariant |
+|---|---|---|---|---|---|
+| `NoEarlierRound` | 3 | `receipts_survive` | `NoSealAfterAbort` | 69 | `sealed_rounds_end` |
+| `NoEarlierCommittee` | 12 | `one_committee` | `SignedSeal` | 5 | `sealed_release` |
+| `SignedPredecessor` | 68 | `strict_order` | `SumsMatchSeal` | 11 | `sealed_release` |
+| `ContinuesModel` | 36 | `strict_order` | `AcceptedCommitment` | 31 | `sealed_release` |
+| `ParticipantFloor` | 52 | `min_participants` | `OneCertificate` | 20 | `one_model` |
+| `OneAnnouncement` | 62 | `one_announcement` | `OwnAudit` | 4 | `exact_model` |
+| `SignedAnnouncement` | 83 | `secret_keys` | `AbortKeepsModel` | 13 | `exact_model` |
+| `SubsetKeyOffers` | 4 | `secret_keys` | `OperatorAbortsAfterSeal` | 165 | `sealed_rounds_end` |
+| `ExtendsHead` | 3 | `receipts_survive` | `KeepsConsent` | 8 | `liveness` |
+| `BatchContent` | 19 | `only_proven` | `OneSuccessor` | 21 | `one_successor` |
+| `AcceptanceEvidence` | 5 | `only_proven` | `SuccessorBetweenRounds` | 3 | `one_committee` |
+| `OneAcceptancePerBank` | 14 | `exactly_once` | `Frozen` | 19 | `one_committee` |
+| `NoBatchAfterSeal` | 3 | `receipts_survive` | `CompleteReports` | 29 | `one_model` |
+| `MinParticipants` | 70 | `min_participants` | No sync of the record | 3 | `one_committee` |
+
+A rule that is checked in several functions is ignored in all of them at once. The simulated liar does not forge the operator's orders; the check of snapshots has its own tests.
