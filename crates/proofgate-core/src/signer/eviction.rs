@@ -266,18 +266,14 @@ impl Signer {
 
     /// Replaces the promises of `round` by `settlement`. Those that it drops cannot get a majority.
     fn settle_record(&mut self, committee_version: u32, round: u64, settlement: &Settlement) {
-        let (mut record, old) = (Record::default(), &self.record.promises);
+        let mut record = Record::default();
         let promises = &mut record.promises;
         (promises.committee_version, promises.round) = (committee_version, round);
         match settlement {
             Settlement::Nothing => {}
             Settlement::Certificate(certificate) => {
-                // The round takes no further announcement, batch or seal.
                 promises.announcement = Some(certificate.announcement);
-                if (old.round, old.announcement) == (round, promises.announcement) {
-                    promises.head = old.head;
-                }
-                promises.is_sealed = true;
+                promises.is_settled = true;
                 promises.certificate = Some(SignedResult::from(certificate));
                 record.certificate = Some(certificate.clone());
             }

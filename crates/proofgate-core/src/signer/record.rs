@@ -35,6 +35,8 @@ pub(super) struct Promises {
     /// The index of the latest abort request that the signer has consented to.
     pub consent: Option<u32>,
     pub certificate: Option<SignedResult>,
+    /// Whether an eviction has ended the round, which then takes no other signature and no release.
+    pub is_settled: bool,
     /// The latest eviction.
     pub freeze: Option<Freeze>,
 }

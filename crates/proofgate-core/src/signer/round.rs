@@ -110,6 +110,8 @@ impl Signer {
         state: &'a ClusterState,
     ) -> Result<(&'a Round, &mut OpenRound), Denial> {
         self.follow_certificates(state)?;
+        self.rules
+            .check(Rule::Frozen, !self.record.promises.is_settled)?;
         let round = state.round.as_ref().ok_or(Denial::NotReady)?;
         let announcement = &round.announcement.statement;
         if self.round.as_ref().map(|open| &open.announcement) != Some(announcement) {

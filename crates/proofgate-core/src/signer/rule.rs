@@ -56,7 +56,7 @@ pub enum Rule {
     OneSuccessor,
     #[error("a committee cannot both announce a round and hand it to its successor")]
     SuccessorBetweenRounds,
-    #[error("the signer is frozen until an eviction is resolved")]
+    #[error("an eviction has frozen the signer, or has ended the round")]
     Frozen,
     #[error("the resolution lacks a valid report of a remaining member")]
     CompleteReports,

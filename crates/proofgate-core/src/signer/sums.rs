@@ -156,14 +156,14 @@ impl SealedSums {
     }
 }
 
-/// Assigns each of `subsets` to its first member in `holders`. A subset without one is left out.
+/// Assigns each of `subsets` to its first member in `holders`, or returns `None` if one has none.
 ///
 /// Every subset intersects every majority, so the signers of a seal can release all of its sums.
 pub fn assign_releases(
     committee: &Committee,
     subsets: &[u32],
     holders: &[CoordinatorId],
-) -> BTreeMap<CoordinatorId, Vec<u32>> {
+) -> Option<BTreeMap<CoordinatorId, Vec<u32>>> {
     let (members, mut assignment) = (committee.list_subsets(), BTreeMap::<_, Vec<_>>::new());
     for &subset in subsets {
         let is_member = |id: &&_| {
@@ -171,11 +171,10 @@ pub fn assign_releases(
                 .iter()
                 .any(|member| member.id == **id)
         };
-        if let Some(&holder) = holders.iter().find(is_member) {
-            assignment.entry(holder).or_default().push(subset);
-        }
+        let holder = *holders.iter().find(is_member)?;
+        assignment.entry(holder).or_default().push(subset);
     }
-    assignment
+    Some(assignment)
 }
 
 /// An aggregate that may be wrong. The server step can run on it while it is audited.

@@ -114,11 +114,12 @@ impl MaskSums {
         subsets: &[u32],
         holders: &[CoordinatorId],
     ) -> Result<Vec<Bytes>, Status> {
-        let fetch_assigned = async |subsets: &[u32], holders: &[CoordinatorId]| {
+        let assign = |subsets: &[u32], holders: &[CoordinatorId]| {
             let assignment = assign_releases(committee, subsets, holders);
-            if assignment.values().map(Vec::len).sum::<usize>() < subsets.len() {
-                return Err(to_retry("no other coordinator holds the key of a subset"));
-            }
+            assignment.ok_or_else(|| to_retry("no other coordinator holds the key of a subset"))
+        };
+        let fetch_assigned = async |subsets: &[u32], holders: &[CoordinatorId]| {
+            let assignment = assign(subsets, holders)?;
             let calls = assignment.into_iter().map(async |(holder, subsets)| {
                 let member = committee.find_member(holder).expect("a holder is a member");
                 let (endpoint, seal) = (get_endpoint(member), seal.clone());
@@ -132,10 +133,7 @@ impl MaskSums {
         };
         let transfer_s = parameters.get_masked_update_len() as f64 / MIN_RELEASE_RATE;
         let delay = MIN_HEDGE_DELAY + Duration::from_secs_f64(transfer_s);
-        let assignment = assign_releases(committee, subsets, holders);
-        if assignment.values().map(Vec::len).sum::<usize>() < subsets.len() {
-            return Err(to_retry("no other coordinator holds the key of a subset"));
-        }
+        let assignment = assign(subsets, holders)?;
         let groups = assignment.into_iter().map(async |(holder, subsets)| {
             let (first, others): (Vec<_>, Vec<_>) = holders.iter().partition(|&&id| id == holder);
             let attempts =

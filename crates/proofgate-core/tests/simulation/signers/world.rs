@@ -138,9 +138,8 @@ impl World {
         ids.extend(self.liar);
         ids.shuffle(&mut self.rng);
         let parameters = get_state(index).round.as_ref()?.to_context().parameters;
-        let (mut releases, mut released_count) = (Vec::new(), 0);
-        for (id, assigned) in assign_releases(&self.committee, &subsets, &ids) {
-            released_count += assigned.len();
+        let mut releases = Vec::new();
+        for (id, assigned) in assign_releases(&self.committee, &subsets, &ids)? {
             releases.push(match self.nodes.iter().position(|node| node.id == id) {
                 Some(holder) => {
                     let request = (seal, &assigned[..]);
@@ -152,7 +151,6 @@ impl World {
                 None => oracle.compute_release(round, &assigned)?,
             });
         }
-        (released_count == subsets.len()).then_some(())?;
         let sums = (&oracle.compute_masked_sum(round)?, &releases[..]);
         self.nodes[index].audit_result(get_state(index), seal, sums, oracle)
     }
