@@ -34,7 +34,7 @@ pub use pki::PkiError;
 pub use proxy::{Proxy, ProxyError};
 pub use router::Router;
 pub use server::{Authorizer, serve};
-pub use socket::{bind, raise_open_file_limit};
+pub use socket::{bind, raise_open_file_limit, tune_socket};
 pub use tonic::{Code, Status};
 pub use upload::{CHUNK_BYTES, ChunkReader, InterimSender, MAX_CHUNK_BYTES, split_into_chunks};
 

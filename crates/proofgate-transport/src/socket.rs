@@ -32,8 +32,14 @@ pub(crate) fn configure_socket(
     socket: TcpStream,
     traffic: Arc<Traffic>,
 ) -> io::Result<MonitoredStream> {
+    tune_socket(&socket)?;
+    Ok(MonitoredStream::new(socket, traffic))
+}
+
+/// Sets the options that suit a connected socket to distant and slow links.
+pub fn tune_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let options = socket2::SockRef::from(&socket);
+    let options = socket2::SockRef::from(socket);
     options.set_keepalive(true)?;
     // Unsent bulk data stays in HTTP/2, where small calls and pings can overtake it.
     #[cfg(target_os = "linux")]
@@ -43,8 +49,8 @@ pub(crate) fn configure_socket(
     #[cfg(target_os = "linux")]
     let _ = options.set_tcp_congestion(b"bbr");
     #[cfg(target_os = "linux")]
-    open_receive_window(&socket);
-    Ok(MonitoredStream::new(socket, traffic))
+    open_receive_window(socket);
+    Ok(())
 }
 
 /// Raises the limit of the receive buffer at once, which allocates nothing.

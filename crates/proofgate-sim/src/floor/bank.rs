@@ -146,7 +146,7 @@ async fn open_connection(
             stream.into_inner()
         }
     };
-    stream.set_nodelay(true)?;
+    proofgate_transport::tune_socket(&stream)?;
     stream.write_u8(purpose as u8).await?;
     Ok(stream)
 }

@@ -61,7 +61,7 @@ impl Server {
                 Err(_) => sleep(CONNECT_RETRY_DELAY).await,
             }
         };
-        stream.set_nodelay(true)?;
+        proofgate_transport::tune_socket(&stream)?;
         stream.write_u8(purpose as u8).await?;
         Ok(stream)
     }
@@ -85,7 +85,7 @@ impl Server {
     }
 
     async fn serve_connection(self: Arc<Self>, mut stream: TcpStream) -> anyhow::Result<()> {
-        stream.set_nodelay(true)?;
+        proofgate_transport::tune_socket(&stream)?;
         match stream.read_u8().await? {
             purpose if purpose == Purpose::Upload as u8 => self.receive_upload(&mut stream).await?,
             purpose if purpose == Purpose::Copy as u8 => {

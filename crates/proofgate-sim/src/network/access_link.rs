@@ -127,7 +127,11 @@ impl LinkState {
                 socket.bind((local_address, 0).into())?;
                 socket.connect(address.parse()?).await?
             }
-            None => TcpStream::connect(address).await?,
+            None => {
+                let server = TcpStream::connect(address).await?;
+                proofgate_transport::tune_socket(&server)?;
+                server
+            }
         };
         relay::accept_connect_request(&mut client).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
