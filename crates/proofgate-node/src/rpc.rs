@@ -121,13 +121,13 @@ pub struct HeartbeatResponse {
     pub exclusions: Option<(u64, Exclusions)>,
 }
 
-/// Asks the leader whether the caller should store a body. The answer waits briefly for the header.
+/// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdmitUpload {
-    /// The round.
-    pub round: u64,
-    /// The submission.
-    pub submission: SubmissionId,
+    /// The header.
+    pub header: Arc<BankSigned<Header>>,
+    /// Whether the answer may be [`Admission::Provisional`]. The caller has then checked the signature.
+    pub may_precede_header: bool,
     /// The key of the bank that sends the body, or `None` if a node sends it.
     pub bank_key: Option<PublicKey>,
 }
@@ -137,6 +137,8 @@ pub struct AdmitUpload {
 pub enum Admission {
     /// The header is in the log, and the round needs the body.
     Admitted,
+    /// The header is not in the log, which would take it now.
+    Provisional,
     /// The bank is not enrolled with that key.
     NotEnrolled,
     /// The header is not in the log.

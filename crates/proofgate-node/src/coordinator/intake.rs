@@ -15,7 +15,21 @@ use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{Instant, timeout_at};
 
 use super::Coordinator;
-use crate::{failpoint, ingest::needs_upload, node::to_retry, stage::trace_stage};
+use crate::{
+    failpoint,
+    ingest::{check_admission, needs_upload},
+    node::to_retry,
+    rpc::{Admission, AdmitUpload},
+    stage::trace_stage,
+};
+
+pub(super) async fn handle_admission(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    request: AdmitUpload,
+) -> Result<Admission, Status> {
+    check_admission(&coordinator.replica, &coordinator.link, &request).await
+}
 
 pub(super) async fn handle_commit(
     coordinator: Arc<Coordinator>,

@@ -180,6 +180,7 @@ impl Coordinator {
     fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         let router = router
             .route(self, rejoin::handle_committee_changes)
+            .route(self, intake::handle_admission)
             .route(self, intake::handle_commit)
             .route(self, intake::handle_sign_refusal)
             .route(self, intake::handle_submit)

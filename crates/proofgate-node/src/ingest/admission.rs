@@ -1,15 +1,14 @@
-//! Checks an upload against the log before the node stores it. A coordinator reads its own log, and a
-//! dedicated node asks the leader.
+//! Checks an upload against the log. A coordinator reads its own log, and a dedicated node asks a coordinator.
+//!
+//! A body counts only once its header is in the log. Its bytes may flow earlier, if the log would take that
+//! header now, so that neither a commit nor an election delays them. A bank has `MAX_ATTEMPTS` such uploads.
 
 use std::time::Duration;
 
-use proofgate_core::{
-    BankSigned, Header,
-    state::{Attempt, AttemptStatus, ClusterState, Holder, MAX_ATTEMPTS, Round},
-};
-use proofgate_dataplane::body::RoundBodies;
-use proofgate_proto::upload::EAGER_BYTES;
-use proofgate_transport::Status;
+use futures::FutureExt;
+use proofgate_core::state::{Attempt, AttemptStatus, ClusterState, Holder, Round};
+use proofgate_transport::{Status, call_hedged};
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Ingest;
@@ -24,6 +23,8 @@ use crate::{
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// One check waits this long for the header.
 const HEADER_WAIT: Duration = Duration::from_secs(1);
+/// Any coordinator can answer, and the others are asked when the leader takes this long.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Returns whether the round needs the body of `attempt` from its bank: no node that is up stores it.
@@ -49,13 +50,20 @@ pub(crate) async fn check_admission(
 }
 
 fn decide_admission(state: &ClusterState, view: &View, request: &AdmitUpload) -> Admission {
-    let (id, round) = (request.submission, state.get_round(request.round).ok());
+    let header = &request.header;
+    let (id, round) = (
+        header.statement.compute_id(),
+        state.get_round(header.statement.round).ok(),
+    );
     if (request.bank_key).is_some_and(|key| state.roster.find_bank(id.bank, key).is_none()) {
         return Admission::NotEnrolled;
     }
     let Some((round, attempt)) = round.zip(round.and_then(|round| round.ledger.find_attempt(id)))
     else {
-        return Admission::NotLogged;
+        return match request.may_precede_header && state.check_header(header).is_ok() {
+            true => Admission::Provisional,
+            false => Admission::NotLogged,
+        };
     };
     // A holder that has restarted may have lost its copy without knowing it yet.
     let has_restarted = |holder: &Holder| {
@@ -72,22 +80,24 @@ fn decide_admission(state: &ClusterState, view: &View, request: &AdmitUpload) ->
 }
 
 impl Ingest {
-    /// Returns once the log shows that the node should store the body of `request`.
-    pub(super) async fn admit_upload(&self, request: &AdmitUpload) -> Result<(), Status> {
-        let (start, bank) = (Instant::now(), request.submission.bank);
+    /// Returns once the node may receive the body of `request`, and whether its header is in the log.
+    pub(super) async fn admit_upload(&self, request: &AdmitUpload) -> Result<bool, Status> {
+        let (start, header) = (Instant::now(), &request.header.statement);
+        let (bank, round) = (header.bank, header.round);
         loop {
             let admission = match self.replica.get() {
                 Some(replica) => check_admission(replica, &self.link, request).await,
-                None => (self.link.call_leader(request.clone(), ADMISSION_TIMEOUT)).await,
+                None => self.ask_coordinators(request).await,
             };
             let status = match admission {
-                Ok(Admission::Admitted) => return Ok(()),
+                Ok(Admission::Admitted) => return Ok(true),
+                Ok(Admission::Provisional) => return Ok(false),
                 Ok(Admission::NotEnrolled) => {
                     let message = format!("bank-{bank} is not enrolled with the caller's key");
                     return Err(Status::permission_denied(message));
                 }
                 Ok(Admission::NotNeeded) => {
-                    let message = format!("round {} does not need this body", request.round);
+                    let message = format!("round {round} does not need this body");
                     return Err(Status::failed_precondition(message));
                 }
                 Ok(Admission::NotLogged) => {
@@ -104,22 +114,22 @@ impl Ingest {
         }
     }
 
-    /// Returns whether a coordinator may write a small body while its header is still being logged, which takes
-    /// one commit off the latency of its receipt. The body is reported only after [`Self::admit_upload`].
-    pub(super) fn may_store_early(
-        &self,
-        bodies: &RoundBodies,
-        header: &BankSigned<Header>,
-        request: &AdmitUpload,
-    ) -> bool {
-        let is_header_due = |state: &ClusterState| {
-            (state.check_header(header))
-                .is_ok_and(|round| round.ledger.find_attempt(request.submission).is_none())
-        };
-        bodies.get_body_length() <= EAGER_BYTES
-            && request.bank_key.is_none_or(|key| key == header.key)
-            && bodies.count_entries(header.statement.bank) < MAX_ATTEMPTS as usize
-            && (self.replica.get()).is_some_and(|replica| is_header_due(&replica.applied.read()))
-            && header.verify().is_ok()
+    async fn ask_coordinators(&self, request: &AdmitUpload) -> Result<Admission, Status> {
+        let mut coordinators = self.link.get_state().view.coordinators.clone();
+        coordinators.shuffle(&mut rand::rng());
+        let mut attempts = vec![
+            self.link
+                .call_leader(request.clone(), ADMISSION_TIMEOUT)
+                .boxed(),
+        ];
+        for endpoint in &coordinators {
+            attempts.push(
+                self.node
+                    .client
+                    .call(endpoint, request.clone(), ADMISSION_TIMEOUT)
+                    .boxed(),
+            );
+        }
+        Ok(call_hedged(attempts, 1, HEDGE_DELAY).await?.remove(0))
     }
 }

@@ -14,7 +14,7 @@ use proofgate_core::Principal;
 use proofgate_dataplane::body::{
     BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
 };
-use proofgate_proto::upload::{Upload, UploadStatus};
+use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{Client, Code, Endpoint, Status};
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ use crate::node::Node;
 const CONNECTIONS_PER_PARTNER: usize = 8;
 /// A partner gets this long for its first status, or three times its recent delay if that is longer.
 const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
+const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// A node that gets no copies because it is slow is tried again after this long.
 const DELAY_WINDOW: Duration = Duration::from_secs(30);
 /// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
@@ -64,8 +66,11 @@ impl Partners {
     }
 
     fn record_delay(&self, node: Principal, delay: Duration) {
-        let mean = (self.get_delay(node) * 7 + delay) / 8;
-        self.delays.lock().insert(node, (mean, Instant::now()));
+        let (mut delays, now) = (self.delays.lock(), Instant::now());
+        let (mean, measured_at) = delays.entry(node).or_insert((Duration::ZERO, now));
+        let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
+        let weight = interval.div_duration_f64(DELAY_TIME_CONSTANT);
+        *mean = mean.mul_f64(1.0 - weight) + delay.mul_f64(weight);
     }
 
     fn has_failed(&self, node: Principal) -> bool {
@@ -82,6 +87,8 @@ pub(super) struct CopyPlan {
     pub transfer: Arc<Transfer>,
     /// Set once a partner has found that the round does not need the body.
     pub is_obsolete: AtomicBool,
+    /// When each partner first granted credit. Before that it waits for the log, which is not its slowness.
+    pub credited_at: Mutex<HashMap<Principal, Instant>>,
 }
 
 impl CopyPlan {
@@ -133,21 +140,25 @@ impl UploadPlan for CopyPlan {
         MIN_FIRST_STATUS_TIMEOUT.max(3 * self.ingest.partners.get_delay(target))
     }
 
-    fn observe_call(
-        &self,
-        target: &Endpoint,
-        started_at: Instant,
-        status: Result<&UploadStatus, &Status>,
-    ) {
+    fn observe_call(&self, target: &Endpoint, _: Instant, status: Result<&UploadStatus, &Status>) {
         let written_bytes = match status {
-            Ok(UploadStatus::InProgress { credit, .. }) => credit.map_or(0, |it| it.written_bytes),
+            Ok(UploadStatus::InProgress { credit: None, .. }) => return,
+            Ok(UploadStatus::InProgress {
+                credit: Some(credit),
+                ..
+            }) => credit.written_bytes,
             Ok(UploadStatus::Stored { .. }) => self.upload.length,
             Err(status) => {
                 (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
                 return;
             }
         };
-        let delay = self.record.get_age(written_bytes).min(started_at.elapsed());
+        let credited_at =
+            *(self.credited_at.lock().entry(target.principal)).or_insert_with(Instant::now);
+        let delay = self
+            .record
+            .get_age(written_bytes)
+            .min(credited_at.elapsed());
         self.ingest.partners.record_delay(target.principal, delay);
     }
 }

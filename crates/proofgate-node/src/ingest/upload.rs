@@ -13,10 +13,12 @@ use std::{
 use futures::{FutureExt, TryFutureExt, future};
 use parking_lot::Mutex;
 use proofgate_core::{
-    Principal, Refusal, Role, SubmissionId, closing::UploadProgress, state::BodyReport,
+    Principal, PublicKey, Refusal, Role, SubmissionId,
+    closing::UploadProgress,
+    state::{BodyReport, MAX_ATTEMPTS},
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
-use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
+use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, Status};
 use tokio::time::sleep;
 
@@ -69,7 +71,9 @@ struct OpenUpload {
     key: u64,
     upload: Upload,
     origin: Origin,
-    admission: AdmitUpload,
+    id: SubmissionId,
+    /// The key of the sender, if that is a bank.
+    bank_key: Option<PublicKey>,
     transfer: Arc<Transfer>,
 }
 
@@ -103,11 +107,7 @@ impl OpenUpload {
                 header.bank, peer.principal
             )));
         }
-        let admission = AdmitUpload {
-            round: header.round,
-            submission: header.compute_id(),
-            bank_key: is_from_bank.then_some(peer.public_key),
-        };
+        let (id, bank_key) = (header.compute_id(), is_from_bank.then_some(peer.public_key));
         let origin = if is_from_bank {
             Origin::Bank
         } else {
@@ -117,21 +117,22 @@ impl OpenUpload {
             ingest.transfers.next_key.fetch_add(1, Relaxed),
             Arc::new(Transfer::new(chunks)),
         );
-        let entry = (admission.submission, origin, transfer.clone());
+        let entry = (id, origin, transfer.clone());
         ingest.transfers.open.lock().insert(key, entry);
         Ok(Arc::new(Self {
             ingest: ingest.clone(),
             key,
             upload,
             origin,
-            admission,
+            id,
+            bank_key,
             transfer,
         }))
     }
 
     /// Shows the sender that this node can make progress, and returns why the sender should go elsewhere.
     async fn send_statuses(&self) -> Status {
-        let (ingest, round) = (&self.ingest, self.admission.round);
+        let (ingest, round) = (&self.ingest, self.upload.header.statement.round);
         loop {
             sleep(STATUS_INTERVAL).await;
             let view = &ingest.link.get_state().view;
@@ -151,13 +152,22 @@ impl OpenUpload {
     /// Returns the log index at which this node, and for a bank's upload its partners, are holders.
     async fn receive_body(self: Arc<Self>, chunks: &mut ChunkReader) -> Result<u64, Status> {
         let (ingest, header) = (&self.ingest, &self.upload.header);
-        let bodies = ingest.open_round(self.admission.round).await?;
+        let bodies = ingest
+            .open_round(self.upload.header.statement.round)
+            .await?;
         let length_check =
             Refusal::check_length("body", bodies.get_body_length(), self.upload.length);
-        let is_admitted = !ingest.may_store_early(&bodies, header, &self.admission);
-        if is_admitted {
-            ingest.admit_upload(&self.admission).await?;
-        }
+        // A small body is in memory already, so it gains only by an early sync, which a coordinator allows.
+        let is_small = bodies.get_body_length() <= EAGER_BYTES;
+        let may_precede_header = (!is_small || ingest.replica.get().is_some())
+            && self.bank_key.is_none_or(|key| key == header.key)
+            && bodies.count_entries(self.id.bank) < MAX_ATTEMPTS as usize
+            && header.verify().is_ok();
+        let is_logged = self.admit_body(may_precede_header).await?;
+        let upload = self.clone();
+        let header_logged = async move { Ok(is_logged || upload.admit_body(false).await?) }
+            .boxed()
+            .shared();
         let placement = ingest.link.get_state().view.to_placement();
         if self.origin == Origin::Bank
             && placement.list_nodes().all(|it| it != ingest.node.principal)
@@ -181,6 +191,7 @@ impl OpenUpload {
             upload: self.upload.clone(),
             transfer: self.transfer.clone(),
             is_obsolete: false.into(),
+            credited_at: Mutex::default(),
         };
         let copies = match self.origin {
             Origin::Bank => plan.send_copies().boxed().left_future(),
@@ -191,6 +202,7 @@ impl OpenUpload {
         let received = tokio::select! {
             biased;
             Err(status) = copies.clone() => return Err(status),
+            Err(status) = header_logged.clone() => return Err(status),
             received = receiver.receive(chunks, &self.transfer) => received,
         };
         let received = match received {
@@ -205,7 +217,17 @@ impl OpenUpload {
         let finish = async move {
             let _timer = (self.ingest.node.monitor.metrics).time_store(bodies.get_body_length());
             // The commit is never cancelled, but its failure cancels the copies, which may wait for it.
-            let mut store = pin!(self.store_body(&bodies, received, is_admitted));
+            let mut store = pin!(async {
+                if !is_small {
+                    header_logged.clone().await?;
+                }
+                self.commit_body(received).await?;
+                header_logged.await?;
+                (self
+                    .ingest
+                    .report_body(&bodies, self.id, BodyReport::Stored))
+                .await
+            });
             let own_index = tokio::select! {
                 own_index = &mut store => own_index?,
                 _ = copies.clone() => store.await?,
@@ -217,26 +239,26 @@ impl OpenUpload {
         tokio::spawn(finish).map_err(to_retry).await?
     }
 
-    async fn store_body(
-        &self,
-        bodies: &RoundBodies,
-        received: Received,
-        is_admitted: bool,
-    ) -> Result<u64, Status> {
-        let id = self.admission.submission;
+    async fn admit_body(&self, may_precede_header: bool) -> Result<bool, Status> {
+        let request = AdmitUpload {
+            header: self.upload.header.clone(),
+            may_precede_header,
+            bank_key: self.bank_key,
+        };
+        self.ingest.admit_upload(&request).await
+    }
+
+    async fn commit_body(&self, received: Received) -> Result<(), Status> {
         if self.origin == Origin::Bank {
             failpoint::wait_while_armed("body_received").await;
         }
         received.commit().await?;
-        trace_stage("stored", self.admission.round, [id.bank]);
+        trace_stage("stored", self.upload.header.statement.round, [self.id.bank]);
         failpoint::trigger(match self.origin {
             Origin::Bank => "body_stored",
             Origin::Node => "replica_stored",
         });
-        if !is_admitted {
-            self.ingest.admit_upload(&self.admission).await?;
-        }
-        (self.ingest.report_body(bodies, id, BodyReport::Stored)).await
+        Ok(())
     }
 
     /// Logs that the bank's bytes do not match its header. Another node's bytes say nothing about the bank.
@@ -246,11 +268,8 @@ impl OpenUpload {
             return Status::data_loss(message);
         }
         let report = async {
-            self.ingest.admit_upload(&self.admission).await?;
-            let (id, report) = (
-                self.admission.submission,
-                BodyReport::Mismatch(refusal.into()),
-            );
+            self.admit_body(false).await?;
+            let (id, report) = (self.id, BodyReport::Mismatch(refusal.into()));
             self.ingest.report_body(bodies, id, report).await
         };
         (report.await.err()).unwrap_or_else(|| Status::invalid_argument(message))

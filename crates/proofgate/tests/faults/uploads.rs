@@ -63,14 +63,15 @@ async fn list_upload_targets(cluster: &Cluster, bank: u32) -> Vec<Endpoint> {
     info.unwrap().upload_targets
 }
 
-fn count_stored_bytes(cluster: &Cluster) -> u64 {
+/// Returns the contents of the body stores of all nodes.
+fn read_segments(cluster: &Cluster) -> Vec<u8> {
     let nodes = cluster.list_all_nodes().into_iter();
     let directories =
         nodes.flat_map(|node| fs::read_dir(cluster.get_data_path(node).join("bodies")));
     (directories
         .flatten()
-        .map(|entry| entry.unwrap().metadata().unwrap().len()))
-    .sum()
+        .flat_map(|entry| fs::read(entry.unwrap().path()).unwrap()))
+    .collect()
 }
 
 define_tests! {
@@ -217,26 +218,51 @@ async fn upload_unenrolled(setup: Setup) {
             assert_eq!(status.await.code(), Code::PermissionDenied);
         }
     }
-    assert_eq!(count_stored_bytes(&cluster), 0);
+    assert!(read_segments(&cluster).is_empty());
     round.expect_receipts(&honest).await;
     round.finish().await;
 }
 
-#[tokio::test]
-async fn body_without_a_logged_header_is_not_stored() {
-    let cluster = Cluster::start(Setup::new(3, 3)).await;
-    let round = cluster.open_round().await;
-    let (honest, client) = (round.prove_honest(), cluster.get_session(1).get_client());
-    let target = list_upload_targets(&cluster, 1).await.remove(0);
+define_tests! {
+    small_body_without_a_logged_header_is_not_stored: upload_without_header(1_024);
+    large_body_without_a_logged_header_is_not_stored: upload_without_header(100_000);
+}
+
+/// The record of a stored body starts with its header.
+async fn upload_without_header(dimension: usize) {
+    let cluster = Cluster::start(Setup {
+        dimension,
+        ..Setup::new(3, 3)
+    })
+    .await;
+    cluster.open_round().await;
+    let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
+    let round = bank.await_round(1).await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; dimension]).await.unwrap();
+    let (submission, targets) = (
+        prepared.load_submission().await.unwrap(),
+        list_upload_targets(&cluster, 1).await,
+    );
     let status = wait_for("a final answer", async || {
-        let chunks = stream::iter([honest[0].submission.body.clone()]);
-        let result = upload_chunks(client, &target, &honest[0], chunks).await;
-        Some(result.unwrap_err()).filter(|status| status.code() != Code::Unavailable)
+        let (header, body) = (&submission.header, submission.body.clone());
+        let result = (bank
+            .get_session()
+            .upload_body(header, body, &targets, Duration::ZERO))
+        .await;
+        Some(result.unwrap_err()).filter(|status| status.code() == Code::FailedPrecondition)
     });
-    assert_eq!(status.await.code(), Code::FailedPrecondition);
-    assert_eq!(count_stored_bytes(&cluster), 0);
-    round.expect_receipts(&honest).await;
-    round.finish().await;
+    assert!(status.await.message().contains("not in the log"));
+    let header = proofgate_core::encoding::encode(prepared.get_header());
+    let count_records = || {
+        let segments = read_segments(&cluster);
+        segments
+            .windows(header.len())
+            .filter(|&bytes| bytes == header)
+            .count()
+    };
+    assert_eq!(count_records(), 0);
+    bank.send(&prepared).await.unwrap();
+    assert!(count_records() >= 2);
 }
 
 /// One node can sync, so each body gets one durable copy, which is too few.

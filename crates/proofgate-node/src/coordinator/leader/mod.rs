@@ -22,9 +22,9 @@ use tokio::time::sleep;
 use self::{pool::Pool, verification::Verification};
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
-    ingest::{check_admission, log_reports},
+    ingest::log_reports,
     node::{Tasks, to_retry},
-    rpc::{Admission, AdmitUpload, Heartbeat, HeartbeatResponse, ReportBodies},
+    rpc::{Heartbeat, HeartbeatResponse, ReportBodies},
 };
 
 pub(super) struct Leader {
@@ -38,7 +38,6 @@ pub(super) struct Leader {
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .route(coordinator, handle_heartbeat)
-        .route(coordinator, handle_admission)
         .route(coordinator, handle_body_reports)
         .route(coordinator, verification::handle_lease)
         .route(coordinator, verification::handle_verdicts)
@@ -150,13 +149,4 @@ async fn handle_body_reports(
 ) -> Result<u64, Status> {
     coordinator.get_leader()?;
     log_reports(&coordinator.replica, peer.principal, reports).await
-}
-
-async fn handle_admission(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    request: AdmitUpload,
-) -> Result<Admission, Status> {
-    coordinator.get_leader()?;
-    check_admission(&coordinator.replica, &coordinator.link, &request).await
 }
