@@ -2,7 +2,7 @@
 
     python examples/flower_digits.py
 
-The network, the optimizer and the messages are the quickstart's. Its CIFAR-10 images are replaced
+The network and the messages are like the quickstart's. Its CIFAR-10 images are replaced
 by scikit-learn's digits, which need no download. It needs the `proofgate` binary on PATH or in
 $PROOFGATE_BINARY, Flower, PyTorch, safetensors and scikit-learn.
 """

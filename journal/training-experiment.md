@@ -41,3 +41,12 @@ runs, the worst 10th percentile was 12.6% and the worst 90th was 11.4%. At 4,096
 
 A `NumPyClient` gets its arrays by position, and a model's tensors are sorted by name. Passing them in name order would silently swap tensors of equal shape,
 and would put "10" before "2". The adapter sorts positional names numerically, and refuses named tensors without `tensor_names`.
+
+## With the adaptive bound
+
+The default bound now follows the median, so the scenarios with the fitted bound of 0.3 were removed. The default gives 0.7534 under sign flips, against 0.7544 for the fitted bound and 0.7355 for the former default.
+
+The goal for Flower's quickstart was to be within 0.02 of plain FedAvg by round 3. The mean gap is 0.016, but two of three seeds are 8 of 397 images behind, which is 0.0202. The whole cause is round 1, whose bound has no median to follow.
+A larger first bound would remove it, and would give attackers more in that round; it was not tried.
+
+A network with a 2,000,000-parameter embedding, BatchNorm on raw features and Adam at five banks stayed within 0.001 of plain FedAvg in each of six rounds (one seed; 0.7730 against 0.7731 at the end).
