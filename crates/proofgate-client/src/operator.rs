@@ -13,12 +13,14 @@ use proofgate_core::{
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
+    call_hedged,
     operator::{
-        Administration, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
+        Administration, FindOrder, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
         OrderOutcome, SignCharter,
     },
     status::ClusterStatus,
 };
+use proofgate_transport::Status;
 
 use crate::{Error, OperatorConfig, Session, failover::Schedule, observation::Request};
 
@@ -198,7 +200,8 @@ impl Operator {
                     .call_coordinators(request, schedule, |_| Ok(()))
                     .await?
                 {
-                    OrderOutcome::Applied => return Ok(()),
+                    OrderOutcome::Applied if self.confirm_order(id).await => return Ok(()),
+                    OrderOutcome::Applied => self.0.skip_preferred_coordinator(),
                     OrderOutcome::Refused(cause) => return Err(Error::OperationRefused(cause)),
                     OrderOutcome::Superseded => {
                         self.0.record_cause("another order came first".into())
@@ -210,6 +213,38 @@ impl Operator {
         self.0
             .run_with_timeout("request", Some(timeout), send)
             .await
+    }
+
+    /// Returns whether two coordinators have applied the order with `id`. One alone may have dropped it.
+    async fn confirm_order(&self, id: Digest) -> bool {
+        let coordinators = self.0.list_coordinators(None);
+        let Schedule {
+            attempt_timeout,
+            hedge_delay,
+            ..
+        } = Schedule::IMMEDIATE;
+        let confirm = async |endpoint| {
+            let is_applied = self
+                .0
+                .get_client()
+                .call(endpoint, FindOrder(id), attempt_timeout)
+                .await?;
+            is_applied
+                .then_some(())
+                .ok_or_else(|| Status::not_found(format!("{endpoint} has not applied it")))
+        };
+        let attempts: Vec<_> = coordinators
+            .iter()
+            .map(|(_, endpoint)| confirm(endpoint))
+            .collect();
+        let confirmed = call_hedged(attempts, 2, hedge_delay).await;
+        let record = |status: &Status| {
+            self.0.record_cause(format!(
+                "no second coordinator confirms the order: {}",
+                status.message()
+            ))
+        };
+        confirmed.inspect_err(record).is_ok()
     }
 
     /// Returns the view of a ready coordinator or, if none is ready, of any that answers.

@@ -124,8 +124,13 @@ impl Session {
             Ok(_) => "two coordinators name different reasons".to_owned(),
         };
         self.record_cause(format!("the refusal ({claimed}) is not confirmed: {cause}"));
-        self.0.preferred_index.store(coordinators[1].0, Relaxed);
+        self.skip_preferred_coordinator();
         Ok(None)
+    }
+
+    /// Prefers the next coordinator, after an answer that no other has confirmed.
+    pub(crate) fn skip_preferred_coordinator(&self) {
+        self.0.preferred_index.fetch_add(1, Relaxed);
     }
 
     async fn request_notice(

@@ -17,6 +17,7 @@ pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
 
 define_rpcs! { "Operator":
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    FindOrder -> bool, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
@@ -37,6 +38,10 @@ pub struct GetChainHead;
 /// needs [`LoadModel`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Operate(pub Arc<Signed<Order>>);
+
+/// Asks whether the order with this id has taken effect. This is a linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOrder(pub Digest);
 
 /// What became of an order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

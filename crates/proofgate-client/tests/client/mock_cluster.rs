@@ -10,7 +10,7 @@ use proofgate_dataplane::blob::ChunkedBlob;
 use proofgate_proto::{
     bank::*,
     blob::*,
-    operator::{GetChainHead, Operate, OrderOutcome},
+    operator::{FindOrder, GetChainHead, Operate, OrderOutcome},
     upload::*,
 };
 use proofgate_transport::{BankLimits, ChunkReader, Identity, Peer, Router, Status, pki, serve};
@@ -233,6 +233,9 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route_download(node, Node::subscribe)
         .route(node, Node::operate)
         .route(node, Node::sign_refusal)
+        .route(node, |node: Arc<Node>, _, FindOrder(id)| async move {
+            Ok(node.service.lock().operation_ids.contains(&id))
+        })
         .route(node, |node: Arc<Node>, _, ListOrders| async move {
             Ok(node.service.lock().orders.clone())
         })

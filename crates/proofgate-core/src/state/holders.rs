@@ -127,6 +127,12 @@ impl Ledger {
     ) {
         if let Some(attempt) = find_attempt_mut(&mut self.banks, id)
             && attempt.holders.is_empty()
+            && matches!(
+                refusal,
+                Refusal::UpdateMismatch { .. }
+                    | Refusal::Malformed { .. }
+                    | Refusal::TooLarge { .. }
+            )
             && registry.count_sites([*attempt.mismatch_reporter.get_or_insert(node), node]) == 2
         {
             self.refuse(id, refusal, changes);

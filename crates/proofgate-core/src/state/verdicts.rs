@@ -3,7 +3,7 @@
 
 use super::{AttemptStatus, Changes, ClusterState, Round, evidence::verify_bank};
 use crate::{
-    Principal, Refusal, Statement, Violation,
+    Digest, Principal, Refusal, Statement, Violation,
     decision::{Decisions, Evidence, Judge},
 };
 
@@ -104,6 +104,11 @@ impl ClusterState {
         }
         for (&bank, record) in &ledger.banks {
             (record.commitment.iter()).try_for_each(|commitment| verify_bank(commitment, bank))?;
+            let digest =
+                (record.commitment.as_ref()).map(|signed| Digest::compute(&signed.statement.bytes));
+            if digest != record.commitment_digest {
+                return Err(Violation::UnknownSigner(bank.into()));
+            }
             for attempt in &record.attempts {
                 let (header, id) = (&attempt.header, attempt.id);
                 verify_bank(header, bank)?;

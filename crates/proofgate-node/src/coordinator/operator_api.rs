@@ -12,7 +12,7 @@ use proofgate_proto::{
     MAX_BLOB_BYTES,
     bank::ListOrders,
     operator::{
-        Administration, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
+        Administration, FindOrder, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
         OrderOutcome, SignCharter,
     },
     status::ClusterStatus,
@@ -25,6 +25,7 @@ use crate::node::run_blocking;
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .route(coordinator, get_chain_head)
+        .route(coordinator, find_order)
         .route(coordinator, list_orders)
         .route(coordinator, sign_charter)
         .route(coordinator, operate)
@@ -49,6 +50,18 @@ async fn get_chain_head(
     coordinator.replica.catch_up().await?;
     let chain = &coordinator.applied.read().operator_chain;
     Ok(chain.get_charter().map(|_| chain.get_head()))
+}
+
+async fn find_order(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    FindOrder(id): FindOrder,
+) -> Result<bool, Status> {
+    coordinator.replica.catch_up().await?;
+    let state = coordinator.applied.read();
+    Ok(state
+        .find_operation(id)
+        .is_some_and(|record| record.error.is_none()))
 }
 
 async fn list_orders(
@@ -93,6 +106,9 @@ async fn operate(
     _: Peer,
     Operate(order): Operate,
 ) -> Result<OrderOutcome, Status> {
+    if crate::failpoint::trigger("drop_order") {
+        return Ok(OrderOutcome::Applied);
+    }
     coordinator.replica.catch_up().await?;
     let is_new = coordinator
         .applied

@@ -238,6 +238,24 @@ async fn coordinator_that_refuses_every_header_keeps_no_bank_out() {
 }
 
 #[tokio::test]
+async fn coordinator_that_drops_an_order_cannot_confirm_it() {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    let liar = cluster.list_coordinators()[1];
+    cluster.arm_failpoint(liar, "drop_order", "fail");
+    for id in 1..=10 {
+        // A new session of operator 1 first calls the coordinator at index 1, unless that is slow.
+        let operator = cluster.nodes.open_operator().unwrap();
+        operator
+            .operate(Operation::Revoke(BankId(id).into()))
+            .await
+            .unwrap();
+        let roster = operator.get_administration().await.unwrap().roster;
+        assert!(!roster.banks.contains_key(&BankId(id)));
+    }
+    assert!(cluster.has_fired(liar, "drop_order"));
+}
+
+#[tokio::test]
 async fn coordinator_that_drops_the_commitment_gets_no_header_refused() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;

@@ -15,10 +15,11 @@ use crate::support::{
 };
 
 const GUIDE: &str = include_str!("../../../../docs/operator-guide.md");
-const NODES: [&str; 5] = [
+const NODES: [&str; 6] = [
     "coordinator-1",
     "coordinator-2",
     "coordinator-3",
+    "coordinator-4",
     "ingest-1",
     "verifier-1",
 ];

@@ -12,4 +12,5 @@ mod formats;
 mod membership;
 mod monitoring;
 mod rounds;
+mod stand_in;
 mod support;

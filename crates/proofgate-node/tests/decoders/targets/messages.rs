@@ -16,7 +16,7 @@ macro_rules! list_rpcs {
 
 /// The path of each RPC, with the checks of its request and of its response.
 pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
-    bank::SignRefusal, bank::ListOrders, operator::GetChainHead, operator::SignCharter,
+    bank::SignRefusal, bank::ListOrders, operator::FindOrder, operator::GetChainHead, operator::SignCharter,
     bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::GetRevocation, bank::AwaitCertificate,
     bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload,
     proofgate_proto::blob::ReadBlob, proofgate_proto::blob::SubscribeToResult, rpc::PushResult, bank::ReadProof,
