@@ -262,7 +262,12 @@ impl Session {
         }
         history.attempt_count += 1;
         let body = outgoing.body.clone().load_bytes().await?;
-        let upload = self.continue_upload(&outgoing.header, body, targets, duration, history);
+        let list_targets = || async {
+            Box::pin(self.get_round()).await.ok()?;
+            Some(self.0.upload_targets.lock().clone())
+        };
+        let header = &outgoing.header;
+        let upload = self.continue_upload(header, body, targets, duration, history, list_targets);
         let status = match Box::pin(upload).await {
             Ok(log_index) => {
                 history.log_index = log_index;

@@ -11,7 +11,10 @@ use proofgate_core::{BankSigned, CoordinatorId, Header, Principal, Role};
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, UploadPlan, send_body};
 use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, Endpoint, Status};
-use tokio::{sync::watch, time::sleep_until};
+use tokio::{
+    sync::watch,
+    time::{sleep, sleep_until},
+};
 
 use crate::Session;
 
@@ -19,6 +22,9 @@ use crate::Session;
 const SMALL_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a larger body, whose hedge costs more.
 const LARGE_FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long without a status from any node, the coordinators are asked for the current targets.
+const TARGET_UPDATE_SILENCE: Duration = Duration::from_secs(1);
+const TARGET_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_PACED_CHUNK_COUNT: usize = 20;
 
@@ -39,11 +45,15 @@ struct BankPlan<'a> {
     session: &'a Session,
     header: &'a Arc<BankSigned<Header>>,
     reader: PacedReader,
-    targets: &'a [Endpoint],
     state: Mutex<PlanState<'a>>,
 }
 
 struct PlanState<'a> {
+    targets: Vec<Endpoint>,
+    /// The nodes that have been called since `targets` was set.
+    tried: Vec<Principal>,
+    /// The time of the latest status from any node, or at which `targets` was set.
+    heard_at: Instant,
     holders: &'a mut Vec<Endpoint>,
     mismatch_count: u32,
     /// Whether a node has given an answer that every other node would give too.
@@ -70,17 +80,22 @@ impl Session {
         duration: Duration,
     ) -> Result<u64, Status> {
         let mut history = UploadHistory::default();
-        (self.continue_upload(header, body, targets, duration, &mut history)).await
+        let list_targets = std::future::pending;
+        (self.continue_upload(header, body, targets, duration, &mut history, list_targets)).await
     }
 
     /// Does the same as [`Self::upload_body`], and resumes the earlier uploads in `history`.
-    pub(crate) async fn continue_upload(
+    ///
+    /// While no node answers, `list_targets` supplies the current targets, since all of the earlier ones may be
+    /// down. The leader cannot see a bank that tries them one by one, and would take it for silent.
+    pub(crate) async fn continue_upload<F: Future<Output = Option<Vec<Endpoint>>>>(
         &self,
         header: &Arc<BankSigned<Header>>,
         body: Bytes,
         targets: &[Endpoint],
         duration: Duration,
         history: &mut UploadHistory,
+        list_targets: impl Fn() -> F,
     ) -> Result<u64, Status> {
         let plan = BankPlan {
             session: self,
@@ -91,14 +106,21 @@ impl Session {
                 duration,
                 is_sent: history.is_sent.clone(),
             },
-            targets,
             state: Mutex::new(PlanState {
+                targets: targets.to_vec(),
+                tried: Vec::new(),
+                heard_at: Instant::now(),
                 holders: &mut history.holders,
                 mismatch_count: 0,
                 is_rejected: false,
             }),
         };
-        send_body(&self.0.client, &plan, 1).await
+        loop {
+            tokio::select! {
+                result = send_body(&self.0.client, &plan, 1) => return result,
+                () = plan.replace_silent_targets(&list_targets) => {}
+            }
+        }
     }
 
     /// Lists the nodes for an upload that starts together with its header, best first. While coordinators take
@@ -123,6 +145,37 @@ impl Session {
 }
 
 impl BankPlan<'_> {
+    /// Returns once no node answers, and `list_targets` has supplied other targets.
+    async fn replace_silent_targets<F>(&self, list_targets: impl Fn() -> F)
+    where
+        F: Future<Output = Option<Vec<Endpoint>>>,
+    {
+        let get_silence_end = || self.state.lock().heard_at + TARGET_UPDATE_SILENCE;
+        loop {
+            let silence_end = get_silence_end();
+            sleep_until(silence_end.into()).await;
+            if get_silence_end() != silence_end {
+                continue;
+            }
+            if let Some(targets) = list_targets().await
+                && get_silence_end() == silence_end
+            {
+                let state = &mut *self.state.lock();
+                let is_stale = (state.targets.iter()).any(|target| !targets.contains(target));
+                if is_stale && !targets.is_empty() {
+                    // The latest call may still be connecting to a node at which the upload can resume.
+                    let mut tried = std::mem::take(&mut state.tried);
+                    tried.pop();
+                    (state.holders)
+                        .retain(|node| targets.contains(node) || !tried.contains(&node.principal));
+                    (state.targets, state.heard_at) = (targets, Instant::now());
+                    return;
+                }
+            }
+            sleep(TARGET_UPDATE_INTERVAL).await;
+        }
+    }
+
     fn create_request(&self) -> Upload {
         Upload {
             header: self.header.clone(),
@@ -135,10 +188,12 @@ impl BankPlan<'_> {
 
 impl UploadPlan for BankPlan<'_> {
     fn choose_target(&self, _: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
-        let state = self.state.lock();
-        let mut targets = state.holders.iter().chain(self.targets);
+        let state = &mut *self.state.lock();
+        let mut targets = state.holders.iter().chain(&state.targets);
         let target = targets.find(|target| !tried.contains(&target.principal));
-        (target.filter(|_| !state.is_rejected && state.mismatch_count < 2)).cloned()
+        let target = target.filter(|_| !state.is_rejected && state.mismatch_count < 2)?;
+        state.tried.push(target.principal);
+        Some(target.clone())
     }
 
     fn start_call(&self) -> (Upload, impl BodyReader) {
@@ -159,6 +214,7 @@ impl UploadPlan for BankPlan<'_> {
         status: Result<&UploadStatus, &Status>,
     ) {
         if let Ok(UploadStatus::InProgress { credit, partners }) = status {
+            self.state.lock().heard_at = Instant::now();
             if credit.is_some_and(|credit| credit.written_bytes > 0) {
                 *self.state.lock().holders =
                     [target].into_iter().chain(partners).cloned().collect();

@@ -70,14 +70,19 @@ async fn corrupt_body_is_not_judged() {
     cluster.assert_no_exits();
 }
 
-/// The restart discards the holder's partial sum, which had the intact bytes.
 #[tokio::test]
 async fn corrupt_accepted_body_is_not_summed() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
     let holder = corrupt_bodies(&cluster, &round.submit_all().await);
-    cluster.nodes.restart_node(holder).unwrap();
+    let mut others = cluster.list_coordinators();
+    others.retain(|&node| node != holder);
+    // A holder whose share times out is avoided, until the corrupt copies are the best choice.
+    (others.iter()).for_each(|node| cluster.arm_failpoint(node, "sum_requested", "fail"));
+    cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.wait_for_alarm("corrupt_body", Some(holder)).await;
+    (others.iter()).for_each(|node| cluster.disarm_failpoint(node, "sum_requested"));
     round.finish().await;
     cluster.assert_no_exits();
 }
