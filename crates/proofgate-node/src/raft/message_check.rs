@@ -1,11 +1,12 @@
-//! Checks the Raft messages that can change stored data, before openraft sees them.
+//! Checks Raft messages before openraft sees them.
 //!
 //! openraft never truncates committed entries, but it trusts a peer to send well-formed messages.
 //! Entries out of order would overwrite committed ones, and a snapshot replaces the whole log.
 
-use openraft::raft::AppendEntriesRequest;
+use openraft::{EntryPayload, Membership, raft::AppendEntriesRequest};
 
-use super::{LogId, RaftTypes, SnapshotMeta, Vote};
+use super::{DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote};
+use crate::rpc::AppendResponse;
 
 /// No honest cluster reaches this term or index, and no arithmetic on a lower one overflows.
 const MAX_COUNTER: u64 = 1 << 62;
@@ -19,15 +20,34 @@ pub(super) enum MessageError {
     ForeignVote,
     #[error("its sender is not an elected leader")]
     UncommittedVote,
-    #[error("a term or a log index exceeds {MAX_COUNTER}")]
-    OutOfRange,
     #[error("its log ids are not consecutive, or are newer than its vote")]
     Disordered,
+    #[error("its membership has no voters, or a voter without an address")]
+    InvalidMembership,
+    #[error("it does not answer the request")]
+    UnrelatedResponse,
     #[error("its snapshot is invalid: {0}")]
     InvalidSnapshot(String),
-    /// A leader that was deposed a moment ago can cause this too.
+    #[error("its snapshot lacks {0} that this coordinator holds")]
+    IncompleteSnapshot(&'static str),
+    #[error("its sender's disk belongs to another coordinator")]
+    ForeignDisk,
+    #[error("a term or a log index exceeds {MAX_COUNTER}")]
+    OutOfRange,
     #[error("it contradicts the committed entry {0}")]
     ContradictsCommitted(LogId),
+}
+
+impl MessageError {
+    /// Returns whether the sender runs modified code. An honest sender can cause the other errors
+    /// after a third coordinator has forked the log or raised the term, and must not be blamed.
+    pub fn is_evidence_of_lie(&self) -> bool {
+        use MessageError::*;
+        !matches!(
+            self,
+            IncompleteSnapshot(_) | ForeignDisk | OutOfRange | ContradictsCommitted(_)
+        )
+    }
 }
 
 /// Checks that `vote` is that of the disk `sender`.
@@ -35,10 +55,28 @@ pub(super) fn check_vote(vote: &Vote, sender: u64) -> Result<(), MessageError> {
     if vote.leader_id().node_id != sender {
         return Err(MessageError::ForeignVote);
     }
+    check_term(vote)
+}
+
+pub(super) fn check_term(vote: &Vote) -> Result<(), MessageError> {
     if vote.leader_id().term > MAX_COUNTER {
         return Err(MessageError::OutOfRange);
     }
     Ok(())
+}
+
+/// Checks a follower's answer to the entries after `previous`, up to `last`.
+pub(super) fn check_append_response(
+    response: &AppendResponse,
+    previous: Option<LogId>,
+    last: Option<LogId>,
+) -> Result<(), MessageError> {
+    match *response {
+        AppendResponse::Matched(matched) if matched == last => Ok(()),
+        AppendResponse::Conflict(log_id) if Some(log_id) == previous => Ok(()),
+        AppendResponse::HigherVote(vote) => check_term(&vote),
+        _ => Err(MessageError::UnrelatedResponse),
+    }
 }
 
 pub(super) fn check_append(
@@ -54,8 +92,16 @@ pub(super) fn check_append(
         }
         previous = Some(entry.log_id);
         check_log_id(previous, &request.vote, committed)?;
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            check_membership(membership)?;
+        }
     }
-    Ok(())
+    match (request.leader_commit, previous) {
+        (Some(commit), Some(last)) if !is_ordered_by_index(commit, last) => {
+            Err(MessageError::ContradictsCommitted(commit))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn check_snapshot_meta(
@@ -66,7 +112,26 @@ pub(super) fn check_snapshot_meta(
     if *meta.last_membership.log_id() > meta.last_log_id {
         return Err(MessageError::Disordered);
     }
+    check_membership(meta.last_membership.membership())?;
     check_log_id(meta.last_log_id, vote, committed)
+}
+
+/// A membership decides who may stall the log, never what is signed, so only its form is checked.
+fn check_membership(membership: &Membership<u64, DiskOwner>) -> Result<(), MessageError> {
+    let configurations = membership.get_joint_config();
+    let is_valid = (1..=2).contains(&configurations.len())
+        && configurations.iter().all(|voters| !voters.is_empty())
+        && membership
+            .voter_ids()
+            .all(|voter| membership.get_node(&voter).is_some());
+    is_valid
+        .then_some(())
+        .ok_or(MessageError::InvalidMembership)
+}
+
+/// Returns whether one log can hold both entries.
+fn is_ordered_by_index(first: LogId, second: LogId) -> bool {
+    first.cmp(&second) == first.index.cmp(&second.index)
 }
 
 /// Checks that the leader with `vote` can hold `log_id` in a log that includes `committed`.
@@ -88,7 +153,7 @@ fn check_log_id(
         return Err(MessageError::Disordered);
     }
     match committed {
-        Some(committed) if log_id.cmp(&committed) != log_id.index.cmp(&committed.index) => {
+        Some(committed) if !is_ordered_by_index(log_id, committed) => {
             Err(MessageError::ContradictsCommitted(committed))
         }
         _ => Ok(()),
@@ -134,6 +199,57 @@ mod tests {
             ));
         }
         assert_eq!(check_entries(&[(5, u64::MAX)]), Err(OutOfRange));
+    }
+
+    #[test]
+    fn commit_index_and_membership_are_well_formed() {
+        let create_request = |payload, (term, index)| AppendEntriesRequest {
+            vote: Vote::new_committed(5, 1),
+            prev_log_id: None,
+            entries: vec![Entry {
+                log_id: log_id::<RaftTypes>(5, 1, 0),
+                payload,
+            }],
+            leader_commit: Some(log_id::<RaftTypes>(term, 1, index)),
+        };
+        for (payload, commit, expected) in [
+            (EntryPayload::Blank, (5, 9), Ok(())),
+            (
+                EntryPayload::Blank,
+                (4, 9),
+                Err(ContradictsCommitted(log_id::<RaftTypes>(4, 1, 9))),
+            ),
+            (
+                EntryPayload::Membership(Membership::default()),
+                (5, 9),
+                Err(InvalidMembership),
+            ),
+        ] {
+            assert_eq!(
+                check_append(&create_request(payload, commit), None),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn response_names_the_entries_of_its_request() {
+        let [previous, last, later] = [1, 2, 3].map(|index| log_id::<RaftTypes>(1, 1, index));
+        for (response, expected) in [
+            (AppendResponse::Matched(Some(last)), Ok(())),
+            (AppendResponse::Conflict(previous), Ok(())),
+            (AppendResponse::Matched(Some(later)), Err(UnrelatedResponse)),
+            (AppendResponse::Conflict(later), Err(UnrelatedResponse)),
+            (
+                AppendResponse::HigherVote(Vote::new(u64::MAX, 2)),
+                Err(OutOfRange),
+            ),
+        ] {
+            assert_eq!(
+                check_append_response(&response, Some(previous), Some(last)),
+                expected
+            );
+        }
     }
 
     #[test]

@@ -14,7 +14,11 @@ use openraft::{
 };
 use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
 
-use super::{DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, write_claims::WriteClaims};
+use super::{
+    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim,
+    message_check::{check_append_response, check_term},
+    write_claims::WriteClaims,
+};
 use crate::rpc::{AppendResponse, Envelope, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,6 +67,23 @@ impl Connection {
         Ok(response)
     }
 
+    async fn request_vote(
+        &self,
+        request: VoteRequest<RaftTypes>,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
+        let envelope = self.create_envelope();
+        let response = self
+            .call(RaftVote {
+                envelope,
+                request,
+                is_pre_vote,
+            })
+            .await?;
+        check_term(&response.vote).map_err(|error| Unreachable::new(&error))?;
+        Ok(response)
+    }
+
     async fn call<T, R: Rpc<Response = (T, WriteClaim)>>(
         &self,
         request: R,
@@ -83,8 +104,18 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let request = RaftAppend(self.create_envelope(), request);
-        Ok(match self.call(request).await? {
+        let previous = request.prev_log_id;
+        let last = request
+            .entries
+            .last()
+            .map(|entry| entry.log_id)
+            .or(previous);
+        let response = self
+            .call(RaftAppend(self.create_envelope(), request))
+            .await?;
+        check_append_response(&response, previous, last)
+            .map_err(|error| Unreachable::new(&error))?;
+        Ok(match response {
             AppendResponse::Matched(log_id) => Ok(log_id),
             AppendResponse::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
@@ -96,12 +127,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.call(RaftVote {
-            envelope: self.create_envelope(),
-            request,
-            is_pre_vote: false,
-        })
-        .await
+        self.request_vote(request, false).await
     }
 
     async fn pre_vote(
@@ -109,12 +135,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.call(RaftVote {
-            envelope: self.create_envelope(),
-            request,
-            is_pre_vote: true,
-        })
-        .await
+        self.request_vote(request, true).await
     }
 
     async fn transfer_leader(
@@ -138,9 +159,11 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         let upload = self
             .client
             .upload(&self.endpoint, request, chunks, SNAPSHOT_TIMEOUT);
-        tokio::select! {
-            result = upload => Ok(self.open_response(result)?),
-            closed = cancel => Err(closed.into()),
-        }
+        let response = tokio::select! {
+            result = upload => self.open_response(result)?,
+            closed = cancel => return Err(closed.into()),
+        };
+        check_term(&response.vote).map_err(|error| Unreachable::new(&error))?;
+        Ok(response)
     }
 }

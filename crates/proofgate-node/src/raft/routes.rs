@@ -7,7 +7,7 @@ use openraft::{
     async_runtime::WatchReceiver,
     raft::{AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse},
 };
-use proofgate_core::{Principal, v1::Upgrade};
+use proofgate_core::{Principal, state::StateError, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
 use super::{
@@ -150,7 +150,7 @@ impl Replica {
             .get_node(&sender)
             .map(|owner| owner.id);
         if owner.is_some_and(|owner| owner != peer.principal.id) {
-            return Err(self.refuse_message(peer, MessageError::ForeignVote));
+            return Err(self.refuse_message(peer, MessageError::ForeignDisk));
         }
         check_vote(vote, sender).map_err(|error| self.refuse_message(peer, error))?;
         self.claims.record_claim(peer.principal, envelope.sender);
@@ -189,7 +189,10 @@ impl Replica {
             return Ok(());
         }
         let checked = state.check_snapshot(&self.node.consortium, &own);
-        checked.map_err(|error| describe(&error))
+        checked.map_err(|error| match error {
+            StateError::Discards(subject) => MessageError::IncompleteSnapshot(subject),
+            error => describe(&error),
+        })
     }
 
     /// Returns the last entry that a leader with `vote` must hold. Raft itself refuses an older vote.
@@ -203,7 +206,7 @@ impl Replica {
 
     fn refuse_message(&self, peer: &Peer, error: MessageError) -> Status {
         let message = format!("refused a Raft message of {}: {error}", peer.principal);
-        if !matches!(error, MessageError::ContradictsCommitted(_)) {
+        if error.is_evidence_of_lie() {
             self.node
                 .monitor
                 .raise_alarm("invalid_raft_message", message.clone());
