@@ -59,7 +59,7 @@ impl Metrics {
         );
         registry.register(
             "store_seconds",
-            "Time to make a received body durable on f + 1 nodes",
+            "Time to make a received body durable on all of its holders",
             self.store_seconds.clone(),
         );
         registry.register(

@@ -13,8 +13,6 @@ use proofgate_node::rpc::{AwaitSealSignature, ReleaseMaskSum};
 
 use crate::support::{ANY_NODE, Cluster, Setup, wait_for};
 
-/// The subsets of three coordinators, each with its two members.
-const SUBSETS: [[u32; 2]; 3] = [[1, 2], [1, 3], [2, 3]];
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks each member of each subset for its mask sum in round 1, as a curious coordinator would: with
@@ -22,12 +20,12 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 async fn request_releases(cluster: &Cluster) -> Vec<Option<Bytes>> {
     let client = cluster.open_node_client(cluster.list_coordinators()[0]);
     let seal = collect_seal(cluster).await;
-    let holders = SUBSETS
-        .into_iter()
+    let committees = cluster.operator.get_session().get_committees();
+    let holders = (committees.get_latest().list_subsets().into_iter())
         .zip(0..)
-        .flat_map(|(members, subset)| members.map(|id| (id, subset)));
+        .flat_map(|(members, subset)| members.into_iter().map(move |member| (member.id, subset)));
     join_all(holders.map(async |(id, subset)| {
-        let holder = cluster.get_endpoint(CoordinatorId(id).into());
+        let holder = cluster.get_endpoint(id.into());
         let (seal, subsets) = (seal.clone(), vec![subset]);
         client
             .call(&holder, ReleaseMaskSum { seal, subsets }, CALL_TIMEOUT)
@@ -145,7 +143,17 @@ async fn releases_stay_the_same_when_the_leader_dies_during_unmasking() {
     cluster.release_clock();
     round.wait_for_phase(Phase::Sealed).await;
     let releases = wait_for_releases(&cluster).await;
-    assert!(releases.chunks(2).all(|holders| holders[0] == holders[1]));
+    let subset_size = cluster
+        .operator
+        .get_session()
+        .get_committees()
+        .get_latest()
+        .get_subset_size();
+    assert!(
+        releases
+            .chunks(subset_size)
+            .all(|holders| holders.iter().all(|release| *release == holders[0]))
+    );
 
     let leader = cluster.wait_for_leader().await;
     cluster.nodes.wipe_node(leader).unwrap();
