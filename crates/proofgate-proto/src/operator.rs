@@ -27,7 +27,7 @@ define_rpcs! { "Operator":
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
     Freeze -> Report, [Operator], SMALL_MESSAGE_BYTES, MIB;
     Resolve -> SignedSettlement, [Operator], 16 * MIB, MIB;
-    RestartRaft -> (), [Operator], MAX_STATE_BYTES, SMALL_MESSAGE_BYTES;
+    InstallRestart -> (), [Operator], MAX_STATE_BYTES, SMALL_MESSAGE_BYTES;
 }
 
 /// Asks for the head of the operators' chain; `None` if the cluster awaits its upgrade from version 1.
@@ -98,4 +98,4 @@ pub struct Resolve(pub Resolution);
 
 /// Ends an eviction on one coordinator: it founds a new Raft group on this state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RestartRaft(pub Restart);
+pub struct InstallRestart(pub Restart);

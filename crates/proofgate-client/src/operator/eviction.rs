@@ -14,7 +14,7 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     get_endpoint,
-    operator::{Freeze, ReadState, Resolve, RestartRaft},
+    operator::{Freeze, InstallRestart, ReadState, Resolve},
 };
 use proofgate_transport::{Code, Rpc};
 use tokio::time::sleep;
@@ -79,7 +79,7 @@ impl Operator {
         };
         let merged = ClusterState::merge_settled(&states, settlement).map_err(refuse)?;
         let restart = self.sign_restart(&committees, evicted, merged)?;
-        self.call_remaining(&committees, evicted, RestartRaft(restart))
+        self.call_remaining(&committees, evicted, InstallRestart(restart))
             .await?;
         Ok(certificate)
     }

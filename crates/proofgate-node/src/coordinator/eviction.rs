@@ -3,7 +3,7 @@
 //! 1. `Freeze` freezes the signer, saves the applied state and restarts the process. It is then
 //!    *suspended*: it serves only this module, so nothing that the evicted coordinator sends has an effect.
 //! 2. `Resolve` signs the end of the round in progress.
-//! 3. `RestartRaft` stores the state that the operator has merged, and restarts the process on it.
+//! 3. `InstallRestart` stores the state that the operator has merged, and restarts the process on it.
 //!
 //! Every step is idempotent. A coordinator that misses the last one gets the restart from a peer.
 
@@ -21,7 +21,7 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     get_endpoint,
-    operator::{Freeze, ReadState, Resolve, RestartRaft},
+    operator::{Freeze, InstallRestart, ReadState, Resolve},
 };
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{
@@ -123,7 +123,7 @@ impl Evictor {
             .route(self, Self::read_state)
             .route(self, Self::freeze_signer)
             .route(self, Self::resolve_round)
-            .route(self, |evictor: Arc<Self>, _, RestartRaft(restart)| {
+            .route(self, |evictor: Arc<Self>, _, InstallRestart(restart)| {
                 evictor.install_restart(restart)
             })
             .route(

@@ -26,7 +26,7 @@ pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestart,
-    operator::ReadState, operator::Freeze, operator::Resolve, operator::RestartRaft, rpc::SignLogged,
+    operator::ReadState, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature
 };
 
