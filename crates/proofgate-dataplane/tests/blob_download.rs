@@ -26,6 +26,8 @@ enum Behavior {
     Honest,
     Silent,
     NotFound,
+    /// Declines this many probes.
+    Busy(usize),
     /// Ends each stream after this many chunks.
     Truncating(usize),
     /// Serves a blob, with consistent chaining values, whose chunk at this index is altered.
@@ -48,12 +50,19 @@ impl Source {
         request: ReadBlob,
     ) -> Result<((), std::vec::IntoIter<Bytes>), Status> {
         let (mut blob, mut chunks) = (self.blob.clone(), 0..0);
-        if let ReadBlob::Chunks(_, indices) = &request {
+        if let ReadBlob::Chunks(_, indices)
+        | ReadBlob::Probe {
+            chunks: indices, ..
+        } = &request
+        {
             chunks = indices.clone();
             self.requests.lock().push(indices.clone());
         }
         match self.behavior {
             Behavior::Silent => std::future::pending().await,
+            Behavior::Busy(count) if self.requests.lock().len() <= count => {
+                return Err(Status::aborted("busy"));
+            }
             Behavior::NotFound => return Err(Status::not_found("no such blob")),
             Behavior::Truncating(count) => {
                 chunks.start = chunks.start.max(chunks.end.saturating_sub(count))
@@ -281,10 +290,10 @@ async fn the_last_error_is_returned_when_every_source_fails() {
 }
 
 #[tokio::test]
-async fn a_throttled_source_is_replaced() {
+async fn a_throttled_source_is_replaced_once_another_has_capacity() {
     let fixture = Fixture::start(
         CHUNK_COUNT * BLOB_CHUNK_BYTES,
-        &[Behavior::Throttled(60e3), Behavior::Honest],
+        &[Behavior::Throttled(60e3), Behavior::Busy(4)],
     )
     .await;
     fixture.download().await;

@@ -12,6 +12,15 @@ use serde::{Deserialize, Serialize};
 pub enum ReadBlob {
     /// The chunks with these indices. Those past the end of the blob are ignored.
     Chunks(BlobRef, Range<usize>),
+    /// The same, from a caller whose current source is slow. A busy node answers `Aborted`.
+    Probe {
+        /// The blob.
+        blob: BlobRef,
+        /// The indices of the chunks.
+        chunks: Range<usize>,
+        /// The bytes per second for which the caller would move to this node.
+        min_rate: u64,
+    },
     /// Only the state before each chunk, first to last. It shows which chunks of an earlier model are unchanged.
     ChainingValues(BlobRef),
 }
@@ -19,7 +28,7 @@ pub enum ReadBlob {
 impl ReadBlob {
     /// Returns the blob.
     pub fn get_blob(&self) -> BlobRef {
-        let (Self::Chunks(blob, _) | Self::ChainingValues(blob)) = self;
+        let (Self::Chunks(blob, _) | Self::Probe { blob, .. } | Self::ChainingValues(blob)) = self;
         *blob
     }
 }

@@ -105,6 +105,13 @@ impl Assembly {
         missing.start.max(self.probe_end.saturating_sub(count))..self.probe_end
     }
 
+    /// Takes back the `chunks` of a probe that has read none of them.
+    pub fn release_probe_chunks(&mut self, chunks: &Range<usize>) {
+        if self.probe_end == chunks.end {
+            self.probe_end = chunks.start;
+        }
+    }
+
     /// Returns the number of bytes that a stream holds for the chunk at `index`.
     pub fn count_stream_bytes(&self, index: usize) -> usize {
         size_of::<ChainingValue>() + get_byte_range(self.blob.length, index).len()

@@ -66,7 +66,7 @@ impl ChunkedBlob {
     /// Returns the stream that `request` asks for.
     pub fn answer_read(self, request: ReadBlob) -> impl Iterator<Item = Bytes> + Send + use<> {
         let (chaining_values, indices) = match request {
-            ReadBlob::Chunks(_, indices) => (None, indices),
+            ReadBlob::Chunks(_, chunks) | ReadBlob::Probe { chunks, .. } => (None, chunks),
             ReadBlob::ChainingValues(_) => (Some(self.chaining_values.clone()), 0..0),
         };
         chaining_values.into_iter().chain(self.list_chunks(indices))

@@ -191,9 +191,11 @@ impl<'a> BlobDownload<'a> {
         if self.count_remaining_chunks() == 0 {
             return Ok(());
         }
-        schedule
-            .lock()
-            .return_candidate(candidate, result.is_err(), Instant::now());
+        schedule.lock().return_candidate(
+            candidate,
+            result.as_ref().err().map(Status::code),
+            Instant::now(),
+        );
         result.and_then(|()| {
             Err(Status::unavailable(format!(
                 "{source} is slower than another source"
@@ -219,7 +221,10 @@ impl<'a> BlobDownload<'a> {
                 Some(opening) => (0..count_chunks(self.blob.length), opening),
                 None => {
                     let chunks = self.assembly.lock().find_missing_chunks();
-                    (chunks.clone(), self.open_stream(source, chunks))
+                    (
+                        chunks.clone(),
+                        self.open_stream(source, ReadBlob::Chunks(self.blob, chunks)),
+                    )
                 }
             };
             let update_pace = |byte_count| {
@@ -248,15 +253,28 @@ impl<'a> BlobDownload<'a> {
             pace: self.start_pace(source),
         };
         let chunks = self.assembly.lock().assign_probe_chunks();
-        let stream = self.open_stream(source, chunks.clone());
+        let min_rate = schedule.lock().compute_min_rate(started_at) as u64;
+        let stream = self.open_stream(
+            source,
+            ReadBlob::Probe {
+                blob: self.blob,
+                chunks: chunks.clone(),
+                min_rate,
+            },
+        );
         let update_pace = |byte_count| {
             self.update_pace(&mut probe.pace, source, byte_count);
             // A probe that delivers needs no successor yet.
             schedule.lock().record_probe_progress(Instant::now());
             true
         };
-        self.read_chunks(source, chunks, stream, update_pace)
-            .await?;
+        let result = self
+            .read_chunks(source, chunks.clone(), stream, update_pace)
+            .await;
+        if result.is_err() {
+            self.assembly.lock().release_probe_chunks(&chunks);
+        }
+        result?;
         Ok(schedule
             .lock()
             .finish_probe(source.principal, probe, Instant::now()))
@@ -277,14 +295,10 @@ impl<'a> BlobDownload<'a> {
     fn open_stream(
         &self,
         source: &Endpoint,
-        chunks: Range<usize>,
+        request: ReadBlob,
     ) -> BoxFuture<'static, Result<Download, Status>> {
-        let (client, source, blob) = (self.client.clone(), source.clone(), self.blob);
-        let open = async move {
-            client
-                .download(&source, ReadBlob::Chunks(blob, chunks), IDLE_TIMEOUT)
-                .await
-        };
+        let (client, source) = (self.client.clone(), source.clone());
+        let open = async move { client.download(&source, request, IDLE_TIMEOUT).await };
         open.map_ok(|((), stream)| stream).boxed()
     }
 

@@ -12,15 +12,18 @@ use tokio::time::Instant;
 use super::BLOB_CHUNK_BYTES;
 
 /// A stream is judged after this time, or after `WAIT_ROUND_TRIPS`: a handshake takes three.
-const MIN_WAIT: Duration = Duration::from_millis(250);
+const MIN_WAIT: Duration = Duration::from_millis(300);
 const WAIT_ROUND_TRIPS: u32 = 4;
+/// A lost packet stops a stream for a retransmission timeout, and moving then would discard all that
+/// has arrived behind it. So a stream that has begun may be silent for this many waits.
+const RETRANSMISSION_WAIT_COUNT: u32 = 2;
 /// A stream is silent once it has missed this many chunks at its average rate.
 const SILENT_CHUNK_COUNT: f64 = 4.0;
 /// A stream is slow if it will take this long in all, and `MIN_REMAINING_SECONDS` from now.
 const SLOW_SECONDS: f64 = 3.0;
 const MIN_REMAINING_SECONDS: f64 = 1.0;
 /// A probe must be this many times as fast.
-const REPLACEMENT_FACTOR: f64 = 2.0;
+pub(super) const REPLACEMENT_FACTOR: f64 = 2.0;
 
 /// The progress of one stream.
 #[derive(Clone, Copy)]
@@ -67,9 +70,11 @@ impl Pace {
         let silence = now - self.updated_at;
         let missed_bytes = self.estimate_rate(self.updated_at) * silence.as_secs_f64();
         // Less than a chunk shows no rate.
-        silence >= self.wait
-            && (self.byte_count < BLOB_CHUNK_BYTES
-                || missed_bytes >= SILENT_CHUNK_COUNT * BLOB_CHUNK_BYTES as f64)
+        if self.byte_count < BLOB_CHUNK_BYTES {
+            return silence >= self.wait;
+        }
+        silence >= self.wait * RETRANSMISSION_WAIT_COUNT
+            && missed_bytes >= SILENT_CHUNK_COUNT * BLOB_CHUNK_BYTES as f64
     }
 
     pub fn is_slow(&self, remaining_bytes: usize, now: Instant) -> bool {
@@ -111,7 +116,8 @@ mod tests {
     fn silence_is_relative_to_the_rate_and_to_the_round_trip() {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs_f64(seconds);
-        assert!(receive(start, 5e6, 1.0).is_silent(at(1.3)));
+        assert!(!receive(start, 5e6, 1.0).is_silent(at(1.5)));
+        assert!(receive(start, 5e6, 1.0).is_silent(at(1.7)));
         assert!(!receive(start, 125e3, 2.0).is_silent(at(3.0)));
         assert!(receive(start, 125e3, 2.0).is_silent(at(4.0)));
         let distant = Pace::new(start, Duration::from_millis(250));

@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use proofgate_core::Principal;
-use proofgate_transport::Endpoint;
+use proofgate_transport::{Code, Endpoint};
 use tokio::time::Instant;
 
-use super::pace::Pace;
+use super::pace::{Pace, REPLACEMENT_FACTOR};
 
 /// A source that has failed gets another turn after this time, this often.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -67,6 +67,14 @@ impl<'s> Schedule<'s> {
             .map_or(0.0, |(_, pace)| pace.estimate_rate(now))
     }
 
+    /// Returns the rate at which another source would replace the primary.
+    pub fn compute_min_rate(&self, now: Instant) -> f64 {
+        let primary = self.primary.filter(|(_, pace)| !pace.is_silent(now));
+        primary.map_or(0.0, |(_, pace)| {
+            REPLACEMENT_FACTOR * pace.estimate_rate(now)
+        })
+    }
+
     /// Makes the source of a finished probe the primary if it is better, and returns whether it is.
     pub fn finish_probe(&mut self, source: Principal, probe: Probe, now: Instant) -> bool {
         let is_better = (self.primary)
@@ -80,16 +88,23 @@ impl<'s> Schedule<'s> {
         is_better
     }
 
-    /// Puts a source at the end of the queue, unless it has failed too often.
+    /// Puts a source at the end of the queue, unless it has failed too often. One that has declined
+    /// a probe is asked again first, which needs no handshake.
     pub fn return_candidate(
         &mut self,
         mut candidate: Candidate<'s>,
-        has_failed: bool,
+        error: Option<Code>,
         now: Instant,
     ) {
         self.primary
             .take_if(|(primary, _)| *primary == candidate.source.principal);
-        if has_failed {
+        if error == Some(Code::Aborted)
+            && self.primary.is_some_and(|(_, pace)| !pace.is_silent(now))
+        {
+            (self.unanswered_probe_count, self.pause_end) = (0, now + RETRY_DELAY);
+            return self.candidates.push_front(candidate);
+        }
+        if error.is_some() {
             candidate.failure_count += 1;
             candidate.available_at = now + RETRY_DELAY;
             self.is_probe_due = true;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest, Role};
-use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, download_blob};
+use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::{blob::ReadBlob, call_hedged};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{sleep, timeout};
@@ -43,6 +43,7 @@ pub(super) struct BlobStore {
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<Digest>>,
     pub supply: Supply,
+    pub load: StreamLoad,
     monitor: Arc<Monitor>,
 }
 
@@ -56,6 +57,7 @@ impl BlobStore {
             cache: BlobCache::default(),
             garbage: Mutex::default(),
             supply: Supply::default(),
+            load: StreamLoad::default(),
             monitor,
         }))
     }
@@ -117,6 +119,7 @@ pub(super) async fn handle_read(
     peer: Peer,
     request: ReadBlob,
 ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+    coordinator.blobs.load.admit_read(&request)?;
     let blob = request.get_blob();
     let not_found = || {
         Status::not_found(format!(
@@ -147,7 +150,7 @@ pub(super) async fn handle_read(
             return Err(not_found());
         }
     };
-    Ok(((), stored.answer_read(request)))
+    Ok(((), blobs.load.track_stream(stored.answer_read(request))))
 }
 
 pub(super) async fn handle_store(

@@ -173,7 +173,10 @@ pub(super) async fn handle_subscription(
         Some(blob) => Some(coordinator.get_chunked_blob(blob).await?),
         None => None,
     };
-    Ok((certificate, stream_result(blob)))
+    Ok((
+        certificate,
+        coordinator.blobs.load.track_stream(stream_result(blob)),
+    ))
 }
 
 /// Returns the number of enrolled banks whose id is lower than that of `peer`.

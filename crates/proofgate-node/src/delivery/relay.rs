@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Certificate, CommitteeChain, Endorsed, Principal};
-use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob};
+use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{sync::watch, time::sleep};
@@ -27,6 +27,7 @@ pub(crate) struct Relay {
     node: Arc<Node>,
     link: Arc<Link>,
     blobs: BlobCache,
+    load: StreamLoad,
     committees: Mutex<CommitteeChain>,
     /// The newest verified certificate.
     certificate: watch::Sender<Option<Arc<Endorsed<Certificate>>>>,
@@ -39,6 +40,7 @@ impl Relay {
             node: node.clone(),
             link: link.clone(),
             blobs: BlobCache::default(),
+            load: StreamLoad::default(),
             committees: Mutex::new(committees.expect("load_consortium has validated the chain")),
             certificate: watch::Sender::default(),
         });
@@ -134,11 +136,11 @@ impl Relay {
         let blob = match request.select_blob(&certificate.statement) {
             Some(blob) => {
                 let signers: Vec<_> = certificate.signatures.keys().map(|&id| id.into()).collect();
-                Some(self.fetch_blob(blob, &signers).await?)
+                Some(self.clone().fetch_blob(blob, &signers).await?)
             }
             None => None,
         };
-        Ok((certificate, stream_result(blob)))
+        Ok((certificate, self.load.track_stream(stream_result(blob))))
     }
 
     async fn handle_read(
@@ -146,6 +148,7 @@ impl Relay {
         _: Peer,
         request: ReadBlob,
     ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+        self.load.admit_read(&request)?;
         let blob = request.get_blob();
         let is_in_view = |state: &LinkState| state.view.public_blobs.contains(&blob);
         if !self.is_latest_result(blob) && self.link.wait_for_state(is_in_view).await.is_none() {
@@ -154,7 +157,8 @@ impl Relay {
                 blob.hash
             )));
         }
-        Ok(((), self.fetch_blob(blob, &[]).await?.answer_read(request)))
+        let stored = self.clone().fetch_blob(blob, &[]).await?;
+        Ok(((), self.load.track_stream(stored.answer_read(request))))
     }
 
     fn is_latest_result(&self, blob: BlobRef) -> bool {
