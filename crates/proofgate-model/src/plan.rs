@@ -162,9 +162,13 @@ impl TrainingPlan {
             let Some(segment) = segment else { continue };
             *part = &sum[start..start + segment.dimension];
             let limit = u64::from(participant_count) * u64::from(segment.coordinate_bound);
-            if let Some(offset) = part
+            // A search that can stop early is not vectorized, and takes as long as the step.
+            let limit_u32 = u32::try_from(limit).unwrap_or(u32::MAX);
+            let is_outside = |value: &i32| value.unsigned_abs() > limit_u32;
+            if part
                 .iter()
-                .position(|value| u64::from(value.unsigned_abs()) > limit)
+                .fold(false, |found, value| found | is_outside(value))
+                && let Some(offset) = part.iter().position(is_outside)
             {
                 return Err(ModelError::SumOutOfRange {
                     index: start + offset,

@@ -247,6 +247,8 @@ impl<'a> BlobDownload<'a> {
     ) -> Result<bool, Status> {
         let started_at = Instant::now();
         let initial_rate = schedule.lock().estimate_rate(started_at);
+        self.client.connect(source, IDLE_TIMEOUT).await?;
+        // A probe can arrive in one burst with its response, so its rate is measured from its request.
         let mut probe = Probe {
             started_at,
             initial_rate,
@@ -263,7 +265,7 @@ impl<'a> BlobDownload<'a> {
             },
         );
         let update_pace = |byte_count| {
-            self.update_pace(&mut probe.pace, source, byte_count);
+            probe.pace.record_bytes(byte_count, Instant::now());
             // A probe that delivers needs no successor yet.
             schedule.lock().record_probe_progress(Instant::now());
             true

@@ -22,8 +22,8 @@ const SILENT_CHUNK_COUNT: f64 = 4.0;
 /// A stream is slow if it will take this long in all, and `MIN_REMAINING_SECONDS` from now.
 const SLOW_SECONDS: f64 = 3.0;
 const MIN_REMAINING_SECONDS: f64 = 1.0;
-/// A probe must be this many times as fast.
-pub(super) const REPLACEMENT_FACTOR: f64 = 2.0;
+/// A probe must be this many times as fast, because it gains from the burst with which a stream starts.
+pub(super) const REPLACEMENT_FACTOR: f64 = 3.0;
 
 /// The progress of one stream.
 #[derive(Clone, Copy)]
