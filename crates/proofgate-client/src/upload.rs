@@ -135,8 +135,9 @@ impl Session {
         targets
     }
 
-    /// Opens the connection that the next upload will use, in the background.
-    pub(crate) fn connect_for_upload(&self) {
+    /// Opens the connection that the next upload will use, in the background. [`Bank::prepare`](crate::Bank::prepare)
+    /// does this before it proves.
+    pub fn connect_for_upload(&self) {
         if let Some(target) = self.list_upload_targets(None).into_iter().next() {
             let client = self.0.client.clone();
             tokio::spawn(async move { client.connect(&target, CONNECT_TIMEOUT).await });

@@ -98,7 +98,7 @@ impl SimulatedBank {
             }
             (Behavior::StaleModel, _) => context.model_hash = opened.stale_model_hash.0,
             // `Bank` saves what it prepares, and would upload it again on request.
-            (Behavior::ExitAfterReceipt, _) => {}
+            (Behavior::ExitAfterReceipt, _) => self.bank.get_session().connect_for_upload(),
             (_, Some(round)) if behavior.is_honest() => {
                 if let Some(prepared) =
                     prepare_update(&self.bank, round, describe_update(0)).await?
