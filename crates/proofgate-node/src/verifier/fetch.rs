@@ -59,7 +59,9 @@ impl Fetcher<'_> {
 
     fn compute_hedge_delay(&self, body_count: usize) -> Duration {
         let byte_count = body_count * Body::get_length(&self.context.parameters);
-        MIN_HEDGE_DELAY + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE)
+        MIN_HEDGE_DELAY
+            + 2 * self.view.get_timeouts().round_trip
+            + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE)
     }
 
     fn find_endpoint(&self, holder: Principal) -> Result<&Endpoint, Status> {

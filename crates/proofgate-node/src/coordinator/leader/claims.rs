@@ -25,7 +25,11 @@ const CONCURRENT_BATCHES: usize = 8;
 const MAX_BATCH: usize = 128;
 const MAX_BATCH_COORDINATES: usize = 16 << 20;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Further holders are asked after this long, two round trips and twice the time of the leader's own
+/// check, which is the largest and shows the load.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// The delay until the leader's own check has ended.
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub(super) async fn decide_agreements(
@@ -81,17 +85,22 @@ impl Leader {
             .map(|holder| CoordinatorId(holder.principal.id))
             .collect();
         let mut tally = ClaimTally::new(registry, committee, announcement, agreements);
-        let mut running = FuturesUnordered::new();
+        let (mut running, mut hedge_delay) = (FuturesUnordered::new(), INITIAL_HEDGE_DELAY);
+        let round_trip = (self.coordinator.link.get_state().view.get_timeouts()).round_trip;
         while !tally.is_empty() && applied.inspect_round(number, Round::is_deciding) == Some(true) {
             for (id, request) in tally.plan_requests(&order) {
                 let holder = holders.iter().find(|holder| holder.principal == id.into());
                 let answer = holder.map(|holder| self.ask_holder(holder, number, request));
                 running.extend(answer.map(|answer| async move { (id, answer.await) }));
             }
-            let (is_exhausted, hedge_time) = (running.is_empty(), Instant::now() + HEDGE_DELAY);
+            let (is_exhausted, start) = (running.is_empty(), Instant::now());
             while !tally.is_settled()
-                && let Ok(Some((holder, answer))) = timeout_at(hedge_time, running.next()).await
+                && let Ok(Some((holder, answer))) =
+                    timeout_at(start + hedge_delay, running.next()).await
             {
+                if holder == self.coordinator.id {
+                    hedge_delay = MIN_HEDGE_DELAY + 2 * (round_trip + start.elapsed());
+                }
                 if let Ok(Err(violation)) = answer.map(|signed| tally.record(holder, signed)) {
                     monitor.report_violation(proofgate_core::Principal::from(holder), &violation);
                 }
