@@ -116,6 +116,15 @@ impl Activity {
     /// Any received or acknowledged data counts as a response, because a ping and a pong can queue
     /// behind bulk data.
     pub async fn wait_until_dead(&self, mut ping_pong: h2::PingPong, policy: &KeepalivePolicy) {
+        let send_ping = || {
+            // h2 permits one outstanding ping, and refuses another until its pong is consumed.
+            let _ = ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
+            let _ = ping_pong.send_ping(h2::Ping::opaque());
+        };
+        self.count_silent_intervals(send_ping, policy).await
+    }
+
+    async fn count_silent_intervals(&self, mut send_ping: impl FnMut(), policy: &KeepalivePolicy) {
         let mut silent_count = 0;
         while silent_count < policy.close_after {
             if silent_count == 0 && !policy.while_idle && self.is_idle() {
@@ -134,9 +143,7 @@ impl Activity {
             if silent_count == policy.retire_after {
                 self.retire();
             }
-            // h2 permits one outstanding ping, and refuses another until its pong is consumed.
-            let _ = ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
-            let _ = ping_pong.send_ping(h2::Ping::opaque());
+            send_ping();
         }
     }
 }
@@ -242,5 +249,58 @@ impl AsyncWrite for MonitoredStream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use proofgate_core::Role;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+        time::{Instant, sleep},
+    };
+
+    use super::*;
+    use crate::profile::get_profile;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bank_does_not_count_silence_while_its_link_is_full() {
+        const BUSY_SECONDS: u64 = 60;
+        let (activity, start) = (Arc::new(Activity::default()), Instant::now());
+        let _call = activity.start_call();
+        let traffic = activity.traffic.clone();
+        tokio::spawn(async move {
+            for _ in 0..BUSY_SECONDS {
+                traffic.received_bytes.fetch_add(125_000, Relaxed);
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let policy = get_profile(Role::Bank).client_keepalive;
+        activity.count_silent_intervals(|| {}, &policy).await;
+        let expected = Duration::from_secs(BUSY_SECONDS) + policy.interval * policy.close_after;
+        assert!(start.elapsed().abs_diff(expected) <= policy.interval);
+    }
+
+    #[tokio::test]
+    async fn only_a_write_that_needed_an_acknowledgement_counts_as_a_response() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        socket.writable().await.unwrap();
+        let (mut stream, mut buffer) = (
+            MonitoredStream::new(socket, Arc::default()),
+            vec![0; 1 << 20],
+        );
+        let mut peer = listener.accept().await.unwrap().0;
+        while stream.write(&buffer).now_or_never().is_some() {}
+        assert_eq!(stream.activity.response_count.load(Relaxed), 0);
+        tokio::spawn(async move {
+            while peer.read(&mut buffer).await.is_ok_and(|length| length > 0) {}
+        });
+        stream.write_u8(0).await.unwrap();
+        assert_eq!(stream.activity.response_count.load(Relaxed), 1);
     }
 }

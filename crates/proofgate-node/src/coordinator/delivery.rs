@@ -21,7 +21,7 @@ use crate::{
 const PUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that banks wait, after the certificate, for this coordinator to supply the other nodes.
 /// Among the banks' streams, a node's copy would take as long as the whole delivery.
-const MAX_SUPPLY_DELAY: Duration = Duration::from_millis(150);
+const MAX_SUPPLY_DELAY: Duration = Duration::from_millis(200);
 
 /// The latest audited aggregate, on its way to the other nodes.
 #[derive(Default)]

@@ -16,8 +16,8 @@ use proofgate_transport::{Client, Endpoint};
 pub(crate) use relay::Relay;
 pub(crate) use sources::{list_live_sources, list_sources};
 
-/// The usual time between the audits of two coordinators.
-const AUDIT_SKEW: Duration = Duration::from_millis(40);
+/// The usual time between the first audit and the last. With less, most nodes would fetch from the first auditor.
+const AUDIT_SKEW: Duration = Duration::from_millis(80);
 
 /// Gives this site's coordinator the time in which the first of `holders` could supply an aggregate.
 pub(crate) async fn wait_for_own_site(client: &Client, holders: &[Endpoint]) {
