@@ -1,8 +1,8 @@
 //! Where bodies go. Every node derives the same placement from the leader's view.
 //!
 //! The nodes that take bodies form a ring in which neighbors are at different sites. A bank uploads to the
-//! node that its id selects, and that node copies to its successors. So a bank can connect in advance, and a
-//! node exchanges copies with few others, over connections that stay warm.
+//! node that its id selects, so it can connect in advance. That node prefers its successors for the copies,
+//! which spreads them evenly and keeps a few connections warm.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -85,7 +85,7 @@ impl Placement {
         targets.into_iter().map(|(node, _)| node).collect()
     }
 
-    /// Lists the other nodes in the order in which `node` copies to them, as long as their sites differ.
+    /// Lists the other nodes in the order in which `node` prefers them for its copies.
     pub fn list_successors(&self, node: Principal) -> Vec<Principal> {
         let mut successors: Vec<_> = self.list_nodes().collect();
         let own_index = successors.iter().position(|&successor| successor == node);
@@ -100,25 +100,44 @@ fn count_sites(candidates: &[Candidate]) -> usize {
     sites.collect::<BTreeSet<_>>().len()
 }
 
-/// A late copy is blamed on its receiver, unless the sender is slow itself: it is blamed by another node,
-/// or finds several nodes slow. When most copies are late, the service is saturated and no node is slow.
+/// A node is slow if it is late for several senders. Any other late copy is blamed on its receiver, unless
+/// the sender is slow itself: it is blamed by another node, or finds several more nodes late. When most
+/// copies are late, the service is saturated and no node is slow.
 fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
-    let get_worst_ms = |candidate: &Candidate| candidate.copy_delays.iter().map(|it| it.1).max();
-    let mut worst_ms: Vec<_> = candidates.iter().map(get_worst_ms).collect();
-    worst_ms.sort_unstable();
-    let median_ms = worst_ms.get(worst_ms.len() / 2).copied().flatten();
-    let threshold_ms = (median_ms.unwrap_or(0).saturating_mul(SLOW_FACTOR)).max(MIN_SLOW_DELAY_MS);
-    let find_blamed = |sender: &Candidate| {
-        let mut late = (sender.copy_delays.iter()).filter(|delay| delay.1 > threshold_ms);
-        let receiver = late.next()?.0;
-        Some((sender.node, late.next().map_or(receiver, |_| sender.node)))
-    };
-    let blames: Vec<_> = candidates.iter().filter_map(find_blamed).collect();
-    let is_blamed =
-        |node| (blames.iter()).any(|&(sender, blamed)| blamed == node && sender != node);
-    (blames.iter().filter(|&&(sender, _)| !is_blamed(sender)))
-        .map(|&(_, blamed)| blamed)
-        .collect()
+    let mut delays_ms = Vec::new();
+    for candidate in candidates {
+        // One node must not be able to move the median.
+        let mut own_ms: Vec<_> = candidate.copy_delays.iter().map(|delay| delay.1).collect();
+        delays_ms.push(find_median(&mut own_ms));
+    }
+    let threshold_ms =
+        (find_median(&mut delays_ms).saturating_mul(SLOW_FACTOR)).max(MIN_SLOW_DELAY_MS);
+    let mut late_copies = BTreeSet::new();
+    for sender in candidates {
+        let late = (sender.copy_delays.iter()).filter(|delay| delay.1 > threshold_ms);
+        late_copies.extend(late.map(|&(receiver, _)| (sender.node, receiver)));
+    }
+    let mut slow_nodes = list_repeated(late_copies.iter().map(|&(_, receiver)| receiver));
+    late_copies.retain(|(_, receiver)| !slow_nodes.contains(receiver));
+    slow_nodes.extend(list_repeated(late_copies.iter().map(|&(sender, _)| sender)));
+    late_copies.retain(|(sender, _)| !slow_nodes.contains(sender));
+    let is_blamed = |node| late_copies.iter().any(|&(_, receiver)| receiver == node);
+    let trusted = late_copies
+        .iter()
+        .filter(|&&(sender, _)| !is_blamed(sender));
+    slow_nodes.extend(trusted.map(|&(_, receiver)| receiver));
+    slow_nodes
+}
+
+/// Returns the lower median, or 0.
+fn find_median(values: &mut [u32]) -> u32 {
+    values.sort_unstable();
+    (values.get(values.len().saturating_sub(1) / 2).copied()).unwrap_or(0)
+}
+
+fn list_repeated(nodes: impl Iterator<Item = Principal>) -> BTreeSet<Principal> {
+    let mut seen = BTreeSet::new();
+    nodes.filter(|&node| !seen.insert(node)).collect()
 }
 
 #[cfg(test)]
@@ -196,6 +215,10 @@ mod tests {
         assert_eq!(list_slow_ids(&[(0, &[1])]), [1]);
         assert_eq!(list_slow_ids(&[(0, &[1]), (1, &[2])]), [1]);
         assert_eq!(list_slow_ids(&[(0, &[1, 2])]), [0]);
+        assert_eq!(
+            list_slow_ids(&[(0, &[1, 5]), (2, &[1, 5]), (1, &[3])]),
+            [1, 5]
+        );
         let saturated: [(_, &[_]); 5] = [(0, &[1]), (1, &[2]), (3, &[4]), (4, &[5]), (6, &[7])];
         assert!(list_slow_ids(&saturated).is_empty());
     }

@@ -22,7 +22,7 @@ use super::Ingest;
 use crate::node::Node;
 
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
-const CONNECTIONS_PER_PARTNER: usize = 8;
+const CONNECTIONS_PER_PARTNER: usize = 4;
 /// A partner gets this long for its first status, or three times its recent delay if that is longer.
 const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
@@ -39,6 +39,8 @@ pub(super) struct Partners {
     /// The moving average of the time by which each partner is behind, and when it was last measured.
     delays: Mutex<HashMap<Principal, (Duration, Instant)>>,
     failed_at: Mutex<HashMap<Principal, Instant>>,
+    /// Each copy in progress holds a clone of its partner's token.
+    tokens: Mutex<HashMap<Principal, Arc<()>>>,
 }
 
 impl Partners {
@@ -48,6 +50,7 @@ impl Partners {
             bulk_clients: (0..CONNECTIONS_PER_PARTNER).map(create_client).collect(),
             delays: Mutex::default(),
             failed_at: Mutex::default(),
+            tokens: Mutex::default(),
         }
     }
 
@@ -73,6 +76,10 @@ impl Partners {
         *mean = mean.mul_f64(1.0 - weight) + delay.mul_f64(weight);
     }
 
+    fn count_copies(&self, node: Principal) -> usize {
+        (self.tokens.lock().get(&node)).map_or(0, |token| Arc::strong_count(token) - 1)
+    }
+
     fn has_failed(&self, node: Principal) -> bool {
         (self.failed_at.lock().get(&node)).is_some_and(|time| time.elapsed() < FAILURE_WINDOW)
     }
@@ -89,6 +96,7 @@ pub(super) struct CopyPlan {
     pub is_obsolete: AtomicBool,
     /// When each partner first granted credit. Before that it waits for the log, which is not its slowness.
     pub credited_at: Mutex<HashMap<Principal, Instant>>,
+    pub tokens: Mutex<Vec<Arc<()>>>,
 }
 
 impl CopyPlan {
@@ -119,7 +127,15 @@ impl UploadPlan for CopyPlan {
         let shares_site = |node| get_site(&node).is_some_and(|site| used_sites.contains(&site));
         let target = (view.to_placement().list_successors(own).into_iter())
             .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
-            .min_by_key(|&node| (shares_site(node), partners.has_failed(node)))?;
+            .min_by_key(|&node| {
+                (
+                    shares_site(node),
+                    partners.has_failed(node),
+                    partners.count_copies(node),
+                )
+            })?;
+        let token = partners.tokens.lock().entry(target).or_default().clone();
+        self.tokens.lock().push(token);
         let partners = holders.iter().chain([&target]);
         (self.transfer).set_partners(
             partners

@@ -192,6 +192,7 @@ impl OpenUpload {
             transfer: self.transfer.clone(),
             is_obsolete: false.into(),
             credited_at: Mutex::default(),
+            tokens: Mutex::default(),
         };
         let copies = match self.origin {
             Origin::Bank => plan.send_copies().boxed().left_future(),
