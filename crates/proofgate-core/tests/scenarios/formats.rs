@@ -310,3 +310,55 @@ fn stored_record_names_its_version() {
     );
     assert_matches!(Participants::decode(&[1]), Err(DecodeError::Invalid(_)));
 }
+
+#[test]
+fn orders_charters_and_refusals_are_frozen() {
+    let (cluster_id, key) = (create_digest(1), PublicKey([4; 32]));
+    let operators = vec![OperatorKey { id: 1, key }];
+    assert_frozen(
+        &Charter {
+            cluster_id,
+            first_round: 300,
+            participant_floor: 10,
+            operators,
+        },
+        "01*32 ac02 0a 01 01 04*32",
+        "208d20f859ca6983fe33288140e77bde6292243d45b396c91efbc1bc0d64b9f2",
+    );
+    let create_order = |operation| state::Order {
+        cluster_id,
+        id: create_digest(2),
+        previous: create_digest(3),
+        unix_time_s: 300,
+        operation,
+    };
+    assert_frozen(
+        &create_order(state::Operation::Enroll(vec![(BankId(17), key)])),
+        "01*32 02*32 03*32 ac02 02 01 11 04*32",
+        "d20707414ec6bf12016ea679a01ef0d133ea7003e72161e39bc0a2bd7b6e9c75",
+    );
+    let node = (
+        Principal::new(Role::Verifier, 5),
+        Registration {
+            key,
+            site: SiteId(6),
+        },
+    );
+    assert_frozen(
+        &create_order(state::Operation::Register(vec![node])),
+        "01*32 02*32 03*32 ac02 0b 01 03 05 04*32 06",
+        "8522eb2c760f2e31b09e0761c0e853e5cad5bd2959d0e04991b35b52991c6570",
+    );
+    let refusal = Refusal::Late { round: 300 };
+    assert_frozen(
+        &RefusalNotice {
+            cluster_id,
+            round: 300,
+            bank: BankId(17),
+            subject: create_digest(2),
+            refusal,
+        },
+        "01*32 ac02 11 02*32 00 ac02",
+        "c86792f80d391d6cd006f2959ee5a7f17e752690e6be2224ebfbdabd99740790",
+    );
+}

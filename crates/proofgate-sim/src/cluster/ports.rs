@@ -4,8 +4,9 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
 use anyhow::Context;
 
-/// Below the ephemeral ranges, so that no outgoing connection takes the port of a stopped node.
-const PORTS: std::ops::Range<u16> = 10_000..16_000;
+/// Below the ephemeral ranges, so that no outgoing connection takes the port of a stopped node, and
+/// above the fixed ports of the clusters that version 1 laid out.
+const PORTS: std::ops::Range<u16> = 16_000..28_000;
 const ATTEMPT_COUNT: usize = 1_000;
 
 /// Keeps other local clusters from choosing a TCP port.

@@ -130,6 +130,20 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
         );
     };
     await_certificate(3).await;
+
+    // The cluster grows to four, and round 4 needs the newcomer.
+    let (newcomer, member) = cluster.add_node(Role::Coordinator).unwrap();
+    cluster.start_node(newcomer).unwrap();
+    operator.write_file("new.toml", toml::to_string(&member.unwrap()).unwrap());
+    operator.run_script("proofgate operator add-coordinator new.toml");
+    for node in cluster.list_nodes(Role::Coordinator) {
+        wait_until(&format!("{node} sees four voters"), async || {
+            let status = cluster.get_status(node).await;
+            status.is_ok_and(|status| status.is_ready && status.voters.len() == 4)
+        })
+        .await;
+    }
+    cluster.kill_node(Principal::new(Role::Coordinator, 1));
     operator.run_script("proofgate operator resume --rounds 1");
     let submit = async |id| {
         let bank = cluster.open_bank(BankId(id)).unwrap();
@@ -139,9 +153,9 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     };
     tokio::join!(submit(1), submit(2));
     await_certificate(4).await;
-    for (round, order_count) in [(1, 0), (3, 0), (4, 2)] {
+    for (round, order_count) in [(1, 0), (3, 0), (4, 3)] {
         operator.run_script(&format!(
-            "proofgate audit fetch --round {round} --proofs --output ../fetched.audit"
+            "proofgate audit fetch --round {round} --output ../fetched.audit"
         ));
         let report = shell.read_json("proofgate audit verify fetched.audit --json");
         assert_eq!(report["verified_order_count"], order_count, "round {round}");
