@@ -233,10 +233,18 @@ define_tests! {
 }
 
 /// One coordinate is off by one, which only the audit against the commitments can notice.
+/// A wrong share may miss the sealed sum: its fold can be replaced, and two flips of one bit can cancel.
 async fn return_wrong_sums(setup: Setup, scope: &str, action: &str) {
+    const MAX_ROUND_COUNT: usize = 30;
     let cluster = Cluster::start(setup).await;
-    cluster.arm_failpoint(scope, "wrong_sum", action);
-    cluster.run_rounds_until_fired(scope, "wrong_sum").await;
+    for _ in 0..MAX_ROUND_COUNT {
+        cluster.arm_failpoint(scope, "wrong_sum", action);
+        cluster.run_round().await;
+        let alarms = cluster.operator.get_status().await.unwrap().alarms;
+        if alarms.iter().any(|alarm| alarm.kind == "audit_failed") {
+            break;
+        }
+    }
     cluster.wait_for_alarm("audit_failed", None).await;
     cluster.run_round().await;
     cluster.assert_no_exits();
