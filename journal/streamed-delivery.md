@@ -58,6 +58,9 @@ All runs have 3,000 banks, 2,000,000 parameters, and 15 or 16 serving nodes of 4
 - **A wrong guess.** A run with a turnaround of 7.9 s looked like a regression of the receive window. Its whole tail was on two of the 16 bank machines, from which
   the hypervisor took 22 to 49% of the CPU time. The other 14 finished by 4.4 s.
 
+With these changes and banks 80 ms away, 99% of the banks held the model 3.5 s after publication, and they received 1.2 GB more than the minimum instead
+of 2.6. Plain TCP with a fixed assignment of banks to nodes took 4.5 s in a separate run.
+
 ## CPU
 
 Per bank: 8.6 ms to receive and verify 5 MB, 2.0 ms for the step and 5.5 ms to hash the model; 4.4 ms on the node. SHA-256 is over half of the bank's

@@ -49,9 +49,8 @@ impl Answer<'_> {
                 .current
                 .as_ref()
                 .is_none_or(|current| current.announcement.statement.round < request.min_round),
-            Self::Submit(_, Progress::Pending) | Self::AwaitCertificate(_, RoundEnd::Pending) => {
-                true
-            }
+            Self::Submit(_, Progress::Pending)
+            | Self::AwaitCertificate(_, RoundEnd::Pending(_)) => true,
             _ => false,
         }
     }

@@ -146,7 +146,8 @@ impl Session {
                         ));
                         tokio::time::sleep(compute_backoff(u32::MAX)).await;
                     }
-                    RoundEnd::Pending => {
+                    RoundEnd::Pending(sources) => {
+                        self.0.live_sources.send_replace(sources);
                         pending_count += 1;
                         self.record_cause(format!("round {round} has not ended"));
                     }

@@ -37,6 +37,8 @@ pub(crate) struct SessionState {
     pub preferred_index: AtomicUsize,
     /// The nodes that the latest round information named for this bank's body.
     pub upload_targets: Mutex<Vec<Endpoint>>,
+    /// The serving nodes that were up at the latest poll for a certificate.
+    pub live_sources: tokio::sync::watch::Sender<Vec<Endpoint>>,
     /// What the latest response time of a coordinator adds to the next hedge delay.
     pub hedge_extension: Mutex<Duration>,
     last_cause: Mutex<String>,
@@ -91,6 +93,7 @@ impl Session {
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),
             upload_targets: Mutex::default(),
+            live_sources: Default::default(),
             hedge_extension: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),

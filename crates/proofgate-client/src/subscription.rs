@@ -8,7 +8,7 @@ use proofgate_core::{Certificate, Endorsed};
 use proofgate_dataplane::blob::OpeningStream;
 use proofgate_proto::blob::SubscribeToResult;
 use proofgate_transport::{Download, Endpoint, Status};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{CertifiedRound, Error, Session};
 
@@ -26,45 +26,54 @@ impl Session {
         sources: &[Endpoint],
         coordinators: impl Future<Output = Result<CertifiedRound, Error>>,
     ) -> Result<(CertifiedRound, Option<OpeningStream>), Error> {
-        let mut coordinators = pin!(coordinators);
+        let (mut coordinators, mut sources) = (pin!(coordinators), sources.to_vec());
+        let (mut live_sources, mut failure_count) = (self.0.live_sources.subscribe(), 0);
         loop {
-            for (index, source) in sources.iter().enumerate() {
-                let mut subscription = self.subscribe(source, request);
-                let answer = tokio::select! {
-                    biased;
-                    answer = &mut subscription => answer,
-                    certified = &mut coordinators => {
-                        let (certified, stream) = (certified?, subscription.map_ok(|(_, stream)| stream));
-                        let is_up = certified.sources.contains(source);
-                        return Ok((certified, is_up.then(|| (source.clone(), stream.boxed()))));
-                    }
-                };
-                let checked = answer
-                    .map_err(|status| status.message().to_owned())
-                    .and_then(|answer| {
-                        self.check_certificate(request.round, &answer.0)
-                            .map(|()| answer)
-                    });
-                match checked {
-                    Ok((certificate, stream)) => {
-                        self.advance_head(&certificate).await?;
-                        let certified = CertifiedRound {
-                            certificate,
-                            model: None,
-                            sources: [&sources[index..], &sources[..index]].concat(),
-                        };
-                        return Ok((
-                            certified,
-                            Some((source.clone(), async { Ok(stream) }.boxed())),
-                        ));
-                    }
-                    Err(cause) => tracing::debug!(%source, cause, "the subscription has failed"),
+            let Some(source) = sources
+                .first()
+                .filter(|_| failure_count < sources.len())
+                .cloned()
+            else {
+                tokio::select! {
+                    certified = &mut coordinators => return Ok((certified?, None)),
+                    () = sleep(RETRY_DELAY) => failure_count = 0,
                 }
+                continue;
+            };
+            let mut subscription = self.subscribe(&source, request);
+            let answer = tokio::select! {
+                biased;
+                answer = &mut subscription => answer,
+                certified = &mut coordinators => {
+                    let (certified, stream) = (certified?, subscription.map_ok(|(_, stream)| stream));
+                    let is_up = certified.sources.contains(&source);
+                    return Ok((certified, is_up.then(|| (source, stream.boxed()))));
+                }
+                others = wait_until_down(&mut live_sources, &source) => {
+                    (sources, failure_count) = (others, 0);
+                    continue;
+                }
+            };
+            let checked = answer
+                .map_err(|status| status.message().to_owned())
+                .and_then(|answer| {
+                    self.check_certificate(request.round, &answer.0)
+                        .map(|()| answer)
+                });
+            match checked {
+                Ok((certificate, stream)) => {
+                    self.advance_head(&certificate).await?;
+                    let certified = CertifiedRound {
+                        certificate,
+                        model: None,
+                        sources,
+                    };
+                    return Ok((certified, Some((source, async { Ok(stream) }.boxed()))));
+                }
+                Err(cause) => tracing::debug!(%source, cause, "the subscription has failed"),
             }
-            tokio::select! {
-                certified = &mut coordinators => return Ok((certified?, None)),
-                () = sleep(RETRY_DELAY) => {}
-            }
+            sources.rotate_left(1);
+            failure_count += 1;
         }
     }
 
@@ -72,5 +81,22 @@ impl Session {
     fn subscribe(&self, source: &Endpoint, request: SubscribeToResult) -> Subscription {
         let (client, source) = (self.0.client.clone(), source.clone());
         async move { client.download(&source, request, Duration::MAX).await }.boxed()
+    }
+}
+
+/// Returns the next list of live nodes that lacks `source`. Keepalives would take much longer to find that it is down.
+async fn wait_until_down(
+    live_sources: &mut watch::Receiver<Vec<Endpoint>>,
+    source: &Endpoint,
+) -> Vec<Endpoint> {
+    loop {
+        live_sources
+            .changed()
+            .await
+            .expect("the session holds the sender");
+        let live = live_sources.borrow_and_update();
+        if !live.is_empty() && !live.contains(source) {
+            return live.clone();
+        }
     }
 }

@@ -172,8 +172,8 @@ pub struct AwaitCertificate {
 /// The answer to [`AwaitCertificate`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RoundEnd {
-    /// The round has not ended.
-    Pending,
+    /// The round has not ended. These nodes serve [`ReadBlob`] and are up, best first.
+    Pending(Vec<Endpoint>),
     /// No reachable node stores the caller's accepted body. Upload it again to one of these.
     NeedsBody(Vec<Endpoint>),
     /// The round has ended.

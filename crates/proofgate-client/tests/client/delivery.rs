@@ -188,3 +188,16 @@ async fn a_bank_leaves_a_subscription_that_is_silent_or_wrong() {
         receive_result(&cluster, &cluster.open_bank(1), fault).await;
     }
 }
+
+#[tokio::test]
+async fn a_bank_subscribes_elsewhere_before_the_certificate_if_its_node_is_down() {
+    let cluster = Cluster::start(DIMENSION).await;
+    let bank = cluster.open_bank(1);
+    let round = bank.await_next_round().await.unwrap();
+    cluster.set_fault(0, Fault::Paused);
+    cluster.lock_service().down_count = 1;
+    tokio::select! {
+        ended = bank.await_round_end(&round) => panic!("the round is open, but the result is {ended:?}"),
+        () = wait_until(|| cluster.nodes[1].calls.lock().contains(&"SubscribeToResult")) => {}
+    }
+}

@@ -418,7 +418,7 @@ impl Node {
             return Ok(if is_body_lost {
                 RoundEnd::NeedsBody(service.list_endpoints())
             } else {
-                RoundEnd::Pending
+                RoundEnd::Pending(service.list_endpoints().split_off(service.down_count))
             });
         };
         let model = Some(apply_fault(

@@ -132,6 +132,12 @@ async fn await_certificate(
     let bank = BankId(peer.principal.id);
     coordinator.check_member(&peer).await?;
     applied.wait_for_index(request.min_log_index).await?;
+    let list_own_sources = || {
+        list_live_sources(
+            &coordinator.link.get_state().view,
+            get_roster_rank(&coordinator, &peer),
+        )
+    };
     let certificate = loop {
         let changed = applied.watch_bank(bank);
         if let Some(certificate) = applied.read().get_certificate(request.round) {
@@ -154,7 +160,7 @@ async fn await_certificate(
             certified = timeout_at(wait_end, certified) => {
                 if certified.is_err() || request.round == 0 {
                     // A coordinator that is cut off must send the bank to another one.
-                    return coordinator.replica.catch_up().await.map(|()| RoundEnd::Pending);
+                    return coordinator.replica.catch_up().await.map(|()| RoundEnd::Pending(list_own_sources()));
                 }
             }
         }
@@ -166,8 +172,7 @@ async fn await_certificate(
     } else {
         None
     };
-    let rank = get_roster_rank(&coordinator, &peer);
-    let sources = list_live_sources(&coordinator.link.get_state().view, rank);
+    let sources = list_own_sources();
     let committee_changes = applied
         .read()
         .committees
