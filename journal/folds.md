@@ -38,12 +38,16 @@ size, uses many TCP connections at once, and lets every coordinator pull the res
 
 | Cluster, from the deadline | Published | Turnaround |
 |---|--:|--:|
-| Site lost, `cf1131c` (80 ms to banks) | 30 s | 44 s |
+| Banks 80 ms away; the leader, 4 ingest nodes and a verifier killed. `cf1131c` | 30 s | 44 s |
+| The same, now | 3.3 s | 7.0 s |
+| Its next round (`cf1131c`: 20.7 s) | 0.9 s | 4.8 s |
 | Site lost, `wide_area_site_loss.toml` | 8.2 s | 12.2 s |
 | Its next round | 5.1 s | 9.4 s |
 
-These runs also have the streamed uploads and the new delivery, and their links differ from the first row's. Of the 8.2 s, the slowest upload took
+The new runs also have the streamed uploads and the new delivery, so they do not show the gain of folds alone. Of the 8.2 s, the slowest upload took
 5.4 s, a needless wait for silent banks 1.7 s ([closing.md](closing.md), since removed), and the mask sums, audit and certificate 1.1 s.
+
+With 3,000 updates of 4,096 parameters, a fold takes 4 to 19 ms on one shared machine, and the round is published 0.08 s after its deadline.
 
 ## What remains
 
