@@ -13,7 +13,7 @@ use proofgate_core::{
     Signed, SubmissionId,
     closing::{FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, Verdicts},
-    signer::Seal,
+    signer::{ReleaseKey, Seal},
     state::{BodyReports, Command, Exclusions, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
@@ -49,7 +49,8 @@ define_rpcs! { "Node":
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
-    ReleaseMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
+    EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
+    ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<proofgate_core::state::Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -273,7 +274,16 @@ pub struct AwaitSealSignature(pub u64);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AwaitCertificateSignature(pub u64);
 
-/// Asks a holder of subset keys for the total of their masks over a sealed set.
+/// Asks a holder of subset keys for the encrypted total of their masks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncryptMaskSum {
+    /// Names the accepted set of a closed round, which may still grow.
+    pub seal: Seal,
+    /// The subsets, in ascending order.
+    pub subsets: Vec<u32>,
+}
+
+/// Asks for the key of an [`EncryptMaskSum`] over the sealed set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseMaskSum {
     /// The seal of the current round, which a majority must have signed.

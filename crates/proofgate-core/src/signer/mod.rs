@@ -15,6 +15,7 @@ mod chain;
 mod eviction;
 mod keys;
 mod record;
+mod release;
 mod round;
 mod rule;
 mod sums;
@@ -28,6 +29,7 @@ pub use eviction::{Eviction, FrozenRecord, Report, Resolution, Settlement, Signe
 pub use keys::{RoundKeys, SubsetKey, UnusableKey};
 use proofgate_proof::{KeyError, SecretKey};
 pub use record::{Record, RecordError, Unsynced};
+pub use release::ReleaseKey;
 pub use rule::{Denial, Rule};
 pub use sums::{
     AdditionError, Additions, Audit, RunningSums, SealedSums, Unmasked, assign_releases,

@@ -1,7 +1,7 @@
 //! The sums of the accepted masks and commitments, from the first acceptance to the audit.
 //!
 //! Two unmasked sums over sets that differ by one bank reveal that bank, so the types form a chain.
-//! [`RunningSums`] shows no mask. Only the signer turns it into [`SealedSums`], for the seal that a
+//! [`RunningSums`] shows masks only encrypted. Only the signer turns it into [`SealedSums`], for the seal that a
 //! majority has signed. Only those give an [`Unmasked`] aggregate, and only its [`Audit`] makes the
 //! signer sign a model.
 
@@ -12,8 +12,13 @@ use proofgate_proof::{
 };
 use rayon::prelude::*;
 
-use super::{Head, RoundKeys, Rule, Seal, rule::Rules};
+use super::{Head, ReleaseKey, RoundKeys, Rule, Seal, rule::Rules};
 use crate::{Committee, CoordinatorId, Digest, Participant, Participants};
+
+/// A decapsulation takes about as long as masking this many coordinates.
+const DECAPSULATION_WORK: usize = 1 << 15;
+/// Below this many coordinates in all, the thread pool spends more time on waking and spinning than it saves.
+const MIN_PARALLEL_WORK: usize = 1 << 20;
 
 /// Verified acceptances that [`RunningSums`] lacks.
 pub struct Additions {
@@ -36,6 +41,7 @@ pub enum AdditionError {
 }
 
 /// The sums over a prefix of the accepted updates.
+#[derive(Clone)]
 pub struct RunningSums {
     keys: Arc<RoundKeys>,
     head: Head,
@@ -75,11 +81,33 @@ impl RunningSums {
         Participants(participants)
     }
 
+    /// Lists the subsets whose mask sums other coordinators must release.
+    pub fn list_foreign_subsets(&self) -> Vec<u32> {
+        let subsets = self.masks.iter().zip(0..);
+        subsets
+            .filter_map(|(sum, subset)| sum.is_none().then_some(subset))
+            .collect()
+    }
+
+    /// Returns the encrypted total of the mask sums of `subsets`, if they ascend and this coordinator has each.
+    pub fn encrypt_release(&self, subsets: &[u32]) -> Option<Vec<u8>> {
+        let (first, others) = subsets
+            .split_first()
+            .filter(|_| subsets.is_sorted_by(|a, b| a < b))?;
+        let key = ReleaseKey::derive(&self.keys, self.to_seal(), subsets)?;
+        let get_sum = |&subset: &u32| self.masks.get(subset as usize)?.as_ref();
+        let mut total = std::borrow::Cow::Borrowed(get_sum(first)?);
+        for subset in others {
+            total.to_mut().merge(get_sum(subset)?);
+        }
+        Some(key.apply_keystream(total.encode()))
+    }
+
     pub(super) fn count_participants(&self) -> usize {
         self.participants.len()
     }
 
-    /// Adds `additions` to every sum in parallel. An error discards the sums, which may be partial.
+    /// Adds `additions` to every sum. An error discards the sums, which may be partial.
     pub fn add_participants(mut self, additions: Additions) -> Result<Self, AdditionError> {
         if (additions.announcement, additions.first_head) != (self.keys.announcement, self.head) {
             return Err(Rule::SumsMatchSeal.into());
@@ -95,7 +123,7 @@ impl RunningSums {
                 sum.add(context, bank.0, subset, commitment, key)
             })
         };
-        let add_rows = |participant: &Participant| {
+        let mut add_rows = |participant: &Participant| {
             let commitment = &participant.commitment.statement.bytes;
             let is_accepted =
                 Digest::compute(commitment) == participant.header.statement.commitment;
@@ -104,11 +132,15 @@ impl RunningSums {
                 .check(Rule::AcceptedCommitment, is_accepted)?;
             Ok::<_, AdditionError>(self.commitments.add(commitment)?)
         };
-        let masks = self.masks.par_iter_mut().zip(&self.keys.keys).enumerate();
-        let (rows, masks) = rayon::join(
-            || participants.iter().try_for_each(add_rows),
-            || masks.try_for_each(add_masks),
-        );
+        let mut add_all_rows = || participants.iter().try_for_each(&mut add_rows);
+        let work = participants.len() * (context.parameters.get_dimension() + DECAPSULATION_WORK);
+        let (rows, masks) = if work < MIN_PARALLEL_WORK {
+            let mut masks = self.masks.iter_mut().zip(&self.keys.keys).enumerate();
+            (add_all_rows(), masks.try_for_each(add_masks))
+        } else {
+            let masks = self.masks.par_iter_mut().zip(&self.keys.keys).enumerate();
+            rayon::join(add_all_rows, || masks.try_for_each(add_masks))
+        };
         rows?;
         masks?;
         self.head = additions.last_head;
@@ -122,23 +154,14 @@ impl RunningSums {
 pub struct SealedSums(pub(super) Arc<RunningSums>);
 
 impl SealedSums {
-    /// Lists the subsets whose mask sums other coordinators must release.
-    pub fn list_foreign_subsets(&self) -> Vec<u32> {
-        let subsets = self.0.masks.iter().zip(0..);
-        subsets
-            .filter_map(|(sum, subset)| sum.is_none().then_some(subset))
-            .collect()
+    /// Returns the key of [`RunningSums::encrypt_release`] for `subsets`.
+    pub fn release_key(&self, subsets: &[u32]) -> Option<ReleaseKey> {
+        ReleaseKey::derive(&self.0.keys, self.0.to_seal(), subsets)
     }
 
-    /// Returns the encoded total of the mask sums of `subsets`, if this coordinator has each of them.
-    pub fn encode_release(&self, subsets: &[u32]) -> Option<Vec<u8>> {
-        let get_sum = |&subset: &u32| self.0.masks.get(subset as usize)?.as_ref();
-        let (first, others) = subsets.split_first()?;
-        let mut total = std::borrow::Cow::Borrowed(get_sum(first)?);
-        for subset in others.iter().take(self.0.masks.len()) {
-            total.to_mut().merge(get_sum(subset)?);
-        }
-        Some(total.encode())
+    /// Lists the subsets whose mask sums other coordinators must release.
+    pub fn list_foreign_subsets(&self) -> Vec<u32> {
+        self.0.list_foreign_subsets()
     }
 
     /// Removes the masks from `masked_sum`. `releases` must cover each foreign subset once.

@@ -160,3 +160,47 @@ fn new_signer_completes_a_round_that_version_1_has_published() {
     cluster.certify([1, 3], &[1]);
     assert_eq!(*cluster.get_certificate(1), certificate);
 }
+
+/// Any coordinator can fetch the ciphertexts of sets that differ from the sealed one by one bank.
+#[test]
+fn released_key_decrypts_only_the_sum_of_the_sealed_set() {
+    let (mut cluster, mut signer) = (Cluster::start(), create_new_signer());
+    let parameters = cluster.get_round().to_context().parameters;
+    let mut sums = RunningSums::new(signer.get_round_keys(&cluster.state).unwrap());
+    let (mut mask, mut releases) = (proofgate_proof::MaskSum::new(&parameters), Vec::new());
+    for bank in 0..3 {
+        cluster.accept_banks(bank..bank + 1);
+        mask.merge(
+            &cluster
+                .prepare(bank, proofs::ProofKind::Valid(0))
+                .0
+                .mask_sums[1],
+        );
+        let additions = signer.list_additions(&cluster.state, &sums).unwrap();
+        sums = sums.add_participants(additions).unwrap();
+        releases.push((mask.encode(), sums.encrypt_release(&[1]).unwrap()));
+    }
+    for subsets in [&[][..], &[0], &[1, 1], &[2, 1], &[3]] {
+        assert_eq!(sums.encrypt_release(subsets), None);
+    }
+    let mut seal = Endorsed::new(sums.to_seal());
+    for id in [1, 2].map(CoordinatorId) {
+        seal.signatures
+            .insert(id, sign_as(id, seal.statement).signature);
+    }
+    let (sealed, _) = sync_output(
+        signer
+            .open_sums(&cluster.state, &seal, sums.into())
+            .unwrap(),
+    );
+    let key = sealed.release_key(&[1]).unwrap();
+    assert_ne!(Some(&key), sealed.release_key(&[2]).as_ref());
+    let is_decrypted = |(plaintext, ciphertext): (Vec<u8>, Vec<u8>)| {
+        assert_ne!(plaintext, ciphertext);
+        key.apply_keystream(ciphertext) == plaintext
+    };
+    assert_eq!(
+        Vec::from_iter(releases.into_iter().map(is_decrypted)),
+        [false, false, true]
+    );
+}

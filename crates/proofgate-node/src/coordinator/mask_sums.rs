@@ -1,17 +1,15 @@
-//! Keeps the sums of the accepted masks and commitments up to date, and exchanges the mask sums of a
-//! sealed round. The signer decides what is released; no request can name a set.
+//! Keeps the sums of the accepted masks and commitments up to date, and serves the mask sums. The
+//! signer decides whose key is released; no request can choose a set.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
 use proofgate_core::{
-    Committee, CoordinatorId, Endorsed, Principal,
-    signer::{AdditionError, RoundKeys, RunningSums, Seal, SealedSums, assign_releases},
+    Endorsed, Principal,
+    signer::{AdditionError, ReleaseKey, RoundKeys, RunningSums, Seal, SealedSums},
     state::{ClusterState, Phase},
 };
-use proofgate_proof::{Parameters, prepare_verifier};
-use proofgate_proto::{call_hedged, get_endpoint};
+use proofgate_proof::prepare_verifier;
 use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, watch},
@@ -23,7 +21,7 @@ use crate::{
     failpoint,
     node::{Node, run_blocking, to_retry},
     raft::AppliedState,
-    rpc::ReleaseMaskSum,
+    rpc::{EncryptMaskSum, ReleaseMaskSum},
 };
 
 /// While a round is open, acceptances are added this often.
@@ -31,17 +29,21 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// How long a holder waits for its own sums before it answers "retry".
 const SUMS_TIMEOUT: Duration = Duration::from_secs(10);
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
-/// A release that arrives at fewer bytes per second than this is hedged to other holders.
-const MIN_RELEASE_RATE: f64 = 15e6;
+const MISSING_KEY: &str = "this coordinator lacks the key of a subset";
+
+/// The sums over every update that a closed round has accepted so far.
+#[derive(Clone)]
+pub(super) struct ClosedSums {
+    pub sums: Arc<RunningSums>,
+    /// Whether no submission is pending.
+    pub is_complete: bool,
+}
 
 pub(super) struct MaskSums {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     signer: LocalSigner,
-    /// The sums of the current round, once they cover its complete accepted set.
-    complete: watch::Sender<Option<Arc<RunningSums>>>,
+    latest: watch::Sender<Option<ClosedSums>>,
     recount: Notify,
 }
 
@@ -51,28 +53,38 @@ impl MaskSums {
             node,
             applied,
             signer,
-            complete: watch::Sender::new(None),
+            latest: watch::Sender::new(None),
             recount: Notify::new(),
         })
     }
 
+    pub fn subscribe(&self) -> watch::Receiver<Option<ClosedSums>> {
+        self.latest.subscribe()
+    }
+
     /// Waits until the sums cover the complete accepted set of `round`.
     pub async fn wait_for_complete(&self, round: u64) -> Arc<RunningSums> {
-        let mut complete = self.complete.subscribe();
-        let sums = complete
-            .wait_for(|sums| {
-                sums.as_ref()
-                    .is_some_and(|sums| sums.to_seal().round == round)
-            })
+        self.wait_for_sums(round, |closed| closed.is_complete).await
+    }
+
+    async fn wait_for_sums(
+        &self,
+        round: u64,
+        is_ready: impl Fn(&ClosedSums) -> bool,
+    ) -> Arc<RunningSums> {
+        let is_found =
+            |closed: &ClosedSums| closed.sums.to_seal().round == round && is_ready(closed);
+        let mut latest = self.subscribe();
+        let closed = latest
+            .wait_for(|closed| closed.as_ref().is_some_and(is_found))
             .await;
-        sums.expect("self holds the sender")
-            .clone()
-            .expect("the predicate saw a value")
+        let closed = closed.expect("self holds the sender").clone();
+        closed.expect("the predicate saw a value").sums
     }
 
     /// Discards the sums and computes them again, after a failed audit.
     pub fn recount(&self) {
-        self.complete.send_replace(None);
+        self.latest.send_replace(None);
         self.recount.notify_waiters();
     }
 
@@ -93,55 +105,30 @@ impl MaskSums {
             .await
     }
 
+    pub async fn encrypt_sum(
+        self: Arc<Self>,
+        _: Peer,
+        EncryptMaskSum { seal, subsets }: EncryptMaskSum,
+    ) -> Result<Bytes, Status> {
+        let has_caught_up =
+            |closed: &ClosedSums| closed.sums.to_seal().head.batch_count >= seal.head.batch_count;
+        let sums = timeout(SUMS_TIMEOUT, self.wait_for_sums(seal.round, has_caught_up)).await;
+        let sums = (sums.ok().filter(|sums| sums.to_seal() == seal))
+            .ok_or_else(|| to_retry("this coordinator has no sums of that set"))?;
+        let ciphertext = run_blocking(move || sums.encrypt_release(&subsets)).await;
+        let ciphertext = ciphertext.ok_or_else(|| to_retry(MISSING_KEY))?;
+        Ok(failpoint::flip_bit("wrong_release", ciphertext).into())
+    }
+
     pub async fn release_sum(
         self: Arc<Self>,
         peer: Peer,
         request: ReleaseMaskSum,
-    ) -> Result<Bytes, Status> {
+    ) -> Result<ReleaseKey, Status> {
         let sums = self.open_sums(peer.principal, &request.seal).await?;
         failpoint::trigger("mask_release");
-        let encoded = run_blocking(move || sums.encode_release(&request.subsets)).await;
-        let encoded = encoded.ok_or_else(|| to_retry("this coordinator lacks a subset's key"))?;
-        Ok(failpoint::flip_bit("wrong_release", encoded).into())
-    }
-
-    /// Fetches the mask sums of `subsets`, each from its first member in `holders`, and from its next
-    /// one if the first is slow.
-    pub async fn fetch_releases(
-        &self,
-        (committee, parameters): (&Committee, &Parameters),
-        seal: &Endorsed<Seal>,
-        subsets: &[u32],
-        holders: &[CoordinatorId],
-    ) -> Result<Vec<Bytes>, Status> {
-        let assign = |subsets: &[u32], holders: &[CoordinatorId]| {
-            let assignment = assign_releases(committee, subsets, holders);
-            assignment.ok_or_else(|| to_retry("no other coordinator holds the key of a subset"))
-        };
-        let fetch_assigned = async |subsets: &[u32], holders: &[CoordinatorId]| {
-            let assignment = assign(subsets, holders)?;
-            let calls = assignment.into_iter().map(async |(holder, subsets)| {
-                let member = committee.find_member(holder).expect("a holder is a member");
-                let (endpoint, seal) = (get_endpoint(member), seal.clone());
-                let request = ReleaseMaskSum { seal, subsets };
-                self.node
-                    .client
-                    .call(&endpoint, request, RELEASE_TIMEOUT)
-                    .await
-            });
-            try_join_all(calls).await
-        };
-        let transfer_s = parameters.get_masked_update_len() as f64 / MIN_RELEASE_RATE;
-        let delay = MIN_HEDGE_DELAY + Duration::from_secs_f64(transfer_s);
-        let assignment = assign(subsets, holders)?;
-        let groups = assignment.into_iter().map(async |(holder, subsets)| {
-            let (first, others): (Vec<_>, Vec<_>) = holders.iter().partition(|&&id| id == holder);
-            let attempts =
-                [&first, &others].map(|holders| fetch_assigned(&subsets, holders).boxed());
-            call_hedged(attempts, 1, delay).await
-        });
-        let releases = try_join_all(groups).await?;
-        Ok(releases.into_iter().flatten().flatten().collect())
+        sums.release_key(&request.subsets)
+            .ok_or_else(|| to_retry(MISSING_KEY))
     }
 
     pub async fn sum_rounds(self: Arc<Self>) -> Infallible {
@@ -155,17 +142,10 @@ impl MaskSums {
         loop {
             let number = self.applied.wait_for(find_running).await;
             let share_sums = async {
-                match self.sum_round(number).await {
-                    Ok(sums) => {
-                        self.complete.send_replace(Some(Arc::new(sums)));
-                        std::future::pending().await
-                    }
-                    Err(error) => {
-                        let message = format!("cannot sum the masks of round {number}: {error}");
-                        self.node.monitor.raise_alarm("mask_sum", message);
-                        sleep(RESTART_DELAY).await;
-                    }
-                }
+                let Err(error) = self.sum_round(number).await;
+                let message = format!("cannot sum the masks of round {number}: {error}");
+                self.node.monitor.raise_alarm("mask_sum", message);
+                sleep(RESTART_DELAY).await;
             };
             let has_ended =
                 |state: &ClusterState| (find_running(state) != Some(number)).then_some(());
@@ -175,7 +155,7 @@ impl MaskSums {
                 () = self.recount.notified() => {}
                 () = share_sums => {}
             }
-            self.complete.send_replace(None);
+            self.latest.send_replace(None);
             // This erases the subset keys of a certified round, also while no round follows it.
             _ = self
                 .signer
@@ -196,8 +176,8 @@ impl MaskSums {
         }
     }
 
-    /// Returns the sums of the complete accepted set. It never returns once round `number` has ended.
-    async fn sum_round(&self, number: u64) -> Result<RunningSums, AdditionError> {
+    /// Adds each acceptance of round `number`, and shares the sums once the round is closed.
+    async fn sum_round(&self, number: u64) -> Result<Infallible, AdditionError> {
         let keys = self.wait_for_keys().await;
         for unusable in keys.list_unusable_keys() {
             let message = format!("round {}: {unusable}", keys.get_context().round);
@@ -206,31 +186,48 @@ impl MaskSums {
         // The audit needs the generators, which are slow to derive at 2,000,000 coordinates.
         let parameters = keys.get_context().parameters;
         run_blocking(move || prepare_verifier(&parameters)).await;
-        let mut sums = RunningSums::new(keys);
+        let mut sums = Arc::new(RunningSums::new(keys));
         loop {
             let summed_count = sums.to_seal().head.participant_count;
+            let shared = self
+                .latest
+                .borrow()
+                .as_ref()
+                .map(|closed| closed.is_complete);
             let find_progress = |state: &ClusterState| {
                 let round = state
                     .round
                     .as_ref()
                     .filter(|round| round.get_number() == number)?;
                 let is_behind = round.ledger.get_accepted_count() > summed_count;
-                (is_behind || round.is_complete()).then_some((is_behind, round.phase))
+                let (is_open, is_complete) = (round.phase == Phase::Open, round.is_complete());
+                (is_behind || (!is_open && shared != Some(is_complete))).then_some((
+                    is_behind,
+                    is_open,
+                    is_complete,
+                ))
             };
-            let (is_behind, phase) = self.applied.wait_for_ledger(find_progress).await;
+            let (is_behind, is_open, is_complete) =
+                self.applied.wait_for_ledger(find_progress).await;
             if !is_behind {
-                return Ok(sums);
+                let sums = sums.clone();
+                self.latest
+                    .send_replace(Some(ClosedSums { sums, is_complete }));
+                continue;
             }
+            self.latest
+                .send_if_modified(|closed| closed.take().is_some());
             match self
                 .signer
                 .run_step(|signer, state| signer.list_additions(state, &sums))
             {
                 Ok(additions) => {
-                    sums = run_blocking(move || sums.add_participants(additions)).await?
+                    let add = move || Arc::unwrap_or_clone(sums).add_participants(additions);
+                    sums = Arc::new(run_blocking(add).await?);
                 }
                 Err(_) => sleep(RETRY_DELAY).await,
             }
-            if phase == Phase::Open {
+            if is_open {
                 sleep(BATCH_INTERVAL).await;
             }
         }

@@ -186,6 +186,7 @@ impl Coordinator {
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(self, claim_checks::handle_claims)
+            .route(&self.mask_sums, MaskSums::encrypt_sum)
             .route(&self.mask_sums, MaskSums::release_sum)
             .route_download(self, blobs::handle_read)
             .route_download(self, delivery::handle_subscription)

@@ -9,7 +9,7 @@ use proofgate_core::{
     signer::Seal,
     state::{Operation, Phase},
 };
-use proofgate_node::rpc::{AwaitSealSignature, ReleaseMaskSum};
+use proofgate_node::rpc::{AwaitSealSignature, EncryptMaskSum, ReleaseMaskSum};
 
 use crate::support::{ANY_NODE, Cluster, Setup, wait_for};
 
@@ -26,11 +26,17 @@ async fn request_releases(cluster: &Cluster) -> Vec<Option<Bytes>> {
         .flat_map(|(members, subset)| members.into_iter().map(move |member| (member.id, subset)));
     join_all(holders.map(async |(id, subset)| {
         let holder = cluster.get_endpoint(id.into());
-        let (seal, subsets) = (seal.clone(), vec![subset]);
-        client
-            .call(&holder, ReleaseMaskSum { seal, subsets }, CALL_TIMEOUT)
-            .await
-            .ok()
+        let release = ReleaseMaskSum {
+            seal: seal.clone(),
+            subsets: vec![subset],
+        };
+        let encrypt = EncryptMaskSum {
+            seal: seal.statement,
+            subsets: vec![subset],
+        };
+        let key = client.call(&holder, release, CALL_TIMEOUT).await.ok()?;
+        let ciphertext = client.call(&holder, encrypt, CALL_TIMEOUT).await.ok()?;
+        Some(key.apply_keystream(ciphertext.into()).into())
     }))
     .await
 }

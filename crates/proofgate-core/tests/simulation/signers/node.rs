@@ -126,9 +126,8 @@ impl Node {
         (seal, subsets): (&Endorsed<Seal>, &[u32]),
         oracle: &mut Oracle,
     ) -> Option<Vec<u8>> {
-        let release = self
-            .open_sums(state, seal, oracle)?
-            .encode_release(subsets)?;
+        let key = self.open_sums(state, seal, oracle)?.release_key(subsets)?;
+        let release = key.apply_keystream(self.sums.as_ref()?.encrypt_release(subsets)?);
         oracle.record_release(seal.statement.round, subsets, &release);
         Some(release)
     }

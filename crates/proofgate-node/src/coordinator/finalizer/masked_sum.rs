@@ -100,6 +100,7 @@ impl Finalizer<'_> {
             count: coordinator.count_audit_failures(round) + 1,
             masked_sum: Some(masked_sum),
         });
+        self.releases.clear_cache();
         coordinator.mask_sums.recount();
         _ = timeout(
             AUDIT_RETRY_DELAY,

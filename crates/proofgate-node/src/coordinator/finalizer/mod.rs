@@ -3,6 +3,7 @@
 //! lacks, unmasks, audits, takes the server step, stores the result and signs it.
 
 mod masked_sum;
+mod releases;
 mod result;
 
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
@@ -17,6 +18,7 @@ use proofgate_proof::Parameters;
 use proofgate_transport::Status;
 use tokio::time::sleep;
 
+use self::releases::Releases;
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
     failpoint,
@@ -40,6 +42,14 @@ impl From<Status> for Failure {
 }
 
 pub(super) async fn finalize_rounds(coordinator: Arc<Coordinator>) -> Infallible {
+    let releases = Releases::new(&coordinator);
+    tokio::select! {
+        never = releases.prefetch_ciphertexts() => never,
+        never = run_finalizers(&coordinator, &releases) => never,
+    }
+}
+
+async fn run_finalizers(coordinator: &Coordinator, releases: &Releases<'_>) -> Infallible {
     fn find_complete(state: &ClusterState) -> Option<&Round> {
         state.round.as_ref().filter(|round| round.is_complete())
     }
@@ -47,7 +57,8 @@ pub(super) async fn finalize_rounds(coordinator: Arc<Coordinator>) -> Infallible
     loop {
         let create_finalizer = |state: &ClusterState| {
             find_complete(state).map(|round| Finalizer {
-                coordinator: &coordinator,
+                coordinator,
+                releases,
                 number: round.get_number(),
                 participant_count: round.ledger.get_accepted_count(),
                 announcement: round.announcement.clone(),
@@ -68,11 +79,13 @@ pub(super) async fn finalize_rounds(coordinator: Arc<Coordinator>) -> Infallible
             never = finalizer.sign_result() => match never {},
             never = finalizer.publish_certificate() => match never {},
         }
+        releases.clear_cache();
     }
 }
 
 struct Finalizer<'a> {
     coordinator: &'a Coordinator,
+    releases: &'a Releases<'a>,
     number: u64,
     participant_count: u32,
     announcement: Arc<Endorsed<Announcement>>,

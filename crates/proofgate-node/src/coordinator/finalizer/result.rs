@@ -6,9 +6,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, CoordinatorId, Digest, Endorsed, ModelState, Publication,
-    RoundResult,
-    signer::{Audit, Seal, Unmasked},
+    Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, Publication, RoundResult,
+    signer::{Audit, ReleaseKey, Seal, Unmasked},
 };
 use proofgate_model::{Evaluation, Model, OptimizerState, apply_aggregate, evaluate_aggregate};
 use proofgate_proof::{MaskSum, MaskedSum};
@@ -148,12 +147,15 @@ impl Finalizer<'_> {
                 .mask_sums
                 .open_sums(coordinator.node.principal, &seal)
                 .await?;
-            let (subsets, holders) = (sums.list_foreign_subsets(), self.order_holders(&seal));
-            let releases = coordinator
-                .mask_sums
-                .fetch_releases((&self.committee, &parameters), &seal, &subsets, &holders)
+            let subsets = sums.list_foreign_subsets();
+            let releases = (self.releases)
+                .fetch_releases((&self.committee, &parameters), &seal, &subsets)
                 .await?;
-            let decode = |bytes: Bytes| run_blocking(move || MaskSum::decode(&parameters, &bytes));
+            let decode = |(ciphertext, key): (Bytes, ReleaseKey)| {
+                run_blocking(move || {
+                    MaskSum::decode(&parameters, &key.apply_keystream(ciphertext.into()))
+                })
+            };
             Ok::<_, Failure>((sums, try_join_all(releases.into_iter().map(decode)).await))
         };
         let ((blob, masked_sum), (sums, releases)) = tokio::try_join!(load_masked_sum, load_masks)?;
@@ -162,26 +164,5 @@ impl Finalizer<'_> {
         failpoint::trigger("unmasked");
         let unmasked = unmasked.map_err(|error| Failure::Audit(blob, error.into()))?;
         Ok((blob, Arc::new(unmasked)))
-    }
-
-    /// Orders the other members: the signers of `seal` first, since they were the fastest, from a
-    /// start that spreads the load. Each failed audit avoids another member.
-    fn order_holders(&self, seal: &Endorsed<Seal>) -> Vec<CoordinatorId> {
-        let own = self.coordinator.id;
-        let mut holders: Vec<_> = self
-            .committee
-            .members
-            .iter()
-            .map(|member| member.id)
-            .collect();
-        let start = holders.iter().position(|&id| id == own).unwrap_or_default();
-        holders.rotate_left(start);
-        holders.retain(|&id| id != own);
-        let failure_count = self.coordinator.count_audit_failures(self.number);
-        let suspect = failure_count
-            .checked_sub(1)
-            .map(|index| holders[index % holders.len()]);
-        holders.sort_by_key(|id| (Some(*id) == suspect, !seal.signatures.contains_key(id)));
-        holders
     }
 }
