@@ -35,7 +35,16 @@ deleted, is the guard: a founder that has lost its disk rejoins like any other.
 Ingest nodes find the leader by asking who answers heartbeats, and an evicted leader can go on answering. They hold no operators' chain with which to check an order, so they believe two
 members. With four or more, the signed committee change would do; with three there is none until the replacement.
 
+## Measurements
+
+Evicting the leader of a local cluster of four with three banks took 0.95, 1.05 and 2.81 s. The next round was open 2.5, 2.2 and 4.3 s after the command started. That was a test
+build on 32 cores at a load average of 100 to 250.
+
+Removing the MAC check fails `false_write_count_discards_no_log`. Removing the watch for revocations at first failed nothing: on the loaded machine, every node left the evicted leader
+by chance, after one slow heartbeat. The test now also requires each node to have learned of the revocation.
+
 ## Limits that remain
 
 - Every remaining member must report. With 5 to 7, a quorum of reports would often decide the round too, but the rule would have to count each absent signer for every candidate.
 - The remaining members are trusted. If the operator evicts an honest site and the liar hides a signature, one round can get two certificates.
+- A liar may still find a message that trips an assertion of openraft. That costs a restart and no data, but a coordinator must be up to be frozen.

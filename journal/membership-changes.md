@@ -31,6 +31,7 @@ newcomer that is not running leaves three signers where three are needed. The co
 The leaver must also keep serving blobs. The last model of the old committee is durable on a majority of *that* committee, which may be the leaver and one other.
 
 `committee_changes` kills one coordinator (the leader, the newcomer or the leaver) at each of six steps, runs a checked round without it, and then wipes its disk.
+With the leaver revoked at the committee change, as before, the case `before_the_vote` stalls.
 
 ## Wrong guesses
 

@@ -69,6 +69,7 @@ impl Link {
         if !self.ignored.write().insert(revoked) {
             return;
         }
+        tracing::info!("{revoked} is revoked, and is no longer asked to lead");
         self.leader.send_if_modified(|leader| {
             leader
                 .take_if(|leader| leader.principal == revoked)

@@ -76,6 +76,13 @@ async fn evict_stalling_leader(coordinator_count: u32) {
         .map(|role| Principal::new(role, leader.id));
     let mut others = cluster.list_all_nodes();
     others.retain(|node| !site.contains(node));
+    // On a busy machine a node can also leave the evicted leader by chance, after one slow answer.
+    for &node in &others {
+        let path = cluster.nodes.get_directory().get_node(node).get_log_path();
+        let expected = format!("{leader} is revoked, and is no longer asked to lead");
+        let has_learned = async || std::fs::read_to_string(&path).unwrap().contains(&expected);
+        wait_until(&format!("{node} to learn of the eviction"), has_learned).await;
+    }
     cluster
         .wait_for_status(remaining[0], "the nodes of the other sites", |status| {
             let up = status.nodes.iter().filter(|node| node.is_up);
