@@ -32,7 +32,7 @@ At cf1131c an upload reserved a whole body of memory, was stored, then copied, t
 |---|---|---|---|
 | cf1131c | 0.41 / 0.72 | 2.74 / 6.93 | 1.78 / 7.94 |
 | Streaming, started with the header (febb4dc) | 0.33 / 0.94 | 1.87 / 4.71 | 1.49 / 3.66 |
-| The receive window (386a887); at 80 ms perhaps with provisional admission (467a163) | | 0.65 / 1.33 | 1.14 / 3.41 |
+| The receive window (386a887) | | 0.65 / 1.33 | 1.14 / 3.41 |
 
 On one machine with a load average over 100, all 200 banks of `slow_links` were accepted. With one of six ingest nodes throttled to 50 Mbit/s during a burst of
 200 banks, the slowest receipt took 4.4 s instead of 8.0 s, and the median 0.79 s instead of 1.35 s.
