@@ -8,7 +8,7 @@ mod evidence;
 mod failpoint;
 mod files;
 mod ingest;
-mod link;
+mod leader_connection;
 mod monitor;
 mod node;
 mod placement;

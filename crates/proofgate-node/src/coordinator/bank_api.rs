@@ -35,11 +35,11 @@ async fn get_round(
     coordinator.check_member(&peer).await?;
     let announced = coordinator
         .applied
-        .wait_for_milestone(|milestone| milestone.announced >= request.min_round);
+        .wait_for_round_numbers(|round_numbers| round_numbers.announced >= request.min_round);
     _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
     coordinator.replica.catch_up().await?;
     let rank = get_roster_rank(&coordinator, &peer);
-    let sources = list_sources(&coordinator.link.get_state().view, rank);
+    let sources = list_sources(&coordinator.leader_connection.get_state().view, rank);
     let state = coordinator.applied.read();
     let enrollment = state
         .roster
@@ -63,7 +63,7 @@ async fn get_round(
             .to_vec(),
         current,
         latest_certificate: state.certificates.last().cloned(),
-        upload_targets: (coordinator.link.get_state().view)
+        upload_targets: (coordinator.leader_connection.get_state().view)
             .list_upload_targets_for(BankId(peer.principal.id)),
         sources,
     })
@@ -134,7 +134,7 @@ async fn await_certificate(
     applied.wait_for_index(request.min_log_index).await?;
     let list_own_sources = || {
         list_live_sources(
-            &coordinator.link.get_state().view,
+            &coordinator.leader_connection.get_state().view,
             get_roster_rank(&coordinator, &peer),
         )
     };
@@ -153,8 +153,9 @@ async fn await_certificate(
         if let Some(targets) = upload_targets.flatten() {
             return Ok(RoundEnd::NeedsBody(targets));
         }
-        let certified =
-            applied.wait_for_milestone(|milestone| milestone.certified >= request.round.max(1));
+        let certified = applied.wait_for_round_numbers(|round_numbers| {
+            round_numbers.certified >= request.round.max(1)
+        });
         tokio::select! {
             () = changed => {}
             certified = timeout_at(wait_end, certified) => {

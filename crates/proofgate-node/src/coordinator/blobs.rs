@@ -212,7 +212,10 @@ impl Coordinator {
         mut sources: Vec<Endpoint>,
     ) -> Result<ChunkedBlob, Status> {
         let load = async {
-            self.link.get_state().view.sort_live_first(&mut sources);
+            self.leader_connection
+                .get_state()
+                .view
+                .sort_live_first(&mut sources);
             match self.blobs.clone().read_file(blob).await {
                 Some(bytes) => Ok(bytes),
                 None => download_blob(&self.node.client, &sources, blob)
@@ -310,7 +313,7 @@ impl Coordinator {
             _ = timeout(
                 MAINTENANCE_INTERVAL,
                 self.applied
-                    .wait_for_milestone(|milestone| milestone.certified > collected_at),
+                    .wait_for_round_numbers(|round_numbers| round_numbers.certified > collected_at),
             )
             .await;
             sleep(MAINTENANCE_DELAY).await;

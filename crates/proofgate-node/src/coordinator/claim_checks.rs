@@ -23,7 +23,8 @@ pub(super) async fn check_claims(
     CheckMaskClaims { round, request }: CheckMaskClaims,
 ) -> Result<Signed<ClaimChecks>, Status> {
     let applied = &coordinator.applied;
-    let is_announced = applied.wait_for_milestone(|milestone| milestone.announced >= round);
+    let is_announced =
+        applied.wait_for_round_numbers(|round_numbers| round_numbers.announced >= round);
     _ = timeout(ROUND_TIMEOUT, is_announced).await;
     failpoint::trigger("claims_requested");
     let keys = coordinator.get_round_keys(round)?;

@@ -49,7 +49,7 @@ pub(super) async fn store_aggregate(
         let (blobs, applied) = (coordinator.blobs.clone(), coordinator.applied.clone());
         *blobs.supply.aggregate.lock() = Some(aggregate);
         blobs.supply.is_in_progress.send_replace(true);
-        let view = &coordinator.link.get_state().view;
+        let view = &coordinator.leader_connection.get_state().view;
         let is_receiver = |node: &Endpoint| {
             node.principal != coordinator.node.principal
                 && view.find_live_ingest(node.principal).is_some()
@@ -58,7 +58,7 @@ pub(super) async fn store_aggregate(
         tokio::spawn(async move {
             let expire = async {
                 applied
-                    .wait_for_milestone(|milestone| milestone.certified >= round)
+                    .wait_for_round_numbers(|round_numbers| round_numbers.certified >= round)
                     .await;
                 sleep(MAX_SUPPLY_DELAY).await;
             };
@@ -100,7 +100,7 @@ pub(super) async fn push_certificates(coordinator: Arc<Coordinator>) -> Infallib
     let (applied, mut round) = (&coordinator.applied, 0);
     loop {
         round = applied
-            .wait_for_milestone(|milestone| milestone.certified > round)
+            .wait_for_round_numbers(|round_numbers| round_numbers.certified > round)
             .await
             .certified;
         let state = applied.read();
@@ -124,7 +124,7 @@ fn send_push(
     is_receiver: impl Fn(&Endpoint) -> bool,
     push: &PushResult,
 ) -> Vec<JoinHandle<()>> {
-    let view = &coordinator.link.get_state().view;
+    let view = &coordinator.leader_connection.get_state().view;
     let nodes = view.ingest.iter().map(|ingest| ingest.endpoint.clone());
     let send = |node: Endpoint| {
         let (client, push) = (coordinator.node.client.clone(), push.clone());
@@ -151,7 +151,7 @@ pub(super) async fn handle_subscription(
     let applied = &coordinator.applied;
     coordinator.check_member(&peer).await?;
     applied
-        .wait_for_milestone(|milestone| milestone.certified >= request.round)
+        .wait_for_round_numbers(|round_numbers| round_numbers.certified >= request.round)
         .await;
     let mut is_supplying = coordinator.blobs.supply.is_in_progress.subscribe();
     _ = is_supplying.wait_for(|is_supplying| !is_supplying).await;

@@ -45,7 +45,11 @@ impl FoldStore {
         if request.job.shares.is_empty() {
             return Err(Status::invalid_argument("a fold needs a share"));
         }
-        let context = self.coordinator.link.get_context(request.job.round).await?;
+        let context = self
+            .coordinator
+            .leader_connection
+            .get_context(request.job.round)
+            .await?;
         // It completes even after the leader has its majority, since this coordinator needs the sum too.
         let store = tokio::spawn(async move { self.store_fold(context.parameters, request).await });
         store.await.map_err(to_retry)

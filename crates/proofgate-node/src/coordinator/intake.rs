@@ -28,7 +28,12 @@ pub(super) async fn handle_admission(
     _: Peer,
     request: AdmitUpload,
 ) -> Result<Admission, Status> {
-    check_admission(&coordinator.replica, &coordinator.link, &request).await
+    check_admission(
+        &coordinator.replica,
+        &coordinator.leader_connection,
+        &request,
+    )
+    .await
 }
 
 pub(super) async fn handle_commit(
@@ -200,7 +205,13 @@ impl Coordinator {
         }];
         let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
-        queued.record_logged(self.link.get_state().view.get_timeouts().slow_header);
+        queued.record_logged(
+            self.leader_connection
+                .get_state()
+                .view
+                .get_timeouts()
+                .slow_header,
+        );
         Ok(logged)
     }
 
@@ -270,8 +281,8 @@ impl Coordinator {
         round: &Round,
         attempt: &Attempt,
     ) -> Result<Option<Vec<Endpoint>>, Status> {
-        let link_state = self.link.get_state();
-        let view = &link_state.view;
+        let received = self.leader_connection.get_state();
+        let view = &received.view;
         if !needs_upload(round, attempt, view) {
             return Ok(None);
         }

@@ -43,7 +43,7 @@ use self::{
 use crate::{
     NodeConfig,
     ingest::Ingest,
-    link::Link,
+    leader_connection::LeaderConnection,
     node::{Node, Tasks, check_not_revoked},
     raft::{AppliedState, Replica, format_disk},
 };
@@ -78,17 +78,17 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         return eviction::run_suspended(node, signer, state).await;
     }
     let listener = node.bind_listener()?;
-    let link = Link::new(node.clone());
+    let leader_connection = LeaderConnection::new(node.clone());
     let mut tasks = Tasks::default();
     // The leader takes a coordinator's address from the committee.
-    let ingest = Ingest::start(&node, &link, None, &mut tasks)?;
+    let ingest = Ingest::start(&node, &leader_connection, None, &mut tasks)?;
     let replica = Replica::start(&node).await?;
     ingest.attach_replica(&replica);
     let signer = LocalSigner::new(signer, node.clone(), replica.applied.clone());
     let coordinator = Arc::new(Coordinator {
         id,
         node: node.clone(),
-        link: link.clone(),
+        leader_connection: leader_connection.clone(),
         applied: replica.applied.clone(),
         replica: replica.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
@@ -134,7 +134,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         check_not_revoked(&applied.read().roster.exclusions, peer)
     });
     tasks.spawn(
-        link.send_heartbeats(move || {
+        leader_connection.send_heartbeats(move || {
             (Some(ingest.get_load()), coordinator.headers.is_overloaded())
         }),
     );
@@ -163,7 +163,7 @@ fn check_own_keys(node: &Node, wrapping_key: PublicKey, member: &Member) -> anyh
 struct Coordinator {
     id: CoordinatorId,
     node: Arc<Node>,
-    link: Arc<Link>,
+    leader_connection: Arc<LeaderConnection>,
     replica: Arc<Replica>,
     applied: Arc<AppliedState>,
     blobs: Arc<BlobStore>,
@@ -214,7 +214,10 @@ impl Coordinator {
     fn order_members(&self, members: &[&Member], rotation: usize) -> Vec<Endpoint> {
         let mut endpoints: Vec<_> = members.iter().copied().map(get_endpoint).collect();
         endpoints.rotate_left(rotation % members.len());
-        self.link.get_state().view.sort_live_first(&mut endpoints);
+        self.leader_connection
+            .get_state()
+            .view
+            .sort_live_first(&mut endpoints);
         endpoints
     }
 }

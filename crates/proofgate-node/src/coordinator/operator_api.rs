@@ -253,8 +253,8 @@ async fn get_administration(
 impl Coordinator {
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
     fn check_availability(&self, operation: &Operation) -> Result<(), String> {
-        let link_state = self.link.get_state();
-        let view = &link_state.view;
+        let received = self.leader_connection.get_state();
+        let view = &received.view;
         let is_up_without = |node: Principal, leaver: Principal| {
             node != leaver && view.find_live_ingest(node).is_some()
         };

@@ -57,10 +57,8 @@ impl Coordinator {
                 );
                 continue;
             }
-            let link_state = self.link.get_state();
-            if link_state.is_fresh()
-                && !link_state.view.voters.contains(&self.replica.get_raft_id())
-            {
+            let received = self.leader_connection.get_state();
+            if received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id()) {
                 self.request_vote().await?;
             }
         }
@@ -125,7 +123,7 @@ impl Coordinator {
                 has_caught_up,
                 epoch: (self.applied.get_index() > 0).then(|| self.applied.read().get_epoch()),
             };
-            self.link.call_leader(join, JOIN_TIMEOUT).await
+            self.leader_connection.call_leader(join, JOIN_TIMEOUT).await
         };
         match result {
             // The operator has not named this coordinator yet.

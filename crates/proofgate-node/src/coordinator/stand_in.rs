@@ -16,7 +16,7 @@ impl Coordinator {
     pub(super) async fn supervise_stand_in(self: Arc<Self>) -> Infallible {
         // Once an upgrade has replaced the file, `current_exe` returns a path that does not exist.
         let binary = std::env::current_exe().unwrap_or_default();
-        let mut states = self.link.subscribe();
+        let mut states = self.leader_connection.subscribe();
         loop {
             _ = states.wait_for(|state| state.view.needs_stand_ins).await;
             let is_unneeded = async {
@@ -31,7 +31,7 @@ impl Coordinator {
             tracing::info!("starting the stand-in verifier");
             tokio::select! {
                 () = is_unneeded => {}
-                Err(cause) = verify_in_child(&self.node, &self.link, &binary) => {
+                Err(cause) = verify_in_child(&self.node, &self.leader_connection, &binary) => {
                     let message = format!("the stand-in verifier ended: {cause}");
                     self.node.monitor.raise_alarm("stand_in_exited", message);
                 }

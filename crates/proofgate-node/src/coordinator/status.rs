@@ -8,8 +8,8 @@ use crate::view::is_up;
 
 impl Coordinator {
     pub(super) fn get_status(&self) -> ClusterStatus {
-        let link_state = self.link.get_state();
-        let (view, is_connected) = (&link_state.view, link_state.is_fresh());
+        let received = self.leader_connection.get_state();
+        let (view, is_connected) = (&received.view, received.is_fresh());
         let ((term, leader), voters) = (self.replica.get_leadership(), self.replica.list_voters());
         let state = self.applied.read();
         let describe_node =

@@ -12,7 +12,7 @@ use tokio::{sync::watch, time::sleep};
 
 use super::{sources::list_suppliers, stream_result, wait_for_own_site};
 use crate::{
-    link::{Link, LinkState},
+    leader_connection::{LeaderConnection, ReceivedView},
     node::{Node, relay_status, run_blocking, to_retry},
     rpc::PushResult,
 };
@@ -25,7 +25,7 @@ const MAX_TRAINED_RATIO: u64 = 4;
 
 pub(crate) struct Relay {
     node: Arc<Node>,
-    link: Arc<Link>,
+    leader_connection: Arc<LeaderConnection>,
     blobs: BlobCache,
     load: StreamLoad,
     committees: Mutex<CommitteeChain>,
@@ -34,11 +34,15 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn add_routes(router: Router, node: &Arc<Node>, link: &Arc<Link>) -> Router {
+    pub fn add_routes(
+        router: Router,
+        node: &Arc<Node>,
+        leader_connection: &Arc<LeaderConnection>,
+    ) -> Router {
         let committees = node.consortium.to_chain();
         let relay = Arc::new(Self {
             node: node.clone(),
-            link: link.clone(),
+            leader_connection: leader_connection.clone(),
             blobs: BlobCache::default(),
             load: StreamLoad::default(),
             committees: Mutex::new(committees.expect("load_consortium has validated the chain")),
@@ -94,7 +98,10 @@ impl Relay {
         aggregate: BlobRef,
         holder: Principal,
     ) -> Result<(), Status> {
-        let suppliers = list_suppliers(&self.link.get_state().view, self.node.principal);
+        let suppliers = list_suppliers(
+            &self.leader_connection.get_state().view,
+            self.node.principal,
+        );
         if let Some(index @ 1..) = suppliers
             .iter()
             .position(|supplier| supplier.principal == holder)
@@ -132,7 +139,7 @@ impl Relay {
             ));
         }
         // The caller may have been revoked while it waited.
-        self.link.authorize(&peer)?;
+        self.leader_connection.authorize(&peer)?;
         let blob = match request.select_blob(&certificate.statement) {
             Some(blob) => {
                 let signers: Vec<_> = certificate.signatures.keys().map(|&id| id.into()).collect();
@@ -150,8 +157,14 @@ impl Relay {
     ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
         self.load.admit_read(&request)?;
         let blob = request.get_blob();
-        let is_in_view = |state: &LinkState| state.view.public_blobs.contains(&blob);
-        if !self.is_latest_result(blob) && self.link.wait_for_state(is_in_view).await.is_none() {
+        let is_in_view = |state: &ReceivedView| state.view.public_blobs.contains(&blob);
+        if !self.is_latest_result(blob)
+            && self
+                .leader_connection
+                .wait_for_state(is_in_view)
+                .await
+                .is_none()
+        {
             return Err(Status::not_found(format!(
                 "blob {} is not published or no longer retained",
                 blob.hash
@@ -191,7 +204,10 @@ impl Relay {
         if let Some(cached) = self.blobs.get(blob) {
             return Ok(cached);
         }
-        let mut suppliers = list_suppliers(&self.link.get_state().view, self.node.principal);
+        let mut suppliers = list_suppliers(
+            &self.leader_connection.get_state().view,
+            self.node.principal,
+        );
         suppliers.sort_by_key(|supplier| !holders.contains(&supplier.principal));
         let load = tokio::spawn(async move {
             let download = async {

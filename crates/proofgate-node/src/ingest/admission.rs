@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Ingest;
 use crate::{
-    link::Link,
+    leader_connection::LeaderConnection,
     raft::Replica,
     rpc::{Admission, AdmitUpload},
     view::View,
@@ -37,10 +37,12 @@ pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> boo
 /// Checks `request` against the log of `replica`, and waits briefly for a header that it lacks.
 pub(crate) async fn check_admission(
     replica: &Replica,
-    link: &Link,
+    leader_connection: &LeaderConnection,
     request: &AdmitUpload,
 ) -> Result<Admission, Status> {
-    let check = |state: &ClusterState| decide_admission(state, &link.get_state().view, request);
+    let check = |state: &ClusterState| {
+        decide_admission(state, &leader_connection.get_state().view, request)
+    };
     if check(&replica.applied.read()) == Admission::NotEnrolled {
         replica.catch_up().await?;
     }
@@ -86,7 +88,7 @@ impl Ingest {
         let (bank, round) = (header.bank, header.round);
         loop {
             let admission = match self.replica.get() {
-                Some(replica) => check_admission(replica, &self.link, request).await,
+                Some(replica) => check_admission(replica, &self.leader_connection, request).await,
                 None => self.ask_coordinators(request).await,
             };
             let status = match admission {
@@ -115,10 +117,10 @@ impl Ingest {
     }
 
     async fn ask_coordinators(&self, request: &AdmitUpload) -> Result<Admission, Status> {
-        let mut coordinators = self.link.get_state().view.coordinators.clone();
+        let mut coordinators = self.leader_connection.get_state().view.coordinators.clone();
         coordinators.shuffle(&mut rand::rng());
         let mut attempts = vec![
-            self.link
+            self.leader_connection
                 .call_leader(request.clone(), ADMISSION_TIMEOUT)
                 .boxed(),
         ];

@@ -32,7 +32,7 @@ use crate::{
     delivery::Relay,
     failpoint,
     files::prepare_directory,
-    link::Link,
+    leader_connection::LeaderConnection,
     monitor::Monitor,
     node::{Node, Tasks, to_retry},
     raft::Replica,
@@ -50,27 +50,30 @@ const MAX_READERS: usize = 16;
 pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Ingest)?;
     let listener = node.bind_listener()?;
-    let link = Link::new(node.clone());
+    let leader_connection = LeaderConnection::new(node.clone());
     let mut tasks = Tasks::default();
     let address = node.config.get_advertised_address()?;
-    let ingest = Ingest::start(&node, &link, Some(address), &mut tasks)?;
+    let ingest = Ingest::start(&node, &leader_connection, Some(address), &mut tasks)?;
     let probes = BankRuntimeProbes::default();
     let router = Relay::add_routes(
         ingest.add_routes(probes.add_tasks(Router::new())),
         &node,
-        &link,
+        &leader_connection,
     );
     tasks.spawn(
-        link.clone()
+        leader_connection
+            .clone()
             .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
     );
-    tasks.serve(&node, listener, router, move |peer| link.authorize(peer));
+    tasks.serve(&node, listener, router, move |peer| {
+        leader_connection.authorize(peer)
+    });
     node.run_until_signal(&mut tasks).await
 }
 
 pub(crate) struct Ingest {
     node: Arc<Node>,
-    link: Arc<Link>,
+    leader_connection: Arc<LeaderConnection>,
     address: Option<String>,
     store: Arc<BodyStore>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
@@ -84,7 +87,7 @@ pub(crate) struct Ingest {
 impl Ingest {
     pub fn start(
         node: &Arc<Node>,
-        link: &Arc<Link>,
+        leader_connection: &Arc<LeaderConnection>,
         address: Option<String>,
         tasks: &mut Tasks,
     ) -> anyhow::Result<Arc<Self>> {
@@ -104,7 +107,7 @@ impl Ingest {
         };
         let ingest = Arc::new_cyclic(|ingest| Self {
             node: node.clone(),
-            link: link.clone(),
+            leader_connection: leader_connection.clone(),
             address,
             store,
             replica: OnceLock::new(),
@@ -118,7 +121,7 @@ impl Ingest {
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        let reducer = Reducer::new(self.node.client.clone(), self.link.clone());
+        let reducer = Reducer::new(self.node.client.clone(), self.leader_connection.clone());
         router
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
@@ -147,8 +150,8 @@ impl Ingest {
     }
 
     async fn open_round(&self, round: u64) -> Result<Arc<RoundBodies>, Status> {
-        self.link.get_context(round).await?;
-        let state = self.link.get_state();
+        self.leader_connection.get_context(round).await?;
+        let state = self.leader_connection.get_state();
         let (context, announcement) = (state.context.clone().zip(state.view.announcement.as_ref()))
             .filter(|(context, _)| context.round == round)
             .ok_or_else(|| to_retry(format!("round {round} has ended")))?;
@@ -157,10 +160,13 @@ impl Ingest {
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
-        let mut states = self.link.subscribe();
+        let mut states = self.leader_connection.subscribe();
         loop {
-            states.changed().await.expect("the link holds the sender");
-            let state = self.link.get_state();
+            states
+                .changed()
+                .await
+                .expect("the connection holds the sender");
+            let state = self.leader_connection.get_state();
             self.store
                 .delete_ended(state.view.certified_count, &state.view.proof_rounds)
                 .await;

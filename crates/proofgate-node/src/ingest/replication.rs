@@ -108,7 +108,7 @@ impl CopyPlan {
             true => &ingest.partners.bulk_clients[connection_index],
             false => &ingest.node.client,
         };
-        let partner_count = ingest.link.get_state().view.get_copy_count() - 1;
+        let partner_count = ingest.leader_connection.get_state().view.get_copy_count() - 1;
         // Whatever a partner answers, it is no fault of the bank.
         (send_body(client, &self, partner_count).await).map_err(|status| {
             Status::unavailable(format!("cannot copy the body: {}", status.message()))
@@ -118,8 +118,11 @@ impl CopyPlan {
 
 impl UploadPlan for CopyPlan {
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
-        let (link_state, partners) = (self.ingest.link.get_state(), &self.ingest.partners);
-        let (view, own) = (&link_state.view, self.ingest.node.principal);
+        let (received, partners) = (
+            self.ingest.leader_connection.get_state(),
+            &self.ingest.partners,
+        );
+        let (view, own) = (&received.view, self.ingest.node.principal);
         let failed = tried.iter().filter(|node| !holders.contains(node));
         (partners.failed_at.lock()).extend(failed.map(|&node| (node, Instant::now())));
         let get_site = |node: &Principal| view.registry.get_site(*node);

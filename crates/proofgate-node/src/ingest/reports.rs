@@ -62,7 +62,11 @@ impl Ingest {
         loop {
             let result = match self.replica.get() {
                 Some(replica) => log_reports(replica, self.node.principal, request.clone()).await,
-                None => self.link.call_leader(request.clone(), REPORT_TIMEOUT).await,
+                None => {
+                    self.leader_connection
+                        .call_leader(request.clone(), REPORT_TIMEOUT)
+                        .await
+                }
             };
             match result {
                 Ok(log_index) => return Ok(log_index),

@@ -87,7 +87,7 @@ pub(super) async fn handle_upload(
     tokio::select! {
         biased;
         // A node that is cut off cannot log a body, so it sends the sender to another node.
-        () = ingest.link.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
+        () = ingest.leader_connection.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
         log_index = open.clone().receive_body(&mut chunks) => Ok(UploadStatus::Stored { log_index: log_index? }),
         status = open.send_statuses() => Err(status),
     }
@@ -135,7 +135,7 @@ impl OpenUpload {
         let (ingest, round) = (&self.ingest, self.upload.header.statement.round);
         loop {
             sleep(STATUS_INTERVAL).await;
-            let view = &ingest.link.get_state().view;
+            let view = &ingest.leader_connection.get_state().view;
             if view.certified_count >= round {
                 return Status::failed_precondition(format!("round {round} has ended"));
             }
@@ -168,7 +168,7 @@ impl OpenUpload {
         let header_logged = async move { Ok(is_logged || upload.admit_body(false).await?) }
             .boxed()
             .shared();
-        let placement = ingest.link.get_state().view.to_placement();
+        let placement = ingest.leader_connection.get_state().view.to_placement();
         if self.origin == Origin::Bank
             && placement.list_nodes().all(|it| it != ingest.node.principal)
         {

@@ -25,7 +25,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The numbers of the latest announced round and of the latest certified round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Milestone {
+pub(crate) struct RoundNumbers {
     pub announced: u64,
     pub certified: u64,
 }
@@ -35,7 +35,7 @@ pub(crate) struct AppliedState {
     index: watch::Sender<u64>,
     /// Changes with every entry but those that only process the submissions of an open round.
     structure: watch::Sender<()>,
-    milestone: watch::Sender<Milestone>,
+    round_numbers: watch::Sender<RoundNumbers>,
     bank_shards: Box<[Notify]>,
     /// When the round clock last started or changed.
     clock_changed_at: Mutex<Instant>,
@@ -46,7 +46,7 @@ pub(crate) struct AppliedState {
 impl AppliedState {
     pub fn new(state: ClusterState, index: u64) -> Self {
         Self {
-            milestone: watch::Sender::new(get_milestone(&state)),
+            round_numbers: watch::Sender::new(get_round_numbers(&state)),
             state: RwLock::new(state),
             index: watch::Sender::new(index),
             structure: watch::Sender::new(()),
@@ -124,11 +124,14 @@ impl AppliedState {
         })
     }
 
-    pub async fn wait_for_milestone(&self, is_reached: impl Fn(Milestone) -> bool) -> Milestone {
+    pub async fn wait_for_round_numbers(
+        &self,
+        is_reached: impl Fn(RoundNumbers) -> bool,
+    ) -> RoundNumbers {
         *self
-            .milestone
+            .round_numbers
             .subscribe()
-            .wait_for(|&milestone| is_reached(milestone))
+            .wait_for(|&round_numbers| is_reached(round_numbers))
             .await
             .expect("self holds the sender")
     }
@@ -150,8 +153,8 @@ impl AppliedState {
         leader: Option<CoordinatorId>,
         commands: Vec<Command>,
     ) {
-        let (is_routine, mut violation) = (commands.iter().all(is_routine), None);
-        self.update(index, is_routine, |state, changes| {
+        let (is_ledger_only, mut violation) = (commands.iter().all(is_ledger_only), None);
+        self.update(index, is_ledger_only, |state, changes| {
             commands
                 .into_iter()
                 .for_each(|command| state.apply(command, changes));
@@ -170,12 +173,12 @@ impl AppliedState {
     pub(super) fn update(
         &self,
         index: u64,
-        is_routine: bool,
+        is_ledger_only: bool,
         change: impl FnOnce(&mut ClusterState, &mut Changes),
     ) {
         let get_clock = |state: &ClusterState| {
             (
-                get_milestone(state),
+                get_round_numbers(state),
                 state.round.as_ref().map(|round| round.clock.clone()),
             )
         };
@@ -197,16 +200,16 @@ impl AppliedState {
         if get_clock(&state) != clock_before {
             *self.clock_changed_at.lock() = Instant::now();
         }
-        let milestone = get_milestone(&state);
+        let round_numbers = get_round_numbers(&state);
         let is_open = phase_before.is_some_and(|(_, phase)| phase == Phase::Open);
         // A reader that finds this entry in the state also finds its index.
         self.index.send_replace(index);
         drop(state);
-        if !(is_routine && is_open) {
+        if !(is_ledger_only && is_open) {
             self.structure.send_replace(());
         }
-        self.milestone
-            .send_if_modified(|known| std::mem::replace(known, milestone) != milestone);
+        self.round_numbers
+            .send_if_modified(|known| std::mem::replace(known, round_numbers) != round_numbers);
         changes
             .banks
             .into_iter()
@@ -224,7 +227,7 @@ impl AppliedState {
 }
 
 /// Returns whether `command` can change only the ledger and the clock of an open round.
-fn is_routine(command: &Command) -> bool {
+fn is_ledger_only(command: &Command) -> bool {
     match command {
         Command::Commit(_) | Command::Submit { .. } | Command::ReportBodies(_) => true,
         Command::Round(_, command) => matches!(
@@ -238,13 +241,13 @@ fn is_routine(command: &Command) -> bool {
     }
 }
 
-fn get_milestone(state: &ClusterState) -> Milestone {
+fn get_round_numbers(state: &ClusterState) -> RoundNumbers {
     let certified = state.certificates.len() as u64;
     let is_announced = state
         .round
         .as_ref()
         .is_some_and(|round| round.is_endorsed(&round.announcement));
-    Milestone {
+    RoundNumbers {
         announced: certified + u64::from(is_announced),
         certified,
     }

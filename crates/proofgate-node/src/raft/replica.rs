@@ -197,7 +197,7 @@ impl Replica {
         loop {
             certified = self
                 .applied
-                .wait_for_milestone(|milestone| milestone.certified > certified)
+                .wait_for_round_numbers(|round_numbers| round_numbers.certified > certified)
                 .await
                 .certified;
             sleep(SNAPSHOT_DELAY).await;

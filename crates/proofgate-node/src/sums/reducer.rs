@@ -14,22 +14,22 @@ use proofgate_transport::{Client, Peer, Status};
 use tokio::time::sleep;
 
 use super::{ReduceRange, SumRange, check_blocks};
-use crate::{link::Link, node::run_computation};
+use crate::{leader_connection::LeaderConnection, node::run_computation};
 
 type Reduction = Shared<BoxFuture<'static, Result<Bytes, FoldError>>>;
 
 pub(crate) struct Reducer {
     client: Client,
-    link: Arc<Link>,
+    leader_connection: Arc<LeaderConnection>,
     /// The running and the recent reductions, by the digest of their requests.
     reductions: Mutex<HashMap<Digest, Reduction>>,
 }
 
 impl Reducer {
-    pub fn new(client: Client, link: Arc<Link>) -> Arc<Self> {
+    pub fn new(client: Client, leader_connection: Arc<LeaderConnection>) -> Arc<Self> {
         Arc::new(Self {
             client,
-            link,
+            leader_connection,
             reductions: Mutex::default(),
         })
     }
@@ -39,7 +39,10 @@ impl Reducer {
         _: Peer,
         request: ReduceRange,
     ) -> Result<Result<Bytes, FoldError>, Status> {
-        let context = self.link.get_context(request.job.round).await?;
+        let context = self
+            .leader_connection
+            .get_context(request.job.round)
+            .await?;
         check_blocks(&context.parameters, &request.blocks)?;
         let key = Digest::compute(&encoding::encode(&request));
         let start_reduction = || {

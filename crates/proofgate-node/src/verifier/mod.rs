@@ -23,7 +23,7 @@ use self::{
 };
 use crate::{
     failpoint,
-    link::{Link, LinkState},
+    leader_connection::{LeaderConnection, ReceivedView},
     node::{Node, Tasks, run_blocking},
     rpc::{LeaseWork, LeasedSubmission, ReportVerdicts},
     stage::trace_stage,
@@ -39,9 +39,9 @@ const VERIFY_TIMEOUT_STEP_COUNT: u32 = 20;
 /// Runs a dedicated verifier until SIGTERM or SIGINT.
 pub async fn run_verifier(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Verifier)?;
-    let link = Link::new(node.clone());
-    let mut tasks = Verifier::new(&node, &link, None).start_tasks()?;
-    tasks.spawn(link.send_heartbeats(|| (None, false)));
+    let leader_connection = LeaderConnection::new(node.clone());
+    let mut tasks = Verifier::new(&node, &leader_connection, None).start_tasks()?;
+    tasks.spawn(leader_connection.send_heartbeats(|| (None, false)));
     node.run_until_signal(&mut tasks).await
 }
 
@@ -49,12 +49,12 @@ pub async fn run_verifier(config_path: &Path) -> anyhow::Result<()> {
 /// until that crashes or hangs.
 pub(crate) async fn verify_in_child(
     node: &Arc<Node>,
-    link: &Arc<Link>,
+    leader_connection: &Arc<LeaderConnection>,
     binary: &Path,
 ) -> anyhow::Result<Infallible> {
     let (child, frames) = ChildProcess::new();
     let child = Arc::new(child);
-    let mut tasks = Verifier::new(node, link, Some(child.clone())).start_tasks()?;
+    let mut tasks = Verifier::new(node, leader_connection, Some(child.clone())).start_tasks()?;
     tokio::select! {
         result = child.run_process(binary, frames) => result,
         error = tasks.wait_for_failure() => Err(error),
@@ -63,7 +63,7 @@ pub(crate) async fn verify_in_child(
 
 struct Verifier {
     node: Arc<Node>,
-    link: Arc<Link>,
+    leader_connection: Arc<LeaderConnection>,
     /// Tells the leader when the process that reads the proofs has restarted.
     incarnation: u64,
     child: Option<Arc<ChildProcess>>,
@@ -78,10 +78,14 @@ struct Work {
 }
 
 impl Verifier {
-    fn new(node: &Arc<Node>, link: &Arc<Link>, child: Option<Arc<ChildProcess>>) -> Arc<Self> {
+    fn new(
+        node: &Arc<Node>,
+        leader_connection: &Arc<LeaderConnection>,
+        child: Option<Arc<ChildProcess>>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
-            link: link.clone(),
+            leader_connection: leader_connection.clone(),
             incarnation: rand::random(),
             child,
         })
@@ -106,9 +110,9 @@ impl Verifier {
 
     /// Derives the generators of each round before its first proof arrives.
     async fn prepare_rounds(self: Arc<Self>) -> Infallible {
-        let (mut states, mut prepared) = (self.link.subscribe(), None);
+        let (mut states, mut prepared) = (self.leader_connection.subscribe(), None);
         loop {
-            if let Some((announcement, context)) = get_round(&self.link.get_state())
+            if let Some((announcement, context)) = get_round(&self.leader_connection.get_state())
                 && prepared.replace(context.parameters) != Some(context.parameters)
             {
                 let proofs = Vec::new();
@@ -118,7 +122,10 @@ impl Verifier {
                 })
                 .await;
             }
-            states.changed().await.expect("the link holds the sender");
+            states
+                .changed()
+                .await
+                .expect("the connection holds the sender");
         }
     }
 
@@ -163,14 +170,14 @@ impl Verifier {
     async fn try_fetch_work(&self) -> Result<Option<Work>, Status> {
         let incarnation = self.incarnation;
         let Some(lease) = self
-            .link
+            .leader_connection
             .call_leader(LeaseWork { incarnation }, CALL_TIMEOUT)
             .await?
         else {
             return Ok(None);
         };
-        self.link.get_context(lease.round).await?;
-        let round = get_round(&self.link.get_state());
+        self.leader_connection.get_context(lease.round).await?;
+        let round = get_round(&self.leader_connection.get_state());
         let Some((announcement, context)) =
             round.filter(|(_, context)| context.round == lease.round)
         else {
@@ -194,7 +201,7 @@ impl Verifier {
         context: &Arc<RoundContext>,
         submissions: Vec<LeasedSubmission>,
     ) -> Vec<(LeasedSubmission, Fetched)> {
-        let (node, view) = (&self.node, &self.link.get_state().view);
+        let (node, view) = (&self.node, &self.leader_connection.get_state().view);
         Fetcher {
             node,
             view,
@@ -256,8 +263,8 @@ impl Verifier {
             announcement,
             verdicts,
         }));
-        let (link, report) = (
-            self.link.clone(),
+        let (leader_connection, report) = (
+            self.leader_connection.clone(),
             ReportVerdicts {
                 round,
                 verdicts,
@@ -266,13 +273,13 @@ impl Verifier {
             },
         );
         // If the report is lost, the lease expires.
-        tokio::spawn(async move { link.call_leader(report, CALL_TIMEOUT).await });
+        tokio::spawn(async move { leader_connection.call_leader(report, CALL_TIMEOUT).await });
         Ok(unjudged)
     }
 }
 
 /// Returns the announcement of the round in progress, and the public inputs that follow from it.
-fn get_round(state: &LinkState) -> Option<(Arc<Endorsed<Announcement>>, Arc<RoundContext>)> {
+fn get_round(state: &ReceivedView) -> Option<(Arc<Endorsed<Announcement>>, Arc<RoundContext>)> {
     state.view.announcement.clone().zip(state.context.clone())
 }
 

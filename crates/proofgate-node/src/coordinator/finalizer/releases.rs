@@ -120,7 +120,7 @@ impl<'a> Releases<'a> {
         let delay = MIN_HEDGE_DELAY + Duration::from_secs_f64(transfer_s);
         let round_trip = self
             .coordinator
-            .link
+            .leader_connection
             .get_state()
             .view
             .get_timeouts()

@@ -86,7 +86,13 @@ impl Leader {
             .collect();
         let mut tally = ClaimTally::new(registry, committee, announcement, agreements);
         let (mut running, mut hedge_delay) = (FuturesUnordered::new(), INITIAL_HEDGE_DELAY);
-        let round_trip = (self.coordinator.link.get_state().view.get_timeouts()).round_trip;
+        let round_trip = (self
+            .coordinator
+            .leader_connection
+            .get_state()
+            .view
+            .get_timeouts())
+        .round_trip;
         while !tally.is_empty() && applied.inspect_round(number, Round::is_deciding) == Some(true) {
             for (id, request) in tally.plan_requests(&order) {
                 let holder = holders.iter().find(|holder| holder.principal == id.into());

@@ -68,7 +68,7 @@ impl Coordinator {
         }
         tracing::info!(term = self.replica.get_leadership().0, "leading");
         let (verification, agreements) = Verification::new();
-        let pool = Mutex::new(Pool::from_view(&self.link.get_state()));
+        let pool = Mutex::new(Pool::from_view(&self.leader_connection.get_state()));
         let leader = Arc::new(Leader {
             coordinator: self.clone(),
             pool,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Leader;
 use crate::{
-    link::LinkState,
+    leader_connection::ReceivedView,
     rpc::{Heartbeat, IngestLoad},
     view::{IngestView, View, is_up},
 };
@@ -40,8 +40,8 @@ impl Pool {
     /// Starts from the previous leader's view. The nodes that were up count as suspect, but as up,
     /// while they find this leader; those that were down stay down. The previous leader has been
     /// silent since it sent that view.
-    pub fn from_view(link_state: &LinkState) -> Self {
-        let (view, started_at) = (&link_state.view, Instant::now());
+    pub fn from_view(received: &ReceivedView) -> Self {
+        let (view, started_at) = (&received.view, Instant::now());
         let ingest = view.ingest.iter().map(|ingest| {
             let load = IngestLoad {
                 address: Some(ingest.endpoint.address.clone()),
@@ -62,7 +62,7 @@ impl Pool {
             .map(|&(node, silent_ms)| ((node, Kind::Verifier), silent_ms, Heartbeat::default()));
         let nodes = ingest.chain(verifiers).map(|(key, silent_ms, heartbeat)| {
             let silence = if Some(key.0) == view.leader {
-                link_state
+                received
                     .received_at
                     .map_or(Duration::ZERO, |instant| started_at - instant)
             } else if is_up(silent_ms) {

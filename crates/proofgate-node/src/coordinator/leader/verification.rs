@@ -122,7 +122,7 @@ impl Leader {
 
     fn lease_submissions(&self, verifier: VerifierId) -> Option<Lease> {
         let (coordinator, now) = (&self.coordinator, self.verification.started_at.elapsed());
-        let link_state = coordinator.link.get_state();
+        let received = coordinator.leader_connection.get_state();
         let state = coordinator.applied.read();
         let (number, queue) = &mut *self.verification.queue.lock();
         for agreement in queue.observe_verifier(verifier, &state.registry, now) {
@@ -161,7 +161,7 @@ impl Leader {
                 settled.borrow_mut().push(id);
                 return Vec::new();
             };
-            let holders = link_state.view.list_live_holders(&attempt.holders);
+            let holders = received.view.list_live_holders(&attempt.holders);
             holders.map(|holder| holder.endpoint.principal).collect()
         };
         let assignments = queue.lease(request, &state.registry, list_holders);

@@ -6,14 +6,14 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{CoordinatorId, Principal};
 use tokio::time::sleep;
 
-use super::{HEARTBEAT_TIMEOUT, Link};
+use super::{HEARTBEAT_TIMEOUT, LeaderConnection};
 use crate::rpc::GetCommitteeChanges;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// At most one coordinator lies.
 const REQUIRED_WITNESS_COUNT: usize = 2;
 
-impl Link {
+impl LeaderConnection {
     pub(super) async fn watch_committee(&self) -> Infallible {
         loop {
             self.poll_committee().await;

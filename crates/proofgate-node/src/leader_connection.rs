@@ -1,4 +1,4 @@
-//! A node's link to the leader: it finds the leader, sends heartbeats and holds the latest view.
+//! A node's connection to the leader: it finds the leader, sends heartbeats and holds the latest view.
 
 mod committee_watch;
 
@@ -36,23 +36,23 @@ const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The latest view, with what follows from it.
 #[derive(Default)]
-pub(crate) struct LinkState {
+pub(crate) struct ReceivedView {
     pub view: View,
     /// The public inputs of the round that is not yet certified.
     pub context: Option<Arc<RoundContext>>,
     pub received_at: Option<Instant>,
 }
 
-impl LinkState {
+impl ReceivedView {
     pub fn is_fresh(&self) -> bool {
         self.received_at
             .is_some_and(|instant| instant.elapsed() < HEARTBEAT_TIMEOUT)
     }
 }
 
-pub(crate) struct Link {
+pub(crate) struct LeaderConnection {
     node: Arc<Node>,
-    state: watch::Sender<Arc<LinkState>>,
+    state: watch::Sender<Arc<ReceivedView>>,
     leader: watch::Sender<Option<Endpoint>>,
     /// The exclusions and their version; `None` until the first heartbeat succeeds.
     exclusions: RwLock<Option<(u64, Exclusions)>>,
@@ -64,8 +64,8 @@ pub(crate) struct Link {
     round_trip: Mutex<RoundTripFilter>,
 }
 
-impl Link {
-    /// Creates a link that looks for the leader among the coordinators in `consortium.toml`.
+impl LeaderConnection {
+    /// Creates a connection that looks for the leader among the coordinators in `consortium.toml`.
     pub fn new(node: Arc<Node>) -> Arc<Self> {
         let committees = node
             .consortium
@@ -80,9 +80,9 @@ impl Link {
                 .collect(),
             ..View::default()
         };
-        let state = watch::Sender::new(Arc::new(LinkState {
+        let state = watch::Sender::new(Arc::new(ReceivedView {
             view,
-            ..LinkState::default()
+            ..ReceivedView::default()
         }));
         Arc::new(Self {
             committees: RwLock::new(committees),
@@ -96,11 +96,11 @@ impl Link {
         })
     }
 
-    pub fn get_state(&self) -> Arc<LinkState> {
+    pub fn get_state(&self) -> Arc<ReceivedView> {
         self.state.borrow().clone()
     }
 
-    pub fn subscribe(&self) -> watch::Receiver<Arc<LinkState>> {
+    pub fn subscribe(&self) -> watch::Receiver<Arc<ReceivedView>> {
         self.state.subscribe()
     }
 
@@ -117,8 +117,8 @@ impl Link {
     /// Returns the first state for which `is_recent` holds, asking the leader at once if needed.
     pub async fn wait_for_state(
         &self,
-        is_recent: impl Fn(&LinkState) -> bool,
-    ) -> Option<Arc<LinkState>> {
+        is_recent: impl Fn(&ReceivedView) -> bool,
+    ) -> Option<Arc<ReceivedView>> {
         let mut states = self.subscribe();
         if !is_recent(&states.borrow()) {
             self.refresh.notify_one();
@@ -146,7 +146,7 @@ impl Link {
 
     /// Returns the public inputs of `round` if it is in progress.
     pub async fn get_context(&self, round: u64) -> Result<Arc<RoundContext>, Status> {
-        let is_recent = |state: &LinkState| {
+        let is_recent = |state: &ReceivedView| {
             state.view.certified_count >= round
                 || state
                     .context
@@ -333,7 +333,7 @@ impl Link {
             .as_ref()
             .and_then(|announcement| announcement.statement.to_context().ok())
             .map(Arc::new);
-        self.state.send_replace(Arc::new(LinkState {
+        self.state.send_replace(Arc::new(ReceivedView {
             view,
             context,
             received_at: Some(Instant::now()),
