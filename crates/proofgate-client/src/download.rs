@@ -14,8 +14,8 @@ use crate::{
     Error, Session, failover::compute_backoff, run_blocking, run_computation, storage::replace_file,
 };
 
-/// The number of failed passes over all sources after which `NotFound` is final.
-const MAX_NOT_FOUND_COUNT: u32 = 5;
+/// After this time and two passes over all sources, `NotFound` is final.
+const NOT_FOUND_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Any earlier model of the cluster. Its contents are never trusted, only compared.
 const FROZEN_MODEL_FILE: &str = "frozen-model.safetensors";
@@ -109,10 +109,13 @@ impl Session {
             let (_, connected) = self.list_coordinators(None).swap_remove(0);
             sources.sort_by_key(|source| *source != connected);
         }
-        let mut failure_count = 0;
+        let (start, mut failure_count) = (Instant::now(), 0);
         while let Err(status) = download.fetch_chunks(&sources, opening.take()).await {
             let cause = format!("cannot download blob {}: {}", blob.hash, status.message());
-            if status.code() == Code::NotFound && failure_count >= MAX_NOT_FOUND_COUNT {
+            if status.code() == Code::NotFound
+                && failure_count > 0
+                && start.elapsed() >= NOT_FOUND_TIMEOUT
+            {
                 return Err(Error::NotFound(format!(
                     "{cause}; its round may be older than retained_rounds"
                 )));

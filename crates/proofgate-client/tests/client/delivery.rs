@@ -201,3 +201,16 @@ async fn a_bank_subscribes_elsewhere_before_the_certificate_if_its_node_is_down(
         () = wait_until(|| cluster.nodes[1].calls.lock().contains(&"SubscribeToResult")) => {}
     }
 }
+
+#[tokio::test]
+async fn a_model_that_no_node_retains_is_not_found() {
+    let cluster = Cluster::start(DIMENSION).await;
+    cluster.lock_service().blobs.clear();
+    let error = cluster
+        .open_bank(0)
+        .get_session()
+        .get_model(None)
+        .await
+        .unwrap_err();
+    assert!(matches!(error, Error::NotFound(_)), "{error}");
+}
