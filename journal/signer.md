@@ -15,7 +15,7 @@ sealed sets that differ by one bank reveal that bank. Something that survives a 
 | The record's file | One sector, overwritten in place, then the statements that an eviction reports, authenticated by their digests | Two alternating slots: a corrupt newer slot looks like a torn write, and silently rolls the signer back. A rename: two syncs |
 | Telling a new key from a lost record | The key file's prefix changes once the record exists | The write counter's presence: it is replaced when a disk is |
 | Sharing the write counter's sync | No: one more `fdatasync` per group of receipts | The counter is synced for uncommitted entries. A head that a new leader truncates would block honest signers |
-| Whom to ask for mask sums | The signers of the seal, who have just shown that they are fast; each subset meets each majority. One merged sum per holder: 2 messages in place of 3 with four coordinators, 4 in place of 15 with seven | Live holders in rotation, with a hedge of 200 ms whenever one is slow |
+| Whom to ask for mask sums | Live holders in rotation, replaced by signers of the seal, since each subset meets each majority. One merged sum per holder: 2 messages in place of 3 with four coordinators, 4 in place of 15 with seven | Only the signers of the seal, who have just shown that they are fast. It was built first, and cannot start before the seal |
 | Asking for receipts' signatures | All signers at once | A majority and a hedge after 3 ms: with a sync in each answer, the hedge would nearly always fire |
 
 ## Removing `Attest` deadlocks, unless aborts are voted on
@@ -52,10 +52,24 @@ The last row has two changes, which were not measured apart, and each row includ
 
 At 2,000,000 coordinates on one machine (load 200, second row), the seal took 10 ms, the releases 50 ms, unmasking and the audit with the step beside it 70 ms, and storing and signing 85 ms.
 
+### Mask sums before the seal
+
+From that figure, sending the mask sums early seemed not worth its code. That was wrong: on separate machines 20 ms apart, with 3,000 banks, the step from the seal to unmasking took
+0.18 to 0.96 s, the longest after the last receipt. The connections between coordinators carry no bulk data until then, which is the likely cause. The sums now travel encrypted as soon as the set stops
+growing, and 32-byte keys follow the seal. With four coordinators 80 ms apart, 2,000,000 coordinates and 10 banks, both versions at once on one machine (load 170, three rounds):
+
+| From a majority on the seal to unmasking | Round 1 | Rounds 2 and 3 |
+|---|---|---|
+| Sums after the seal | 0.33-0.40 s | 0.19-0.25 s |
+| Keys after the seal | 0.10-0.12 s | 0.11-0.15 s |
+
+The turnaround (1.68-2.21 s against 1.78-2.05 s) did not resolve the difference. Ranges over several connections were the alternative; new connections start just as cold.
+
+Adding a few small commitments on the thread pool cost 16% of a coordinator's CPU at dimension 4,096, much of it spinning. Small additions now run on one thread; the gain was not measured.
+
 Not built:
 
-- Requests for mask sums that wait at the holder before the seal exists would save half a round trip, but cannot know which holders are fast.
-- Mask sums could travel encrypted before the seal, and only their keys after it. At 5 MB each they take 50 ms of a turnaround of seconds.
+- Requests for the keys that wait at the holder before the seal exists would save half a round trip.
 - Banks could get the certificate before its commit, 1.5 round trips earlier. Another bank's `GetRound` would then not be linearizable.
 - The next announcement could be signed with the certificate. It depends on operations that may be committed in between, so two honest signers could sign different ones.
 
