@@ -48,19 +48,15 @@ impl Chain {
         let Some(head) = self.head.as_ref().map(|head| &head.statement) else {
             return Ok(());
         };
-        let is_fork = (received.round == head.round && received != head)
-            || (received.round == head.round + 1
-                && received.previous_certificate != head.compute_digest());
-        if is_fork {
-            return Err(format!(
-                "the certificate of round {} contradicts the verified one of round {}",
-                received.round, head.round
-            ));
+        match received.round.abs_diff(head.round) {
+            0 if received != head => Err(format!(
+                "the certificate of round {} contradicts the verified one of that round",
+                received.round
+            )),
+            1 if received.round == head.round + 1 => check_link(head, received),
+            1 => check_link(received, head),
+            _ => Ok(()),
         }
-        if received.round == head.round + 1 {
-            check_abort(received, head.state)?;
-        }
-        Ok(())
     }
 
     /// Verifies everything in `info` that is signed, and that it is not older than the head.
@@ -143,6 +139,17 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+/// Checks that `next` directly follows `previous`, and keeps its model if it is an abort.
+pub(crate) fn check_link(previous: &Certificate, next: &Certificate) -> Result<(), String> {
+    if !is_successor(next.round, next.previous_certificate, Some(previous)) {
+        return Err(format!(
+            "the certificate of round {} contradicts that of round {}, which it must follow",
+            next.round, previous.round
+        ));
+    }
+    check_abort(next, previous.state)
 }
 
 /// Checks that `certificate` names `base`, the model from which its round started, if it is an abort.

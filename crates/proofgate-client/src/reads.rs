@@ -14,7 +14,7 @@ use proofgate_transport::Endpoint;
 
 use crate::{
     Error, Session,
-    chain::is_successor,
+    chain::check_link,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     submission::Outgoing,
     upload::UploadHistory,
@@ -252,20 +252,12 @@ impl Session {
                     .last()
                     .map(|certificate| &certificate.statement);
                 for certificate in page.iter().take(page_length) {
-                    self.0.chain.lock().check_certificate(certificate)?;
-                    let Certificate {
-                        round,
-                        previous_certificate,
-                        ..
-                    } = certificate.statement;
-                    let is_in_sequence = match previous {
-                        None => round == next_round,
-                        Some(_) => is_successor(round, previous_certificate, previous),
-                    };
-                    if !is_in_sequence {
-                        return Err(format!(
-                            "the certificate of round {round} is out of sequence"
-                        ));
+                    match previous {
+                        None => self.check_certificate(next_round, certificate)?,
+                        Some(previous) => {
+                            self.0.chain.lock().check_certificate(certificate)?;
+                            check_link(previous, &certificate.statement)?;
+                        }
                     }
                     previous = Some(&certificate.statement);
                 }

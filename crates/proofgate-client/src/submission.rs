@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
 use proofgate_core::{
-    BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Statement, Submission,
+    BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Statement, Submission,
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
@@ -116,17 +116,18 @@ impl Session {
 
     /// Returns the digest and, if decided, the outcome of each of this bank's headers in `round`.
     pub async fn get_outcomes(&self, round: u64) -> Result<Vec<(Digest, Option<Outcome>)>, Error> {
+        let bank = BankId(self.get_identity().get_principal().id);
         let check = |outcomes: &Result<Vec<(Digest, Option<Outcome>)>, _>| {
             outcomes
                 .iter()
                 .flatten()
                 .try_for_each(|(digest, outcome)| match outcome {
                     Some(Outcome::Accepted(receipt))
-                        if (receipt.get_round(), receipt.acceptance.submission)
-                            != (round, *digest) =>
+                        if (receipt.get_round(), receipt.acceptance.bank, receipt.acceptance.submission)
+                            != (round, bank, *digest) =>
                     {
                         Err(format!(
-                            "invalid receipt: it is not for submission {digest} in round {round}"
+                            "invalid receipt: it is not for submission {digest} of bank {bank} in round {round}"
                         ))
                     }
                     Some(Outcome::Accepted(receipt)) => receipt

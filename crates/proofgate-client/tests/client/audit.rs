@@ -1,6 +1,8 @@
 //! Each kind of tampering fails the audit with its own error: by whoever relays the bundle, and by
 //! a majority of coordinators that signs the altered round.
 
+mod participants;
+
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;

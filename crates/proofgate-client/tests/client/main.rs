@@ -9,3 +9,6 @@ mod failover;
 mod floor;
 mod mock_cluster;
 mod mock_service;
+mod scripted;
+mod wrong_outcomes;
+mod wrong_rounds;

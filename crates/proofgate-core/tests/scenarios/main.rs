@@ -16,6 +16,7 @@ mod signer;
 mod snapshots;
 #[path = "../support/mod.rs"]
 mod support;
+mod trust;
 
 /// Asserts that `$value` matches `$pattern`, and prints it otherwise.
 macro_rules! assert_matches {

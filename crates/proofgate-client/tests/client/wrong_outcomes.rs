@@ -1,0 +1,205 @@
+//! Wrong receipts and refusals. Each differs from a correct answer in one field and is otherwise
+//! validly signed, so that only one check can reject it.
+
+use proofgate_client::{
+    Bank, ModelDelivery, PreparedSubmission, RefusalError, SendOptions, read_refusal,
+};
+use proofgate_core::*;
+use proofgate_proto::bank::Revocation;
+
+use crate::scripted::*;
+
+const OTHER_DIGEST: Digest = Digest([9; 32]);
+const CORRECT: &str = "correct";
+
+/// Returns a cluster and a submission of [`BANK`] in its round 1.
+async fn start_cluster() -> (ScriptedCluster, PreparedSubmission) {
+    let cluster = ScriptedCluster::start(0).await;
+    let bank = cluster.source.open_bank(BANK.0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    (cluster, prepared)
+}
+
+/// Lists the correct receipt of `header`, and then wrong ones.
+fn list_receipts(cluster: &ScriptedCluster, header: &Header) -> [(&'static str, Receipt); 7] {
+    let create = |round, alter: fn(&mut Acceptance)| {
+        let mut acceptance = Acceptance {
+            bank: header.bank,
+            submission: header.compute_digest(),
+            commitment: header.commitment,
+        };
+        alter(&mut acceptance);
+        cluster
+            .source
+            .lock_service()
+            .create_receipt(round, acceptance)
+    };
+    let correct = create(1, |_| ());
+    let replace_batch = |batch| Receipt {
+        batch,
+        ..correct.clone()
+    };
+    let other_batch = cluster.endorse_altered(&correct.batch, |it| it.root = OTHER_DIGEST);
+    [
+        (CORRECT, correct.clone()),
+        ("minority", replace_batch(remove_signature(&correct.batch))),
+        ("root", replace_batch(other_batch)),
+        ("round", create(2, |_| ())),
+        ("bank", create(1, |it| it.bank = BankId(1))),
+        ("submission", create(1, |it| it.submission = OTHER_DIGEST)),
+        ("commitment", create(1, |it| it.commitment = OTHER_DIGEST)),
+    ]
+}
+
+#[tokio::test]
+async fn a_receipt_must_be_signed_and_name_the_submission() {
+    let (cluster, prepared) = start_cluster().await;
+    for (name, receipt) in list_receipts(&cluster, prepared.get_header()) {
+        let outcome = Some(Outcome::Accepted(receipt.into()));
+        // Without an `outcome`, `Submit` is denied and the bank asks for its revocation.
+        for (outcome, revoked_outcome) in [(outcome.clone(), None), (None, outcome)] {
+            cluster.lock_script().outcome = outcome;
+            cluster.lock_script().revocation = Some(Revocation::Revoked(revoked_outcome));
+            let session = cluster.open_session();
+            let bank = Bank::from_session(session.clone(), ModelDelivery::default()).unwrap();
+            let is_accepted = is_accepted(&session, bank.send(&prepared)).await;
+            assert_eq!(is_accepted, name == CORRECT, "{name}");
+            assert_eq!(bank.get_receipt_path(1).exists(), name == CORRECT, "{name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_listed_receipt_must_be_signed_and_name_the_bank_and_its_digest() {
+    let (cluster, prepared) = start_cluster().await;
+    let header = prepared.get_header();
+    // The caller has only the digest of the header, which covers the commitment.
+    let receipts = list_receipts(&cluster, header).into_iter();
+    for (name, receipt) in receipts.filter(|(name, _)| *name != "commitment") {
+        let outcome = Some(Outcome::Accepted(receipt.into()));
+        let outcomes = vec![(OTHER_DIGEST, None), (header.compute_digest(), outcome)];
+        cluster.lock_script().outcomes = Some(outcomes.clone());
+        let session = cluster.open_session();
+        let listed = await_result(&session, session.get_outcomes(1)).await;
+        let expected = (name == CORRECT).then_some(outcomes);
+        assert_eq!(listed.transpose().unwrap(), expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_stored_receipt_must_be_signed_and_of_this_bank_and_round() {
+    let (cluster, prepared) = start_cluster().await;
+    let bank = cluster.source.open_bank(BANK.0);
+    let stored = serde_json::to_value(bank.send(&prepared).await.unwrap().receipt).unwrap();
+    let path = bank.get_receipt_path(1);
+    let file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert_eq!(file["receipt"], stored);
+    for (name, receipt) in list_receipts(&cluster, prepared.get_header())
+        .into_iter()
+        .take(5)
+    {
+        let mut file = file.clone();
+        file["receipt"] = serde_json::to_value(receipt).unwrap();
+        std::fs::write(&path, file.to_string()).unwrap();
+        assert_eq!(
+            bank.find_receipt(1).await.is_some(),
+            name == CORRECT,
+            "{name}"
+        );
+    }
+}
+
+fn sign_notice(
+    cluster: &ScriptedCluster,
+    header: &Header,
+    signer: u32,
+    alter: fn(&mut RefusalNotice),
+) -> Signed<RefusalNotice> {
+    let mut notice = RefusalNotice {
+        cluster_id: header.cluster_id,
+        round: header.round,
+        bank: header.bank,
+        subject: header.compute_digest(),
+        refusal: Refusal::Late { round: 1 },
+    };
+    alter(&mut notice);
+    let (signer, service) = (CoordinatorId(signer), cluster.source.lock_service());
+    Signed::sign(notice, signer.into(), &service.signing_keys[&signer])
+}
+
+#[tokio::test]
+async fn a_refusal_needs_the_same_notice_of_the_submission_from_two_coordinators() {
+    let (cluster, prepared) = start_cluster().await;
+    let (header, refusal) = (prepared.get_header(), Refusal::Late { round: 1 });
+    let submission = prepared.load_submission().await.unwrap();
+    let sign = |signer| sign_notice(&cluster, header, signer, |_| ());
+    let alter_both = |alter| {
+        [1, 2]
+            .map(|id| sign_notice(&cluster, header, id, alter))
+            .to_vec()
+    };
+    let other_reason = sign_notice(&cluster, header, 2, |it| {
+        it.refusal = Refusal::Late { round: 2 }
+    });
+    let forged = Signed {
+        signature: sign(1).signature,
+        ..sign(2)
+    };
+    let cases = [
+        (CORRECT, vec![sign(1), sign(2)]),
+        ("one notice", vec![sign(1)]),
+        ("relayed notice", vec![sign(1), sign(1)]),
+        ("signature", vec![sign(1), forged]),
+        ("refusal", vec![sign(1), other_reason]),
+        ("cluster_id", alter_both(|it| it.cluster_id = OTHER_DIGEST)),
+        ("round", alter_both(|it| it.round += 1)),
+        ("bank", alter_both(|it| it.bank = BankId(1))),
+        ("subject", alter_both(|it| it.subject = OTHER_DIGEST)),
+    ];
+    // The bank reports the signed reason, not this claimed one.
+    cluster.lock_script().outcome = Some(Outcome::Refused(Refusal::Late { round: 7 }));
+    for (name, notices) in cases {
+        cluster.lock_script().notices = (1..).map(CoordinatorId).zip(notices).collect();
+        let session = cluster.open_session();
+        let call = session.send(&submission, SendOptions::default());
+        let outcome = await_result(&session, call).await.transpose().unwrap();
+        let expected = (name == CORRECT).then(|| Outcome::Refused(refusal.clone()));
+        assert_eq!(outcome, expected, "{name}");
+        let is_saved = session.get_refusal_path(header).exists();
+        assert_eq!(is_saved, name == CORRECT, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_saved_refusal_verifies_only_with_two_signatures_on_the_same_notice() {
+    let (cluster, prepared) = start_cluster().await;
+    cluster.source.lock_service().abort_round();
+    let (bank, header) = (cluster.source.open_bank(BANK.0), prepared.get_header());
+    bank.send(&prepared).await.unwrap_err();
+    let path = bank.get_session().get_refusal_path(header);
+    let (saved, committees) = (
+        read_refusal(&path).unwrap(),
+        bank.get_session().get_committees(),
+    );
+    let sign = |signer| sign_notice(&cluster, header, signer, |_| ());
+    assert_eq!(saved.verify(&committees), Ok(&sign(1).statement));
+
+    let verify = |notices| {
+        let mut refusal = saved.clone();
+        refusal.notices = notices;
+        refusal.verify(&committees).unwrap_err()
+    };
+    let other_notice = sign_notice(&cluster, header, 2, |it| it.subject = OTHER_DIGEST);
+    assert_eq!(verify([sign(1), sign(1)]), RefusalError::Unconfirmed);
+    assert_eq!(verify([sign(1), other_notice]), RefusalError::Unconfirmed);
+    let expected = RefusalError::from(Violation::UnknownSigner(CoordinatorId(4).into()));
+    assert_eq!(verify([sign(4), sign(1)]), expected);
+    assert_eq!(verify([sign(1), sign(4)]), expected);
+
+    let mut file = serde_json::to_value(&saved).unwrap();
+    file["format_version"] = 2.into();
+    std::fs::write(&path, file.to_string()).unwrap();
+    let error = read_refusal(&path).unwrap_err().to_string();
+    assert!(error.contains("format_version is 2"), "{error}");
+}
