@@ -9,18 +9,26 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 crate=${1:-}
+options=()
+opt_level=1
 case $crate in
   proof)
     files=('verifier/*' aggregate claim digits encoding link lookup opening parameters projection relation seed transcript)
     tests='not test(/largest_update|parallel_prover|every_coordinate_value/)'
     ;;
   core)
-    files=(committee receipt registry signed statements submission state/{admission,evidence,order} signer/{chain,round})
-    tests='not binary(simulation)'
+    files=(charter committee receipt refusal signed statements submission state/round_orders)
+    tests='test(/^(admission|formats|signatures|trust|snapshots)::/)'
+    options=(--cargo-arg --test=scenarios)
+    opt_level=0
     ;;
   client)
-    files=(audit/verify chain reads submission)
-    tests='all()'
+    files=(audit/verify chain reads refusal revocation submission)
+    tests='test(/^(aborts|audit|floor|wrong_[a-z]+)::/)'
+    # These functions poll and upload, and verify nothing themselves.
+    options=(--cargo-arg --test=client --exclude-re
+      '::(await_round|await_end|commit|load_bytes|log_header|send_header|send_until_[a-z]+|supply_body|to_poll)\b')
+    opt_level=0
     ;;
   *)
     echo "usage: $0 proof|core|client [options of cargo-mutants]" >&2
@@ -29,7 +37,6 @@ case $crate in
 esac
 shift
 
-options=()
 for file in "${files[@]}"; do
   options+=(--file "crates/proofgate-$crate/src/$file.rs")
 done
@@ -40,5 +47,5 @@ done <"scripts/equivalent-mutants/$crate.txt"
 mkdir -p "target/mutants/$crate"
 # Each mutant rebuilds the crate, which takes longer at the usual optimization level than its tests do.
 exec cargo mutants --package "proofgate-$crate" --output "target/mutants/$crate" --test-tool nextest \
-  --cargo-arg "--config=profile.dev.package.proofgate-$crate.opt-level=1" \
-  --cargo-test-arg "--filterset=$tests" "${options[@]}" "$@"
+  --cargo-arg "--config=profile.dev.package.proofgate-$crate.opt-level=$opt_level" \
+  --cargo-test-arg --max-fail=1:immediate --cargo-test-arg "--filterset=$tests" "${options[@]}" "$@"
