@@ -19,7 +19,7 @@ use crate::{Error, Session, run_blocking, storage};
 
 const FORMAT_VERSION: u8 = 1;
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The same refusal, signed by two coordinators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{BankId, BankSigned, Header, Outcome, Refusal};
 use proofgate_proto::bank::{GetRevocation, Revocation};
 use proofgate_transport::Code;
 
-use crate::{Error, Session, failover::Schedule};
+use crate::{Error, Session, failover::Schedule, refusal::CALL_TIMEOUT};
 
 impl Session {
     /// Returns the outcome of `header`, whose sending has failed with `error`, if the log has one.
@@ -19,13 +20,41 @@ impl Session {
         if !is_denial(&error) {
             return Err(error);
         }
-        match self.get_revocation(Some(header)).await {
-            Ok(Revocation::Revoked(Some(outcome))) => Ok(outcome),
-            _ => Err(Error::OutcomeUnknown {
-                round: header.statement.round,
-                cause: Box::new(error),
-            }),
+        let outcome = match self.get_revocation(Some(header)).await {
+            Ok(Revocation::Revoked(Some(Outcome::Refused(_)))) => {
+                self.confirm_outcome(header).await
+            }
+            Ok(Revocation::Revoked(outcome)) => outcome,
+            _ => None,
+        };
+        outcome.ok_or_else(|| Error::OutcomeUnknown {
+            round: header.statement.round,
+            cause: Box::new(error),
+        })
+    }
+
+    /// Asks every coordinator, and returns the first valid receipt or the first refusal on which two
+    /// agree. A revoked key gets no signed refusal, and one coordinator may lie.
+    async fn confirm_outcome(&self, header: &Arc<BankSigned<Header>>) -> Option<Outcome> {
+        let (coordinators, mut refusals) = (self.list_coordinators(None), Vec::new());
+        let mut answers = FuturesUnordered::from_iter(coordinators.iter().map(|(_, endpoint)| {
+            let header = Some(header.clone());
+            (self.0.client).call(endpoint, GetRevocation { header }, CALL_TIMEOUT)
+        }));
+        while let Some(answer) = answers.next().await {
+            let Ok(Revocation::Revoked(Some(outcome))) = answer else {
+                continue;
+            };
+            if matches!(outcome, Outcome::Refused(_)) && !refusals.contains(&outcome) {
+                refusals.push(outcome);
+            } else if (self.0.chain.lock())
+                .check_outcome(&header.statement, &outcome)
+                .is_ok()
+            {
+                return Some(outcome);
+            }
         }
+        None
     }
 
     /// Turns the `error` of a bank that has no submission into a refusal, if the log has revoked its key.

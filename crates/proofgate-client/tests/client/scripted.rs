@@ -26,7 +26,7 @@ pub struct Script {
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
     pub outcome: Option<Outcome>,
     pub outcomes: Option<Vec<(Digest, Option<Outcome>)>>,
-    pub revocation: Option<Revocation>,
+    pub revocations: BTreeMap<CoordinatorId, Revocation>,
     pub notices: BTreeMap<CoordinatorId, Signed<RefusalNotice>>,
 }
 
@@ -100,7 +100,7 @@ impl ScriptedCluster {
     pub async fn open_session_after(&self, ended_round: usize) -> Session {
         self.lock_script().round_info = Some(self.get_round_info(ended_round));
         let session = self.open_session();
-        session.get_round().await.unwrap();
+        assert!(is_accepted(&session, session.get_round()).await);
         assert_eq!(session.get_ended_round(), ended_round as u64);
         session
     }
@@ -171,6 +171,6 @@ fn build_router(id: CoordinatorId, script: &Arc<Mutex<Script>>) -> Router {
         .route(script, answer!(|script, _|: GetAnnouncement => script.announcement.clone().map(Ok)))
         .route(script, answer!(|script, _|: Submit => script.outcome.clone().map(Progress::Decided)))
         .route(script, answer!(|script, _|: GetOutcomes => script.outcomes.clone().map(Ok)))
-        .route(script, answer!(|script, _|: GetRevocation => script.revocation.clone()))
+        .route(script, answer!(|script, _|: GetRevocation => script.revocations.get(&id).cloned()))
         .route(script, answer!(|script, _|: SignRefusal => Some(script.notices.get(&id).cloned())))
 }

@@ -2,7 +2,7 @@
 //! validly signed, so that only one check can reject it.
 
 use proofgate_client::{
-    Bank, ModelDelivery, PreparedSubmission, RefusalError, SendOptions, read_refusal,
+    Bank, Error, ModelDelivery, PreparedSubmission, RefusalError, SendOptions, read_refusal,
 };
 use proofgate_core::*;
 use proofgate_proto::bank::Revocation;
@@ -16,7 +16,8 @@ const CORRECT: &str = "correct";
 async fn start_cluster() -> (ScriptedCluster, PreparedSubmission) {
     let cluster = ScriptedCluster::start(0).await;
     let bank = cluster.source.open_bank(BANK.0);
-    let round = bank.await_next_round().await.unwrap();
+    let round = await_result(bank.get_session(), bank.await_next_round()).await;
+    let round = round.expect("the correct round is accepted").unwrap();
     let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
     (cluster, prepared)
 }
@@ -52,6 +53,39 @@ fn list_receipts(cluster: &ScriptedCluster, header: &Header) -> [(&'static str, 
     ]
 }
 
+/// Sets what coordinators 1 to 3 answer to `GetRevocation`.
+fn set_revoked_outcomes(cluster: &ScriptedCluster, outcomes: [&Option<Outcome>; 3]) {
+    let revocations = outcomes.map(|outcome| Revocation::Revoked(outcome.clone()));
+    cluster.lock_script().revocations = (1..).map(CoordinatorId).zip(revocations).collect();
+}
+
+#[tokio::test]
+async fn a_revoked_bank_believes_a_refusal_only_from_two_coordinators() {
+    let (cluster, prepared) = start_cluster().await;
+    let [(_, receipt), ..] = list_receipts(&cluster, prepared.get_header());
+    let accepted = Some(Outcome::Accepted(receipt.into()));
+    let refused = Some(Outcome::Refused(Refusal::RevokedBank { bank: BANK }));
+    let late = Some(Outcome::Refused(Refusal::Late { round: 1 }));
+    let send = async |outcomes| {
+        set_revoked_outcomes(&cluster, outcomes);
+        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default());
+        bank.unwrap().send(&prepared).await
+    };
+    let result = send([&refused; 3]).await;
+    assert!(
+        matches!(result, Err(Error::Refused(Refusal::RevokedBank { .. }))),
+        "{result:?}"
+    );
+    for others in [[&None; 2], [&late, &None]] {
+        let result = send([&refused, others[0], others[1]]).await;
+        assert!(
+            matches!(result, Err(Error::OutcomeUnknown { .. })),
+            "{result:?}"
+        );
+    }
+    send([&refused, &accepted, &accepted]).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_receipt_must_be_signed_and_name_the_submission() {
     let (cluster, prepared) = start_cluster().await;
@@ -60,7 +94,7 @@ async fn a_receipt_must_be_signed_and_name_the_submission() {
         // Without an `outcome`, `Submit` is denied and the bank asks for its revocation.
         for (outcome, revoked_outcome) in [(outcome.clone(), None), (None, outcome)] {
             cluster.lock_script().outcome = outcome;
-            cluster.lock_script().revocation = Some(Revocation::Revoked(revoked_outcome));
+            set_revoked_outcomes(&cluster, [&revoked_outcome; 3]);
             let session = cluster.open_session();
             let bank = Bank::from_session(session.clone(), ModelDelivery::default()).unwrap();
             let is_accepted = is_accepted(&session, bank.send(&prepared)).await;
