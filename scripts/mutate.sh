@@ -1,17 +1,18 @@
 #!/usr/bin/env bash
-# Mutates the verification code of one crate, and lists the mutants that its tests do not notice.
+# Mutates the verification code of one scope, and lists the mutants that its tests do not notice.
 #
-#   scripts/mutate.sh proof|core|client [options of cargo-mutants, such as --iterate or --re NAME]
+#   scripts/mutate.sh proof|core|client|audit [options of cargo-mutants, such as --iterate or --re NAME]
 #
-# It needs cargo-mutants and cargo-nextest. The results are in target/mutants/CRATE/mutants.out.
+# It needs cargo-mutants and cargo-nextest. The results are in target/mutants/SCOPE/mutants.out.
 # scripts/equivalent-mutants/CRATE.txt excludes the mutants that no test can notice, with the reasons.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-crate=${1:-}
+scope=${1:-}
+crate=$scope
 options=()
 opt_level=1
-case $crate in
+case $scope in
   proof)
     files=('verifier/*' aggregate claim digits encoding link lookup opening parameters projection relation seed transcript)
     tests='not test(/largest_update|parallel_prover|every_coordinate_value/)'
@@ -23,15 +24,22 @@ case $crate in
     opt_level=0
     ;;
   client)
-    files=(audit/verify chain reads refusal revocation submission)
-    tests='test(/^(aborts|audit|floor|wrong_[a-z]+)::/)'
+    files=(chain reads refusal revocation submission)
+    tests='test(/^(floor|wrong_[a-z]+)::/)'
     # These functions poll and upload, and verify nothing themselves.
     options=(--cargo-arg --test=client --exclude-re
       '::(await_round|await_end|commit|load_bytes|log_header|send_header|send_until_[a-z]+|supply_body|to_poll)\b')
     opt_level=0
     ;;
+  audit)
+    crate=client
+    files=(audit/verify)
+    tests='test(/^audit::/)'
+    options=(--cargo-arg --test=client)
+    opt_level=0
+    ;;
   *)
-    echo "usage: $0 proof|core|client [options of cargo-mutants]" >&2
+    echo "usage: $0 proof|core|client|audit [options of cargo-mutants]" >&2
     exit 2
     ;;
 esac
@@ -44,8 +52,8 @@ while read -r pattern; do
   [[ -z $pattern || $pattern == '#'* ]] || options+=(--exclude-re "$pattern")
 done <"scripts/equivalent-mutants/$crate.txt"
 
-mkdir -p "target/mutants/$crate"
+mkdir -p "target/mutants/$scope"
 # Each mutant rebuilds the crate, which takes longer at the usual optimization level than its tests do.
-exec cargo mutants --package "proofgate-$crate" --output "target/mutants/$crate" --test-tool nextest \
+exec cargo mutants --package "proofgate-$crate" --output "target/mutants/$scope" --test-tool nextest \
   --cargo-arg "--config=profile.dev.package.proofgate-$crate.opt-level=$opt_level" \
   --cargo-test-arg --max-fail=1:immediate --cargo-test-arg "--filterset=$tests" "${options[@]}" "$@"
