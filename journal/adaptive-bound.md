@@ -31,6 +31,25 @@ A floating-point simulation of `examples/federated_credit.py`: 100 banks, 60 rou
 Plain FedAvg scores 0.7628. The attack's cost grows quickly above 2, so bins of a factor of 2 would have been too coarse. With four bins per doubling and interpolation, the estimate is within 25% for
 one bank and much closer for many, and 1.5 times it never clips the median bank. The decay of 0.8 was not tuned.
 
+## The first round
+
+Round 1 has no median. It first kept the former default, 1 for small models, which left a quarter of each update of Flower's quickstart; in round 3 two seeds of three were still 0.0202 behind plain FedAvg. A wider
+first bound also admits more of an attack. The same simulation, with the multiple 1.5:
+
+| First bound | Least fraction kept for round 2 | With 10 sign flips | With 10 colluders |
+|---|---|---|---|
+| 1 | 0.8 | 0.7534 | 0.7596, on a cluster |
+| 4 | 0.1 | 0.7530 | 0.7596 |
+| 8 | 0.8 | 0.7494 | 0.7566 |
+| **8** | **0.1** | 0.7521 | 0.7591 |
+| 16 | 0.1 | 0.7515 | 0.7561 |
+
+The slow fall costs more than the wide start, so the first bound may fall to a tenth at once. It does not fall further, so that a first round with almost no training does not clip the second.
+
+A coordinate bound of 8 made the steps of round 1 eight times coarser, and the tests that compare a small update with the published model to 1e-4 failed. The first round therefore keeps the steps of a bound of 1, and widens only the norm.
+
+Not built: scaling the mean of a round up by the ratio of the median to the bound. That would suit any norm, but the model could then move further than the announced bound, on the strength of reports that are not proven.
+
 ## The coordinate bound
 
 Its default was 32 times the RMS coordinate of an update at the L2 bound. The largest coordinate of an SGD update was up to 388 times its RMS ([quantization.md](quantization.md)), which passed only because the L2 bound was

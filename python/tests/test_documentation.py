@@ -77,7 +77,8 @@ def test_the_published_batch_norm_model_matches_plain_fedavg():
 
 def test_the_flower_example_learns_and_reports_its_metric():
     ((_, plain, published, clipped_count, metric),) = run_example("flower_digits.py", "--rounds=1")
-    assert float(plain) > float(published) > float(metric) and clipped_count == "2"
+    assert abs(float(published) - float(plain)) < 0.02 and clipped_count == "0"
+    assert float(published) > float(metric)
 
 
 def test_opacus_defeats_the_attack_on_embeddings():

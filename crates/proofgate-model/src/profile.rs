@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Model;
 
+/// The first L2 bound on the weights is a generous guess. Their scale and the next bound follow
+/// from this fraction of it, so that small updates keep their precision and attackers lose the room.
+pub(crate) const INITIAL_BOUND_FRACTION: f64 = 0.125;
+
 /// What a round's plan depends on besides the settings and the dimension.
 ///
 /// It is certified with the model, so every plan is a function of signed data.
@@ -46,7 +50,7 @@ impl UpdateProfile {
 pub struct NormSummary {
     /// The median before clipping, interpolated within its bin.
     pub median: f64,
-    /// The bound of the round.
+    /// The value from which the next bound falls: the bound of the round, or less if no median set it.
     pub bound: f64,
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::histogram::{STATISTICS_SCALE, WEIGHTS_SCALE, estimate_median};
 use crate::plan::check_coordinate_steps;
+use crate::profile::INITIAL_BOUND_FRACTION;
 use crate::{
     ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary,
     SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
@@ -78,7 +79,7 @@ pub fn evaluate_aggregate(
         WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
     let weights = NormSummary {
         median: estimate_median(&norm_histogram),
-        bound: plan.get_l2_bound(),
+        bound: plan.get_l2_bound() * base.weights.map_or(INITIAL_BOUND_FRACTION, |_| 1.0),
     };
     let statistics = plan.statistics.map(|segment| NormSummary {
         median: estimate_median(
@@ -100,7 +101,7 @@ pub fn evaluate_aggregate(
             statistics,
         },
         report: Some(RoundReport {
-            l2_bound: weights.bound,
+            l2_bound: plan.get_l2_bound(),
             median_l2_norm: weights.median,
             clipped_count: count_flags(&sum[0]),
             norm_histogram,

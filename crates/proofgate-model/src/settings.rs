@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
-use crate::profile::{AdaptiveBound, clamp_bound};
+use crate::profile::{AdaptiveBound, INITIAL_BOUND_FRACTION, clamp_bound};
 use crate::statistics::CODE_BOUND;
 use crate::{
     MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, SegmentPlan, SettingsError, TrainingPlan,
@@ -43,7 +43,8 @@ pub struct TrainingSettings {
     pub min_l2_bound: Option<f64>,
     /// The ceiling of that bound. Default: 10,000.
     pub max_l2_bound: Option<f64>,
-    /// Bound on each coordinate. Default: the L2 bound, or less with fewer than 16 `bits`.
+    /// Bound on each coordinate. Default: the L2 bound, or less with fewer than 16 `bits` and in
+    /// the first round of an adaptive bound.
     pub coordinate_bound: Option<f64>,
     /// Bits per signed integer coordinate, 2 to 16. Default: 16. Conflicts with `scale`.
     pub bits: Option<u8>,
@@ -121,8 +122,11 @@ impl TrainingSettings {
             value.map_or(Ok(()), |value| check_positive(parameter, value))?;
         }
         let sqrt_dimension = (dimension as f64).sqrt();
-        let l2_bound = self.resolve_l2_bound(sqrt_dimension, profile)?;
-        let (coordinate_bound, scale) = self.resolve_grid(l2_bound, sqrt_dimension)?;
+        let initial = (sqrt_dimension / 128.0).max(8.0);
+        let l2_bound = self.resolve_l2_bound(initial, sqrt_dimension, profile)?;
+        let grid_bound =
+            self.resolve_l2_bound(initial * INITIAL_BOUND_FRACTION, sqrt_dimension, profile)?;
+        let (coordinate_bound, scale) = self.resolve_grid(grid_bound, sqrt_dimension)?;
         let plan = TrainingPlan {
             dimension,
             coordinate_bound,
@@ -136,8 +140,10 @@ impl TrainingSettings {
         Ok(plan)
     }
 
+    /// An adaptive bound starts at `initial`.
     fn resolve_l2_bound(
         &self,
+        initial: f64,
         sqrt_dimension: f64,
         profile: &UpdateProfile,
     ) -> Result<f64, SettingsError> {
@@ -162,7 +168,7 @@ impl TrainingSettings {
             return Ok(bound);
         }
         let rule = AdaptiveBound {
-            initial: (sqrt_dimension / 256.0).max(1.0),
+            initial,
             median_multiple: self.l2_multiple.unwrap_or(DEFAULT_L2_MULTIPLE),
             decay: 0.8,
         };

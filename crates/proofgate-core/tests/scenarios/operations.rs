@@ -117,10 +117,18 @@ fn sum_of_all_banks_must_fit_the_modulus() {
     // 32,769 x 32,767 = 2^30 - 1, the largest sum that can be represented.
     cluster.operate(create_configuration(32_767)).unwrap();
     cluster.operate(create_enrollment(0..32_769)).unwrap();
-    assert_refused(&mut cluster, create_enrollment([32_769]), "1073741823");
+    assert_refused(
+        &mut cluster,
+        create_enrollment([32_769]),
+        "can be summed for at most 32769",
+    );
     cluster.operate(create_configuration(32_766)).unwrap();
     cluster.operate(create_enrollment([32_769])).unwrap();
-    assert_refused(&mut cluster, create_configuration(32_767), "1073741823");
+    assert_refused(
+        &mut cluster,
+        create_configuration(32_767),
+        "can be summed for at most 32769",
+    );
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn large_values_within_large_bounds_stay_distinct() {
 
 #[test]
 fn rounding_never_exceeds_the_norm_bound() {
-    let plan = resolve_toml("bits = 8", 4096);
+    let plan = resolve_toml("l2_bound = 1\nbits = 8", 4096);
     let update = generate_update(4096, 1.0);
     for seed in 0..500 {
         assert!(
@@ -167,7 +167,7 @@ fn defaults_preserve_an_update_at_the_norm_bound() {
             ("coordinate_bound = 0.125", 0.001),
             ("bits = 8", 0.12),
         ] {
-            let plan = resolve_toml(settings, dimension);
+            let plan = resolve_toml(&format!("l2_bound = {l2_norm}\n{settings}"), dimension);
             let quantized = quantize_checked(&plan, &update, &mut create_rng(3));
             let errors = quantized
                 .values

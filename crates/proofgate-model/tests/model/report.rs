@@ -36,7 +36,7 @@ fn list_bounds(settings: &str, norms: &[f32]) -> Vec<f64> {
 #[test]
 fn histogram_counts_the_norms_before_clipping() {
     let updates = [0.0, 0.25, 0.3, 0.3, 2.0, 1e9].map(|norm| create_update(norm, &[]));
-    let report = create_training("").run_round(&updates);
+    let report = create_training("l2_bound = 1").run_round(&updates);
     let expected = [
         (0.0, Some(1.0 / 65536.0), 1),
         (0.25, Some(0.3125), 3),
@@ -63,9 +63,19 @@ fn default_bound_rises_at_once_and_falls_slowly() {
     let bounds = list_bounds("", &[9.0, 9.0, 0.01, 0.01, 0.01, 900.0, 0.0]);
     for (bound, expected) in bounds
         .into_iter()
-        .zip([1.0, 13.5, 13.5, 10.8, 8.64, 6.912, 1440.0])
+        .zip([8.0, 13.5, 13.5, 10.8, 8.64, 6.912, 1440.0])
     {
         assert_near(bound, expected, 1e-9 * expected);
+    }
+}
+
+#[test]
+fn initial_bound_falls_to_a_tenth_at_once() {
+    for (bound, expected) in list_bounds("", &[0.01; 3])
+        .into_iter()
+        .zip([8.0, 0.8, 0.64])
+    {
+        assert_near(bound, expected, 1e-9);
     }
 }
 
@@ -88,10 +98,10 @@ fn operator_limits_or_fixes_the_bound() {
     let norms = [9.0, 0.0, 0.0, 0.0];
     for (settings, expected) in [
         ("l2_bound = 2", [2.0; 4]),
-        ("min_l2_bound = 3\nmax_l2_bound = 4", [3.0, 4.0, 3.2, 3.0]),
+        ("min_l2_bound = 3\nmax_l2_bound = 4", [4.0, 4.0, 3.2, 3.0]),
         ("max_l2_bound = 1e-5", [1e-5; 4]),
         ("min_l2_bound = 1e5", [1e5; 4]),
-        ("l2_multiple = 10", [1.0, 90.0, 72.0, 57.6]),
+        ("l2_multiple = 10", [8.0, 90.0, 72.0, 57.6]),
     ] {
         for (bound, expected) in list_bounds(settings, &norms).into_iter().zip(expected) {
             assert_near(bound, expected, 1e-9 * expected);
@@ -100,9 +110,19 @@ fn operator_limits_or_fixes_the_bound() {
 }
 
 #[test]
-fn default_bounds_do_not_clip_a_sparse_update() {
+fn default_bounds_do_not_clip_a_sparse_update_after_the_first_round() {
     for dimension in [4096, MAX_DIMENSION] {
-        let plan = TrainingSettings::default().resolve(dimension).unwrap();
+        let weights = Some(NormSummary {
+            median: 2.0,
+            bound: 0.0,
+        });
+        let profile = UpdateProfile {
+            weights,
+            ..UpdateProfile::EMPTY
+        };
+        let plan = TrainingSettings::default()
+            .resolve_round(dimension, &profile)
+            .unwrap();
         let mut weights = vec![0.0; dimension];
         weights[7] = 0.99 * plan.get_l2_bound() as f32;
         let encoded = encode_update(&plan, &weights.into(), &mut create_rng(0)).unwrap();
@@ -188,7 +208,7 @@ proptest! {
     fn cheater_counts_as_one_bank_whatever_it_reports(
         forged in prop::collection::vec(prop_oneof![Just(-32767), Just(32767), -32767..=32767i16], 147),
     ) {
-        let mut training = create_training("metrics.auc = [0, 1]");
+        let mut training = create_training("l2_bound = 1\nmetrics.auc = [0, 1]");
         let norms = [1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0, 128.0, 256.0];
         let mut updates = norms.map(|norm| training.encode(&create_update(norm / 512.0, &[("auc", 0.5)]))).to_vec();
         updates.resize(11, [&[0; 4], &forged[..]].concat());

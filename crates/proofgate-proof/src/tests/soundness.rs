@@ -373,6 +373,11 @@ fn link_pad_beyond_the_integer_range_is_rejected() {
             prover.auxiliary[index] += excess
         });
         assert_eq!(check_altered(&[], alter), Outcome::Rejected(LinkRange));
+        // Half of the excess gives a response of exactly `RESPONSE_BITS` bits.
+        let alter = run_after(Stage::SampleAuxiliary, |prover| {
+            prover.auxiliary[index] += excess / Scalar::from(2)
+        });
+        assert_eq!(check_altered(&[], alter), Outcome::Accepted);
     }
 }
 

@@ -178,6 +178,21 @@ fn rejected_terms_leave_the_sums_unchanged() {
         audit(&other, &commitments, &aggregate),
         Err(AuditError::ParameterMismatch)
     );
+    let other_aggregate = unmask(
+        &other,
+        &MaskedSum::new(&other),
+        &vec![MaskSum::new(&other); 3],
+    )
+    .unwrap();
+    for (commitments, aggregate) in [
+        (&CommitmentSum::new(&other), &aggregate),
+        (&commitments, &other_aggregate),
+    ] {
+        assert_eq!(
+            audit(parameters, commitments, aggregate),
+            Err(AuditError::ParameterMismatch)
+        );
+    }
     for len in [0, 1, 40] {
         assert!(MaskedSum::decode(parameters, &masked_sum.encode()[..len]).is_err());
         assert!(MaskSum::decode(parameters, &mask_sums[0].encode()[..len]).is_err());

@@ -40,7 +40,7 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
     let printed = cluster.run_operator("settings");
     assert_contains(
         &printed,
-        "# Bounds in force: L2 norm 1, each coordinate 1\n",
+        "# Bounds in force: L2 norm 8, each coordinate 1\n",
     );
     assert_contains(&printed, "max_l2_bound = 100");
 
@@ -51,7 +51,7 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
         (
             1,
             1.0,
-            "2 of 2 clipped (100%) at L2 norm 1, median 9.5; auc 0.7 (2 reported)",
+            "2 of 2 clipped (100%) at L2 norm 8, median 9.5; auc 0.7 (2 reported)",
         ),
         (
             2,
