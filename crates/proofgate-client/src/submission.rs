@@ -5,7 +5,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
 use proofgate_core::{
-    BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Statement, Submission,
+    BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Role, Statement,
+    Submission,
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
@@ -61,6 +62,10 @@ impl BodySource {
 }
 
 impl Outgoing {
+    fn has_small_body(&self) -> bool {
+        matches!(&self.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES)
+    }
+
     /// Returns the request that asks for the progress of a header in the log.
     fn to_poll(&self, min_log_index: u64, is_uploading: bool, schedule: Schedule<'_>) -> Submit {
         Submit {
@@ -198,6 +203,7 @@ impl Session {
             })
         };
         let history = UploadHistory::default();
+        let is_sent_sender = history.is_sent.clone();
         let (is_sent, mut idle_history) = (history.is_sent.subscribe(), Some(history));
         let start_poll = |min_log_index, is_uploading: bool, pending_count| {
             let mut is_sent = is_sent.clone();
@@ -214,6 +220,13 @@ impl Session {
             .boxed()
         };
         let targets = self.list_upload_targets(options.first_coordinator);
+        // A small body at a coordinator is given up when another coordinator takes over the bank's calls.
+        let is_small = outgoing.has_small_body() && options.upload_duration.is_zero();
+        let follows_calls = |targets: &[Endpoint]| {
+            is_small && (targets.first()).is_some_and(|it| it.principal.role == Role::Coordinator)
+        };
+        let get_callee = |first| self.list_coordinators(first)[0].0;
+        let mut followed = follows_calls(&targets).then(|| get_callee(options.first_coordinator));
         let mut upload = (idle_history.take_if(|_| !targets.is_empty()))
             .map(|history| start_upload(targets, history));
         let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
@@ -226,12 +239,17 @@ impl Session {
                     match progress? {
                         Progress::Decided(outcome) => return Ok(outcome),
                         Progress::NeedsBody(targets) => if let Some(history) = idle_history.take() {
+                            followed = follows_calls(&targets).then(|| get_callee(None));
                             upload = Some(start_upload(targets, history));
                         },
                         Progress::Pending => {
                             pending_count += 1;
                             let digest = outgoing.header.statement.compute_digest();
                             self.record_cause(format!("submission {digest} awaits a decision"));
+                            if upload.is_some() && followed.is_some_and(|it| it != get_callee(None)) {
+                                let history = UploadHistory::from_sender(is_sent_sender.clone());
+                                (upload, idle_history) = (None, Some(history));
+                            }
                         }
                     }
                 }
@@ -292,11 +310,9 @@ impl Session {
     ) -> Result<Progress, Error> {
         // The deadline waits only briefly for a silent coordinator, however slow an earlier call was.
         *self.0.hedge_extension.lock() = Duration::ZERO;
-        let is_small =
-            matches!(&outgoing.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES);
         let schedule = Schedule {
             first_coordinator: options.first_coordinator,
-            wait: SMALL_BODY_WAIT * u32::from(is_uploading && is_small),
+            wait: SMALL_BODY_WAIT * u32::from(is_uploading && outgoing.has_small_body()),
             ..Schedule::IMMEDIATE
         };
         let request = Submit {

@@ -18,12 +18,12 @@ use tokio::{
 
 use crate::Session;
 
-/// The time that a node gets for its first status, if the body needs no credit.
-const SMALL_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same for a larger body, whose hedge costs more.
-const LARGE_FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this long without a status from any node, the coordinators are asked for the current targets.
-const TARGET_UPDATE_SILENCE: Duration = Duration::from_secs(1);
+/// The time that a node gets for its first status.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a small body at a coordinator. Such a body follows its header to another coordinator, so this
+/// matters only if a disk stalls. In a burst, early hedges would each cost a handshake and sustain the overload.
+const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// While no node answers, the coordinators are asked for the current targets this often.
 const TARGET_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_PACED_CHUNK_COUNT: usize = 20;
@@ -38,6 +38,16 @@ pub(crate) struct UploadHistory {
     holders: Vec<Endpoint>,
     /// Becomes true when the last byte has been handed to a connection.
     pub is_sent: watch::Sender<bool>,
+}
+
+impl UploadHistory {
+    /// Starts an empty history that reports through `is_sent`.
+    pub fn from_sender(is_sent: watch::Sender<bool>) -> Self {
+        Self {
+            is_sent,
+            ..Self::default()
+        }
+    }
 }
 
 /// One upload of a bank.
@@ -151,7 +161,11 @@ impl BankPlan<'_> {
     where
         F: Future<Output = Option<Vec<Endpoint>>>,
     {
-        let get_silence_end = || self.state.lock().heard_at + TARGET_UPDATE_SILENCE;
+        let get_silence_end = || {
+            let state = self.state.lock();
+            let timeout = (state.tried.first()).map(|&node| self.get_first_status_timeout(node));
+            state.heard_at + timeout.unwrap_or(FIRST_STATUS_TIMEOUT)
+        };
         loop {
             let silence_end = get_silence_end();
             sleep_until(silence_end.into()).await;
@@ -201,10 +215,10 @@ impl UploadPlan for BankPlan<'_> {
         (self.create_request(), self.reader.clone())
     }
 
-    fn get_first_status_timeout(&self, _: Principal) -> Duration {
-        match self.reader.body.len() <= EAGER_BYTES {
-            true => SMALL_FIRST_STATUS_TIMEOUT,
-            false => LARGE_FIRST_STATUS_TIMEOUT,
+    fn get_first_status_timeout(&self, target: Principal) -> Duration {
+        match self.reader.body.len() <= EAGER_BYTES && target.role == Role::Coordinator {
+            true => SMALL_BODY_STATUS_TIMEOUT,
+            false => FIRST_STATUS_TIMEOUT,
         }
     }
 

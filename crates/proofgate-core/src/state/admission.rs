@@ -147,6 +147,7 @@ impl ClusterState {
         let round = self.round.as_mut().expect("only the current round is open");
         let checked = committed.and_then(|()| check_content(round, &header.statement));
         round.ledger.record_header(id, header);
+        changes.banks.push(id.bank);
         if let Err(refusal) = checked {
             round.ledger.refuse(id, refusal, changes);
         }

@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// A node that has answered before is stalled after this long without a status.
+/// A node that has answered before is stalled after this long without a status, or its first timeout if that is longer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once no other node is left to try, stalled calls get this much longer.
 const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,6 +81,7 @@ struct Call {
     cancellation: Option<oneshot::Sender<()>>,
     /// When the call is stalled, unless a status arrives. It is `None` once the body is stored.
     stalls_at: Option<Instant>,
+    stall_timeout: Duration,
     has_status: bool,
 }
 
@@ -113,13 +114,13 @@ impl Calls {
         };
         let running = self.calls.iter().filter(|call| call.cancellation.is_some());
         let stalled_count = (running.count() - holders.len()).min(3);
+        let timeout = plan.get_first_status_timeout(target.principal) * (1 << stalled_count);
         let (cancellation, cancelled) = oneshot::channel();
         self.calls.push(Call {
             target: target.principal,
             cancellation: Some(cancellation),
-            stalls_at: Some(
-                now + plan.get_first_status_timeout(target.principal) * (1 << stalled_count),
-            ),
+            stalls_at: Some(now + timeout),
+            stall_timeout: STALL_TIMEOUT.max(timeout),
             has_status: false,
         });
         Some((self.calls.len() - 1, target, cancelled))
@@ -129,8 +130,9 @@ impl Calls {
     fn record_status(&mut self, index: usize, status: &UploadStatus) {
         let now = Instant::now();
         let is_stored = matches!(status, UploadStatus::Stored { .. });
-        self.calls[index].stalls_at = (!is_stored).then(|| now + STALL_TIMEOUT);
-        self.calls[index].has_status = true;
+        let call = &mut self.calls[index];
+        call.stalls_at = (!is_stored).then(|| now + call.stall_timeout);
+        call.has_status = true;
         let is_answering = |call: &Call| call.has_status && call.is_healthy(now);
         if self.calls.iter().filter(|call| is_answering(call)).count() >= self.copy_count {
             let others = self.calls.iter_mut().filter(|call| !is_answering(call));

@@ -46,8 +46,17 @@ pub(crate) async fn check_admission(
     if check(&replica.applied.read()) == Admission::NotEnrolled {
         replica.catch_up().await?;
     }
-    let find = |state: &ClusterState| Some(check(state)).filter(|it| *it != Admission::NotLogged);
-    let admission = timeout(HEADER_WAIT, replica.applied.wait_for_ledger(find)).await;
+    let wait_for_header = async {
+        loop {
+            let changed = replica.applied.watch_bank(request.header.statement.bank);
+            let admission = check(&replica.applied.read());
+            match admission {
+                Admission::NotLogged => changed.await,
+                admission => return admission,
+            }
+        }
+    };
+    let admission = timeout(HEADER_WAIT, wait_for_header).await;
     Ok(admission.unwrap_or(Admission::NotLogged))
 }
 

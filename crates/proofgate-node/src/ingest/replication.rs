@@ -24,7 +24,7 @@ use crate::node::Node;
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
 const CONNECTIONS_PER_PARTNER: usize = 4;
 /// A partner gets this long for its first status, or three times its recent delay if that is longer.
-const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
 /// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
 const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// A node that gets no copies because it is slow is tried again after this long.
