@@ -56,7 +56,7 @@ if the log would take the header, and a partner's delay is averaged over a secon
 
 **Partners.** With one fixed successor, the second copy was up to 0.9 s behind the first at p99 on some pairs of nodes, and 0.04 s on others. Wrong guess: that BBR
 underestimates a connection that mostly carries slow banks' blocks. Replaying that pattern over a lossless tunnel gave 0.08 s at most, with BBR or CUBIC over 8
-connections. We took the cause to be queueing on one pair's path, and a node now picks the partner with the fewest copies in progress.
+connections. We took the cause to be queueing on one pair's path, and a node now picks the partner with the fewest copies in progress. That change was not measured alone.
 
 **A simulator artifact.** Half of the simulated banks were three round trips slower: those that exit after their receipt bypassed `Bank::prepare`, which connects in advance.
 
@@ -84,3 +84,19 @@ A small body used to share its header's log entry. Now the header and each holde
 more commit in sequence. A coordinator syncs a small body while its header is being logged, which hides the store. With 800 banks of 4,096 parameters, both versions running at once on
 a machine with a load average of 250 to 350: p50 72 against 85 ms and 21 against 25 CPU seconds in one run, with the signatures of other changes included. In the other, the new version
 had a p50 of 273 ms and a p99 of 2.4 s against 79 ms and 0.22 s; two further runs with tracing did not repeat that, and its cause is unknown.
+
+**A burst without grants.** We assumed that statuses would replace the upload grants. In `standard_spike` (3,000 small bodies in one second) on a starved machine they did not:
+statuses came late, banks started 4,408 hedges, each to a coordinator that they had no connection to, and every waiting admission woke for every log entry. A small body now
+moves only when the bank's calls move to another coordinator, or after 5 s, and an admission wakes for its own bank alone. The two changes were not timed apart.
+
+| `standard_spike`, one run each, in order | Load average | Receipt p50 / p99, s | Service CPU, s |
+|---|--:|---|--:|
+| Before these changes | 250 | 18.3 / 20.5 | 64 |
+| cf1131c | 220 | 2.5 / 3.4 | 31 |
+| Before, with tracing | 140 | 5.7 / 6.1 | |
+| After | 76 | 1.5 / 2.0 | 38 |
+| cf1131c | 47 | 0.36 / 0.59 | 30 |
+| After | 50 | 1.08 / 1.49 | 45 |
+| After, with tracing; no hedge | not recorded | 0.39 / 0.53 | |
+
+The machine was shared, so these runs do not show that the burst is as fast as it was.
