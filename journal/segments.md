@@ -23,3 +23,11 @@ would have raised 8-bit weights from 20 to 28 bits per coordinate.
 
 An explicit `l2_bound` keeps the report, because a fixed bound is the one that clips unnoticed. `report = false` removes it. The simulator's workloads use that: their banks send integers that are never clipped
 and declare no metrics, so the report would say nothing, and their rounds keep the bytes that earlier figures were measured with.
+
+A round with one segment was timed against the previous release, alternately, at a load average above 30. At 4,096 coordinates the medians of nine runs were 7.9 and 8.2 ms to prove, and 0.53 and 0.56 ms to verify; the
+least times were 7.0 and 6.5, and 0.50 and 0.40. The difference is within the noise.
+
+## Mutants
+
+Six weakened checks that no test used to notice now each fail a test: one weight for all slack bits, a link response left out of the transcript, 32-bit challenges, fixed audit weights, a range check of the first response only,
+and a context without `q`. cargo-mutants then found two more: the audit's comparison of parameters, and the exact end of the link's range. It changes operators and return values, so it would not have produced any of the first six.
