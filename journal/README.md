@@ -12,12 +12,26 @@ their time; [docs/](../docs) has the current ones.
 | [prover-speed.md](prover-speed.md) | What made the lookup prover faster without changing a byte of the proof |
 | [masking-modulus.md](masking-modulus.md) | How few bits a masked coordinate needs |
 | [proof-review-protocol.md](proof-review-protocol.md) | What a model's review of the proof crate found |
+| [segments.md](segments.md) | How to prove the parts of an update under separate bounds |
 | [peer-benchmarks.md](peer-benchmarks.md) | How each other proof system was configured and measured |
 | [quantization.md](quantization.md) | How to round without bias and stay within exact bounds |
 | [training-experiment.md](training-experiment.md) | Which bound to train with, and how Python passes tensors |
+| [adaptive-bound.md](adaptive-bound.md) | How the L2 bound follows the norms that banks report |
+| [statistics-encoding.md](statistics-encoding.md) | How to average running statistics under a bound |
+| [model-files.md](model-files.md) | What a model file must record to load into each framework |
 | [replicated-state.md](replicated-state.md) | What goes through the log, and what stays outside it |
+| [command-evidence.md](command-evidence.md) | What each command must carry so that no coordinator can forge it |
+| [signer.md](signer.md) | What a coordinator must remember so that a lying leader gets nothing signed twice |
+| [membership-changes.md](membership-changes.md) | How to change voters and committees without losing fault tolerance |
+| [eviction.md](eviction.md) | How to remove a coordinator that may be the leader |
+| [closing.md](closing.md) | What a round waits for after its deadline |
+| [folds.md](folds.md) | How accepted updates become a durable sum before the deadline |
 | [transport.md](transport.md) | How to serve thousands of connections and uploads in bounded memory |
+| [uploads.md](uploads.md) | How to stream, copy and resume bodies |
 | [model-delivery.md](model-delivery.md) | How 3,000 banks get the next model |
+| [streamed-delivery.md](streamed-delivery.md) | How to get the result to distant banks without a round trip |
+| [bank-answers.md](bank-answers.md) | Which answers a bank may believe, and when its outcome is unknown |
+| [certificates.md](certificates.md) | How to read certificate files as users save them, and what expiry means |
 | [operations.md](operations.md) | What testing as an operator found |
 | [baseline.md](baseline.md) | The first working version, against which speed is measured |
 | [service-speed.md](service-speed.md) | What limits the burst and the accepted updates per second |
