@@ -118,6 +118,9 @@ pub struct RoundParameters {
     pub scale: f64,
     /// How the aggregate changes the model.
     pub server_step: ServerStep,
+    /// The bits per coordinate of the compact step; absent for the exact step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub step_bits: Option<u8>,
     /// With fewer accepted updates, the round is aborted.
     pub min_participants: usize,
 }

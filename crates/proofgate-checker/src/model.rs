@@ -1,4 +1,4 @@
-//! An implementation of `docs/models.md` for a model with one trained tensor, `weights`, of shape `[dimension]`.
+//! An implementation of `docs/models.md` and `docs/compact-step.md` for a model with one trained tensor, `weights`, of shape `[dimension]`.
 
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
@@ -51,6 +51,8 @@ pub struct Model {
     weights: Vec<f32>,
     /// The vectors `m` and `v`, as far as the last optimizer used them.
     moments: Vec<Vec<f32>>,
+    /// The vector `r`, if the last step was compact.
+    remainders: Vec<f32>,
 }
 
 impl Model {
@@ -76,6 +78,7 @@ impl Model {
             file_version,
             weights,
             moments: Vec::new(),
+            remainders: Vec::new(),
         })
     }
 
@@ -84,13 +87,14 @@ impl Model {
         &self.weights
     }
 
-    /// Takes the server step for the integer `sum` of `count` updates.
+    /// Takes the server step for the integer `sum` of `count` updates. It is compact if `step_bits` is set.
     pub fn apply_aggregate(
         &mut self,
         sum: &[i64],
         count: usize,
         scale: f64,
         server_step: &ServerStep,
+        step_bits: Option<u8>,
     ) {
         let moment_count = match server_step {
             ServerStep::FedAvg { .. } => 0,
@@ -101,7 +105,8 @@ impl Model {
             self.moments = vec![vec![0.0; self.weights.len()]; moment_count];
         }
         let unit = scale / count as f64;
-        for (index, (weight, total)) in self.weights.iter_mut().zip(sum).enumerate() {
+        let (mut steps, remainders) = (Vec::new(), std::mem::take(&mut self.remainders));
+        for (index, total) in sum.iter().enumerate().take(self.weights.len()) {
             let mut update_moment = |moment_index: usize, decay: f64, increment: f64| {
                 let moment = &mut self.moments[moment_index][index];
                 *moment = round_to_f32(decay * f64::from(*moment) + increment);
@@ -125,6 +130,19 @@ impl Model {
                     (learning_rate * first_moment) / (second_moment.sqrt() + epsilon)
                 }
             };
+            steps.push(
+                remainders
+                    .get(index)
+                    .map_or(step, |&remainder| step + f64::from(remainder)),
+            );
+        }
+        if let Some(bits) = step_bits {
+            self.remainders = steps
+                .chunks_mut(64)
+                .flat_map(|block| round_block(block, bits))
+                .collect();
+        }
+        for (weight, step) in self.weights.iter_mut().zip(steps) {
             *weight = round_to_f32(f64::from(*weight) + step);
         }
     }
@@ -154,6 +172,26 @@ impl Model {
         let hasher = Sha256::new().chain_update((header.len() as u64).to_le_bytes());
         hex::encode(hasher.chain_update(header).chain_update(data).finalize())
     }
+}
+
+/// Replaces `steps` with multiples of their scale, and returns the remainders.
+fn round_block(steps: &mut [f64], bits: u8) -> Vec<f32> {
+    let limit = 2_f32.powi(i32::from(bits) - 1) - 1.0;
+    let largest = steps
+        .iter()
+        .map(|&step| round_to_f32(step).abs())
+        .fold(0.0, f32::max);
+    let scale = f32::from_bits((largest / limit).to_bits() & 0xffff_0000);
+    let round_step = |step: &mut f64| {
+        let target = round_to_f32(*step);
+        let quotient = if scale == 0.0 { 0.0 } else { target / scale };
+        // The multiple is an integer, so its zero is positive.
+        let multiple = quotient.round_ties_even().min(limit).max(-limit) as i32;
+        let applied = multiple as f32 * scale;
+        *step = applied.into();
+        target - applied
+    };
+    steps.iter_mut().map(round_step).collect()
 }
 
 fn round_to_f32(value: f64) -> f32 {

@@ -1,4 +1,4 @@
-//! Obtains a certified model: inline, derived from the aggregate, or downloaded.
+//! Obtains a certified model: inline, derived from the aggregate or the compact step, or downloaded.
 
 use std::{
     collections::BTreeMap,
@@ -8,10 +8,11 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, RoundResult, Statement,
+    Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, Publication, RoundResult,
+    Statement,
 };
 use proofgate_dataplane::blob::OpeningStream;
-use proofgate_model::{Model, OptimizerState, apply_aggregate};
+use proofgate_model::{CompactStep, Model, OptimizerState, take_server_step};
 use proofgate_proof::Aggregate;
 use proofgate_proto::{bank::MAX_INLINE_MODEL_BYTES, blob::SubscribeToResult};
 use proofgate_transport::Endpoint;
@@ -63,6 +64,12 @@ pub(crate) struct ModelHolder {
     joined: Mutex<Option<Arc<JoinedRound>>>,
     /// The stream that has followed the latest certificate, and its blob.
     result_stream: Mutex<Option<(BlobRef, OpeningStream)>>,
+}
+
+/// What a bank holds of a round's base, if that suffices to derive the next model.
+enum Base {
+    Exact(Arc<Model>, Arc<OptimizerState>),
+    Compact(Arc<Model>),
 }
 
 struct JoinedRound {
@@ -167,13 +174,17 @@ impl ModelHolder {
     }
 
     /// Returns the inputs of the server step of `announcement`, if the bank derives models and holds them.
-    fn find_base(&self, announcement: &Announcement) -> Option<(Arc<Model>, Arc<OptimizerState>)> {
+    fn find_base(&self, announcement: &Announcement) -> Option<Base> {
         let model = self.model.lock().find(announcement.base.model);
-        let base = model.zip(self.find_optimizer_state(announcement.base.optimizer_state));
-        base.filter(|_| self.delivery == ModelDelivery::Derive)
+        let model = model.filter(|_| self.delivery == ModelDelivery::Derive)?;
+        if announcement.plan.step_bits.is_some() {
+            return Some(Base::Compact(model));
+        }
+        let state = self.find_optimizer_state(announcement.base.optimizer_state)?;
+        Some(Base::Exact(model, state))
     }
 
-    /// Prepares to receive the result of a round, and downloads its optimizer state in the background.
+    /// Prepares to receive the result of a round, and downloads the optimizer state for an exact step in the background.
     pub fn begin_round(
         self: &Arc<Self>,
         announcement: &Arc<Endorsed<Announcement>>,
@@ -195,6 +206,7 @@ impl ModelHolder {
         let is_repeated = previous.is_some_and(|previous| previous.announcement == *announcement);
         if is_repeated
             || self.delivery == ModelDelivery::Download
+            || announcement.statement.plan.step_bits.is_some()
             || self.find_optimizer_state(blob).is_some()
         {
             return;
@@ -223,8 +235,8 @@ impl ModelHolder {
         }
     }
 
-    /// Repeats the server step of a round, if the bank holds its inputs and the aggregate is
-    /// smaller than the model.
+    /// Repeats the server step of a round, if the bank holds its base and the aggregate or the
+    /// compact step is smaller than the model.
     async fn derive_model(
         &self,
         certificate: Option<&Certificate>,
@@ -244,25 +256,27 @@ impl ModelHolder {
         else {
             return Ok(None);
         };
+        let input = publication.get_derivation_input();
         if certificate.announcement != announcement.statement.compute_digest()
-            || publication.aggregate.length >= expected.model.length
+            || input.length >= expected.model.length
             || stream
                 .as_ref()
                 .is_some_and(|(streamed, _)| *streamed == expected.model)
         {
             return Ok(None);
         }
-        let Some((model, state)) = self.find_base(&announcement.statement) else {
+        let Some(base) = self.find_base(&announcement.statement) else {
             return Ok(None);
         };
-        let opening = select_stream(stream.take(), publication.aggregate);
-        let bytes = Box::pin(self.session.continue_download(
-            sources,
-            publication.aggregate,
-            opening,
-        ))
-        .await?;
+        let opening = select_stream(stream.take(), input);
+        let bytes = Box::pin(self.session.continue_download(sources, input, opening)).await?;
         let derive = move || {
+            let (model, state) = match base {
+                Base::Compact(model) => {
+                    return Ok((apply_compact_step(&model, bytes, expected.model)?, None));
+                }
+                Base::Exact(model, state) => (model, state),
+            };
             let announcement = &announcement.statement;
             let parameters = announcement
                 .to_context()
@@ -275,9 +289,10 @@ impl ModelHolder {
                 &model,
                 &state,
                 &aggregate,
-                publication.participant_count,
+                &publication,
                 expected,
             )
+            .map(|(model, state)| (model, Some(state)))
         };
         let (model, state) = match run_computation(derive).await {
             Ok(derived) => derived,
@@ -290,7 +305,9 @@ impl ModelHolder {
                 return Ok(None);
             }
         };
-        *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(expected.optimizer_state, state);
+        *self.optimizer_state.lock() = state.map_or(Held(None), |state| {
+            OPTIMIZER_STATES.intern(expected.optimizer_state, state)
+        });
         Ok(Some(model))
     }
 }
@@ -299,38 +316,67 @@ fn select_stream(stream: Option<(BlobRef, OpeningStream)>, blob: BlobRef) -> Opt
     stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening))
 }
 
-/// Takes the server step of `announcement`, and checks that it results in `expected`.
+/// Applies the encoded `step` to `model`, and checks that it results in `expected`.
+pub(crate) fn apply_compact_step(
+    model: &Model,
+    step: Bytes,
+    expected: BlobRef,
+) -> Result<Model, String> {
+    let model = CompactStep::from_bytes(step)
+        .apply_to(model)
+        .map_err(|error| error.to_string())?;
+    check_derived("model", Some(Digest(model.get_hash())), Some(expected))?;
+    Ok(model)
+}
+
+/// Takes the server step of `announcement`, and checks that it results in `expected` and in the
+/// compact step of `publication`.
 pub(crate) fn derive_state(
     announcement: &Announcement,
     model: &Model,
     state: &OptimizerState,
     aggregate: &Aggregate,
-    participant_count: u32,
+    publication: &Publication,
     expected: ModelState,
 ) -> Result<(Model, OptimizerState), String> {
-    let (model, state) = apply_aggregate(
+    let next = take_server_step(
         model,
         state,
         &announcement.plan,
         aggregate.get_values(),
-        participant_count,
+        publication.participant_count,
     )
     .map_err(|error| error.to_string())?;
-    for (name, derived, certified) in [
-        ("model", model.get_hash(), expected.model),
-        (
-            "optimizer state",
-            state.get_hash(),
-            expected.optimizer_state,
-        ),
-    ] {
-        if Digest(derived) != certified.hash {
-            return Err(format!(
-                "the server step gives the {name} {}, but the certificate names {}",
-                Digest(derived),
-                certified.hash
-            ));
-        }
+    check_derived(
+        "model",
+        Some(Digest(next.model.get_hash())),
+        Some(expected.model),
+    )?;
+    let state_hash = Digest(next.optimizer_state.get_hash());
+    check_derived(
+        "optimizer state",
+        Some(state_hash),
+        Some(expected.optimizer_state),
+    )?;
+    let step_hash = next
+        .compact_step
+        .map(|step| BlobRef::compute(step.as_bytes()).hash);
+    check_derived("compact step", step_hash, publication.compact_step)?;
+    Ok((next.model, next.optimizer_state))
+}
+
+fn check_derived(
+    name: &str,
+    derived: Option<Digest>,
+    certified: Option<BlobRef>,
+) -> Result<(), String> {
+    let hashes = [derived, certified.map(|blob| blob.hash)];
+    if hashes[0] == hashes[1] {
+        return Ok(());
     }
-    Ok((model, state))
+    let [derived, certified] =
+        hashes.map(|hash| hash.map_or("none".into(), |hash| hash.to_string()));
+    Err(format!(
+        "the server step gives the {name} {derived}, but the certificate names {certified}"
+    ))
 }

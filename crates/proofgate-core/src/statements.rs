@@ -98,10 +98,12 @@ impl Statement for Announcement {
             optimizer,
             statistics,
             report,
+            step_bits,
         } = plan;
         if base.profile != UpdateProfile::EMPTY
             || statistics.is_some()
             || report.is_some()
+            || step_bits.is_some()
             || operator_chain.is_some()
         {
             return hash_fields(Self::DOMAIN, self);
@@ -189,7 +191,10 @@ impl Statement for Certificate {
             state,
             result,
         } = self;
-        if state.profile != UpdateProfile::EMPTY || self.get_report().is_some() {
+        if state.profile != UpdateProfile::EMPTY
+            || self.get_report().is_some()
+            || self.get_compact_step().is_some()
+        {
             return hash_fields(Self::DOMAIN, self);
         }
         let fields = (
@@ -206,6 +211,7 @@ impl Statement for Certificate {
                 participants,
                 aggregate,
                 report: _,
+                compact_step: _,
             }) => {
                 const VARIANT_INDEX: u32 = 0;
                 let result = (
@@ -240,6 +246,11 @@ impl Certificate {
     pub fn get_report(&self) -> Option<&RoundReport> {
         self.get_publication()?.report.as_deref()
     }
+
+    /// Returns the compact step, if the round was published and its plan had `step_bits`.
+    pub fn get_compact_step(&self) -> Option<BlobRef> {
+        self.get_publication()?.compact_step
+    }
 }
 
 /// The two ends of a round.
@@ -266,6 +277,16 @@ pub struct Publication {
     /// The norms and the metrics in that sum, if the plan has a report segment.
     #[serde(default)]
     pub report: Option<Box<RoundReport>>,
+    /// The encoded [`CompactStep`](proofgate_model::CompactStep), if the plan has `step_bits`.
+    #[serde(default)]
+    pub compact_step: Option<BlobRef>,
+}
+
+impl Publication {
+    /// Returns the blob from which banks derive the model: the compact step, or else the aggregate.
+    pub fn get_derivation_input(&self) -> BlobRef {
+        self.compact_step.unwrap_or(self.aggregate)
+    }
 }
 
 /// Why a round was aborted.

@@ -4,7 +4,8 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use proofgate_model::{
-    Model, ModelError, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate, quantize,
+    Model, ModelError, OptimizerKind, OptimizerState, TrainingPlan, TrainingSettings,
+    apply_aggregate, quantize, take_server_step,
 };
 use rand::{Rng, RngExt};
 
@@ -81,6 +82,17 @@ fn main() -> Result<(), ModelError> {
         report_duration(&format!("apply_aggregate, {optimizer:?}"), || {
             apply_aggregate(&model, &state, &plan, &sum, 3000)
         })?;
+        let plan = TrainingPlan {
+            step_bits: Some(4),
+            ..plan
+        };
+        let next = take_server_step(&model, &state, &plan, &sum, 3000)?;
+        report_duration(&format!("compact step, {optimizer:?}"), || {
+            take_server_step(&model, &next.optimizer_state, &plan, &sum, 3000)
+        })?;
+        if let (Some(step), OptimizerKind::FedAvg) = (next.compact_step, optimizer) {
+            report_duration("apply a compact step", || step.apply_to(&model))?;
+        }
     }
     Ok(())
 }

@@ -12,6 +12,8 @@ pub enum ModelError {
     NotCanonical(String),
     #[error("invalid optimizer state: {0}")]
     InvalidOptimizerState(String),
+    #[error("invalid compact step: {0}")]
+    InvalidCompactStep(String),
     #[error("exclusion pattern {pattern:?} matches no tensor")]
     UnmatchedPattern { pattern: String },
     #[error("tensor name {name:?} is reserved by the safetensors format")]

@@ -1,11 +1,12 @@
 //! Model files, quantization and the server step. No I/O and no clock.
 //!
 //! A bank calls [`Model::compute_update`] and [`encode_update`]. The integer updates of a round are
-//! summed. From the sum, [`apply_aggregate`] derives the next model and [`evaluate_aggregate`] the
+//! summed. From the sum, [`take_server_step`] derives the next model and [`evaluate_aggregate`] the
 //! report, with the same bytes on every machine.
 //! `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
 mod annotations;
+mod compact_step;
 mod error;
 mod float_environment;
 mod foreign_format;
@@ -27,8 +28,10 @@ mod segments;
 mod server_step;
 mod settings;
 mod statistics;
+mod step_source;
 mod tensor;
 
+pub use compact_step::CompactStep;
 pub use error::{ModelError, SettingsError};
 pub use float_environment::with_default_float_environment;
 pub use histogram::NormBin;
@@ -38,12 +41,14 @@ pub use model::{Model, TensorRole};
 pub use model_update::ModelUpdate;
 pub use normalization::{Moments, Normalization, Spread};
 pub use optimizer_state::OptimizerState;
-pub use plan::{MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, SegmentPlan, TrainingPlan};
+pub use plan::{
+    MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, STEP_BITS, SegmentPlan, TrainingPlan,
+};
 pub use profile::{NormSummary, UpdateProfile};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, ReportPlan, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;
 pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
-pub use server_step::apply_aggregate;
+pub use server_step::{StepResult, apply_aggregate, take_server_step};
 pub use settings::{OptimizerKind, TrainingSettings};
 pub use tensor::{TensorView, read_safetensors};

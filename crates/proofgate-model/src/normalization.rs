@@ -15,6 +15,13 @@ pub struct Moments {
     pub variance: f32,
 }
 
+impl Moments {
+    /// Returns true if both values are finite and the variance is at least 0.
+    pub(crate) fn is_valid(self) -> bool {
+        self.mean.is_finite() && (0.0..=f32::MAX).contains(&self.variance)
+    }
+}
+
 /// The names of one layer's statistics tensors, which have one shape.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

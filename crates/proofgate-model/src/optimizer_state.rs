@@ -2,22 +2,25 @@
 
 use bytes::Bytes;
 
-use crate::ModelError;
 use crate::hashed_bytes::HashedBytes;
 use crate::tensor::read_f32_values;
+use crate::{ModelError, Optimizer, TrainingPlan};
 
-/// Magic and format version. The next byte is the vector count.
-const PREFIX: &[u8; 7] = b"PGOPTS\x01";
-const HEADER_LENGTH: usize = PREFIX.len() + 1;
+/// The next bytes are the format version and the number of the optimizer's vectors.
+const MAGIC: &[u8; 6] = b"PGOPTS";
+const HEADER_LENGTH: usize = MAGIC.len() + 2;
 
-/// No vector for FedAvg, the velocity for FedAvgM, or both moments for FedAdam. The default is
-/// empty. Cloning copies no vector.
+/// The version of a state in which the remainders of a compact step follow the optimizer's vectors.
+const VERSION_WITH_REMAINDERS: u8 = 2;
+
+/// No vector for FedAvg, the velocity for FedAvgM, or both moments for FedAdam; after a compact
+/// step, also its remainders. The default is empty. Cloning copies no vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OptimizerState(HashedBytes);
 
 impl Default for OptimizerState {
     fn default() -> Self {
-        Self(HashedBytes::new(encode_zeros(0, 0)))
+        Self(HashedBytes::new(encode_zeros(0, false, 0)))
     }
 }
 
@@ -38,7 +41,7 @@ impl OptimizerState {
         self.0.get_hash()
     }
 
-    /// Returns true for the initial state, and for the state after a FedAvg step.
+    /// Returns true for the initial state, and for the state after an exact FedAvg step.
     pub fn is_empty(&self) -> bool {
         self.get_vector_count() == 0
     }
@@ -56,56 +59,87 @@ impl OptimizerState {
         }
     }
 
-    fn get_vector_count(&self) -> u8 {
-        self.as_bytes()[PREFIX.len()]
+    fn get_moment_count(&self) -> u8 {
+        self.as_bytes()[MAGIC.len() + 1]
     }
 
-    /// Returns a copy whose concatenated vectors `modify` has changed, and the result of `modify`.
-    /// If `vector_count` differs, so does the optimizer kind, and the vectors start at zero.
+    fn has_remainders(&self) -> bool {
+        self.as_bytes()[MAGIC.len()] == VERSION_WITH_REMAINDERS
+    }
+
+    fn get_vector_count(&self) -> u8 {
+        self.get_moment_count() + u8::from(self.has_remainders())
+    }
+
+    fn get_values(&self) -> &[[u8; 4]] {
+        self.as_bytes()[HEADER_LENGTH..].as_chunks().0
+    }
+
+    /// Returns what the previous step has left unapplied; nothing after an exact step.
+    pub(crate) fn get_remainders(&self) -> &[[u8; 4]] {
+        let values = self.get_values();
+        let dimension = values.len() / usize::from(self.get_vector_count().max(1));
+        &values[usize::from(self.get_moment_count()) * dimension..]
+    }
+
+    /// Returns the result of `modify`, and the state after a step of `plan`, whose vectors `modify`
+    /// has written: both moments and the remainders, each empty if `plan` does not use it.
+    /// The moments start from this state, or at zero if the kind of optimizer differs.
     pub(crate) fn modify_vectors<T>(
         &self,
-        vector_count: u8,
-        dimension: usize,
-        modify: impl FnOnce(&mut [[u8; 4]]) -> T,
+        plan: &TrainingPlan,
+        modify: impl FnOnce([&mut [[u8; 4]]; 2], &mut [[u8; 4]]) -> T,
     ) -> Result<(T, Self), ModelError> {
-        let mut encoding = if self.get_vector_count() == vector_count {
-            self.check_dimension(dimension)?;
-            self.as_bytes().to_vec()
-        } else {
-            encode_zeros(vector_count, dimension)
+        let (moment_count, dimension) = match plan.optimizer {
+            Optimizer::FedAvg { .. } => (0, plan.dimension),
+            Optimizer::FedAvgM { .. } => (1, plan.dimension),
+            Optimizer::FedAdam { .. } => (2, plan.dimension),
         };
+        let is_same_kind = self.get_moment_count() == moment_count;
+        if is_same_kind || self.has_remainders() {
+            self.check_dimension(dimension)?;
+        }
+        let mut encoding = encode_zeros(moment_count, plan.step_bits.is_some(), dimension);
         let values = encoding[HEADER_LENGTH..].as_chunks_mut().0;
-        Ok((modify(values), Self(HashedBytes::new(encoding))))
+        let (moments, remainders) = values.split_at_mut(usize::from(moment_count) * dimension);
+        if is_same_kind {
+            moments.copy_from_slice(&self.get_values()[..moments.len()]);
+        }
+        let moments = moments.split_at_mut(dimension.min(moments.len()));
+        let result = modify(moments.into(), remainders);
+        Ok((result, Self(HashedBytes::new(encoding))))
     }
 }
 
-fn encode_zeros(vector_count: u8, dimension: usize) -> Vec<u8> {
-    let mut encoding =
-        vec![0; HEADER_LENGTH + usize::from(vector_count) * dimension * size_of::<f32>()];
-    encoding[..PREFIX.len()].copy_from_slice(PREFIX);
-    encoding[PREFIX.len()] = vector_count;
+fn encode_zeros(moment_count: u8, has_remainders: bool, dimension: usize) -> Vec<u8> {
+    let vector_count = usize::from(moment_count) + usize::from(has_remainders);
+    let mut encoding = vec![0; HEADER_LENGTH + vector_count * dimension * size_of::<f32>()];
+    encoding[..MAGIC.len()].copy_from_slice(MAGIC);
+    encoding[MAGIC.len()] = if has_remainders {
+        VERSION_WITH_REMAINDERS
+    } else {
+        1
+    };
+    encoding[MAGIC.len() + 1] = moment_count;
     encoding
 }
 
 fn validate_encoding(encoding: &[u8]) -> Result<(), String> {
-    let Some([vector_count, data @ ..]) = encoding.strip_prefix(PREFIX) else {
-        return Err("expected a header with magic PGOPTS and version 1".into());
+    let Some(&[version @ (1 | 2), moment_count, ref data @ ..]) = encoding.strip_prefix(MAGIC)
+    else {
+        return Err("expected a header with magic PGOPTS and version 1 or 2".into());
     };
-    let is_valid_length = match vector_count {
-        0 => data.is_empty(),
-        1 | 2 => {
-            !data.is_empty()
-                && data
-                    .len()
-                    .is_multiple_of(usize::from(*vector_count) * size_of::<f32>())
-        }
-        _ => {
-            return Err(format!(
-                "the vector count is {vector_count}, expected 0, 1 or 2"
-            ));
-        }
-    };
-    if !is_valid_length {
+    if moment_count > 2 {
+        return Err(format!(
+            "the vector count is {moment_count}, expected 0, 1 or 2"
+        ));
+    }
+    let vector_count = usize::from(moment_count) + usize::from(version == VERSION_WITH_REMAINDERS);
+    let vector_bytes = data.len().checked_div(vector_count).unwrap_or(0);
+    if vector_bytes * vector_count != data.len()
+        || !vector_bytes.is_multiple_of(size_of::<f32>())
+        || (vector_count > 0 && data.is_empty())
+    {
         return Err(format!(
             "{} data bytes do not match the vector count {vector_count}",
             data.len()
@@ -114,9 +148,9 @@ fn validate_encoding(encoding: &[u8]) -> Result<(), String> {
     if let Some(index) = read_f32_values(data).position(|value| !value.is_finite()) {
         return Err(format!("the value at index {index} is not finite"));
     }
-    if *vector_count == 2
+    if moment_count == 2
         && let Some(index) =
-            read_f32_values(&data[data.len() / 2..]).position(f32::is_sign_negative)
+            read_f32_values(&data[vector_bytes..2 * vector_bytes]).position(f32::is_sign_negative)
     {
         return Err(format!("the second moment at index {index} is negative"));
     }

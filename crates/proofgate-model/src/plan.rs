@@ -1,6 +1,6 @@
 //! The resolved training parameters of a round, and their valid ranges.
 
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,9 @@ pub const MAX_DIMENSION: usize = 1 << 23;
 
 /// The largest integer coordinate bound.
 pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;
+
+/// The valid numbers of bits per coordinate of a compact step.
+pub const STEP_BITS: RangeInclusive<u8> = 2..=8;
 
 /// The training parameters in a round's signed announcement. The first four describe the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +35,9 @@ pub struct TrainingPlan {
     /// The norms and the metrics.
     #[serde(default)]
     pub report: Option<ReportPlan>,
+    /// The bits per coordinate of the compact step; `None` for the exact step.
+    #[serde(default)]
+    pub step_bits: Option<u8>,
 }
 
 /// The size, the proven bounds and the scale of one segment.
@@ -105,6 +111,10 @@ impl TrainingPlan {
             check_dimension(segment.dimension)?;
             check_coordinate_steps(segment.coordinate_bound.into())?;
             check_positive("scale", segment.scale)?;
+        }
+        if let Some(bits) = self.step_bits {
+            let range = f64::from(*STEP_BITS.start())..=f64::from(*STEP_BITS.end());
+            check_range("step_bits", bits.into(), range, "2 to 8")?;
         }
         match self.optimizer {
             Optimizer::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),

@@ -86,7 +86,7 @@ fn append_segments(
             .zip(statistics)
             .enumerate()
         {
-            if !(trained.mean.is_finite() && (0.0..=f32::MAX).contains(&trained.variance)) {
+            if !trained.is_valid() {
                 return Err(ModelError::InvalidStatistic {
                     index,
                     mean: trained.mean,

@@ -1,17 +1,21 @@
-//! Derives the next model from the integer sum of a round.
-//!
-//! The operation order is part of the protocol (`docs/models.md`). Only correctly rounded IEEE 754
-//! operations are allowed here: `+`, `-`, `*`, `/`, `sqrt` and conversions. Rust does not fuse them.
+//! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
 use crate::statistics::apply_change;
-use crate::tensor::saturate_to_f32;
-use crate::{Model, ModelError, Moments, Optimizer, OptimizerState, TrainingPlan};
+use crate::step_source::{BLOCK_LENGTH, StepSource, update_value};
+use crate::{CompactStep, Model, ModelError, Moments, OptimizerState, TrainingPlan};
 
-/// Applies the mean of `participant_count` equally weighted updates, whose integer sum is `sum`.
-/// The weights take the step of the optimizer, and the statistics the plain mean.
-///
-/// The result has the same bytes on every machine, and is always finite. `state` is ignored if a
-/// different kind of optimizer produced it.
+/// What follows from the sum of a round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StepResult {
+    /// The next model.
+    pub model: Model,
+    /// The next optimizer state.
+    pub optimizer_state: OptimizerState,
+    /// The change from the previous model to `model`, if the plan has `step_bits`.
+    pub compact_step: Option<CompactStep>,
+}
+
+/// Returns the model and the optimizer state of [`take_server_step`].
 pub fn apply_aggregate(
     model: &Model,
     state: &OptimizerState,
@@ -19,7 +23,23 @@ pub fn apply_aggregate(
     sum: &[i32],
     participant_count: u32,
 ) -> Result<(Model, OptimizerState), ModelError> {
-    let [sum, statistics_sum, _] = plan.split_sum(sum, participant_count)?;
+    let result = take_server_step(model, state, plan, sum, participant_count)?;
+    Ok((result.model, result.optimizer_state))
+}
+
+/// Applies the mean of `participant_count` equally weighted updates, whose integer sum is `sum`.
+/// The weights take the step of the optimizer, and the statistics the plain mean.
+///
+/// The result has the same bytes on every machine, and is always finite. The moments in `state` are
+/// ignored if a different kind of optimizer produced them.
+pub fn take_server_step(
+    model: &Model,
+    state: &OptimizerState,
+    plan: &TrainingPlan,
+    sum: &[i32],
+    participant_count: u32,
+) -> Result<StepResult, ModelError> {
+    let [sums, statistics_sum, _] = plan.split_sum(sum, participant_count)?;
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
     let mut statistics = model.get_statistics();
@@ -31,59 +51,35 @@ pub fn apply_aggregate(
         }
     }
 
-    let unit = plan.scale / f64::from(participant_count);
-    let means = sum.iter().map(|&value| f64::from(value) * unit);
-    match plan.optimizer {
-        Optimizer::FedAvg { learning_rate } => Ok((
-            add_steps(model, &statistics, means.map(|mean| learning_rate * mean)),
-            OptimizerState::default(),
-        )),
-        Optimizer::FedAvgM {
-            learning_rate,
-            momentum,
-        } => state.modify_vectors(1, plan.dimension, |velocities| {
-            let steps = means.zip(velocities).map(|(mean, velocity)| {
-                learning_rate * update_value(velocity, |previous| momentum * previous + mean)
-            });
-            add_steps(model, &statistics, steps)
-        }),
-        Optimizer::FedAdam {
-            learning_rate,
-            beta1,
-            beta2,
-            epsilon,
-        } => state.modify_vectors(2, plan.dimension, |moments| {
-            let (first_moments, second_moments) = moments.split_at_mut(plan.dimension);
-            let steps =
-                means
-                    .zip(first_moments)
-                    .zip(second_moments)
-                    .map(|((mean, first), second)| {
-                        let first =
-                            update_value(first, |previous| beta1 * previous + (1.0 - beta1) * mean);
-                        let second = update_value(second, |previous| {
-                            beta2 * previous + (1.0 - beta2) * (mean * mean)
-                        });
-                        (learning_rate * first) / (second.sqrt() + epsilon)
-                    });
-            add_steps(model, &statistics, steps)
-        }),
-    }
-}
-
-fn add_steps(model: &Model, statistics: &[Moments], steps: impl Iterator<Item = f64>) -> Model {
-    model.modify_values(|weights, stored_statistics| {
-        for (weight, step) in weights.iter_mut().zip(steps) {
-            update_value(weight, |previous| previous + step);
-        }
-        stored_statistics.copy_from_slice(statistics);
+    let (next, optimizer_state) = state.modify_vectors(plan, |moments, next_remainders| {
+        let source = StepSource {
+            optimizer: plan.optimizer,
+            unit: plan.scale / f64::from(participant_count),
+            sums,
+            moments,
+            remainders: state.get_remainders(),
+        };
+        let Some(bits) = plan.step_bits else {
+            return Ok((add_exact_steps(model, &statistics, source), None));
+        };
+        let step = CompactStep::encode(bits, &statistics, source, next_remainders);
+        step.apply_to(model).map(|model| (model, Some(step)))
+    })?;
+    let (model, compact_step) = next?;
+    Ok(StepResult {
+        model,
+        optimizer_state,
+        compact_step,
     })
 }
 
-/// Replaces a little-endian `f32` with `compute(previous)`, and returns the value as stored.
-#[inline]
-fn update_value(stored: &mut [u8; 4], compute: impl FnOnce(f64) -> f64) -> f64 {
-    let value = saturate_to_f32(compute(f32::from_le_bytes(*stored).into()));
-    *stored = value.to_le_bytes();
-    value.into()
+fn add_exact_steps(model: &Model, statistics: &[Moments], mut source: StepSource) -> Model {
+    model.modify_values(|weights, stored_statistics| {
+        for weights in weights.chunks_mut(BLOCK_LENGTH) {
+            for (weight, step) in weights.iter_mut().zip(source.compute_block()) {
+                update_value(weight, |previous| previous + step);
+            }
+        }
+        stored_statistics.copy_from_slice(statistics);
+    })
 }

@@ -62,6 +62,10 @@ pub struct TrainingSettings {
     pub beta2: Option<f64>,
     /// FedAdam only. Default: 0.001.
     pub epsilon: Option<f64>,
+    /// Bits per coordinate of the compact step, 2 to 8. At 4 bits, a bank downloads about a fifth
+    /// of the bytes per round. Off by default, because the model then differs from the exact mean by
+    /// a remainder; set it when delivery limits the turnaround. See `journal/compact-step.md`.
+    pub step_bits: Option<u8>,
     /// A fixed bound on the L2 norm of the codes of the running statistics. By default, it follows
     /// their median norm.
     pub statistics_bound: Option<f64>,
@@ -135,6 +139,7 @@ impl TrainingSettings {
             optimizer: self.resolve_optimizer()?,
             statistics: self.resolve_statistics(profile)?,
             report: self.resolve_report(coordinate_bound, profile)?,
+            step_bits: self.step_bits,
         };
         plan.validate()?;
         Ok(plan)

@@ -7,7 +7,7 @@ use std::ops::Range;
 use proofgate_core::{BlobRef, Certificate, Digest};
 use serde::{Deserialize, Serialize};
 
-/// Streams part of a model, an optimizer state, an aggregate or a list of participants.
+/// Streams part of a model, an optimizer state, an aggregate, a compact step or a list of participants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReadBlob {
     /// The chunks with these indices. Those past the end of the blob are ignored.
@@ -42,19 +42,19 @@ pub struct SubscribeToResult {
     /// The digest of its announcement. Coordinators tell that to enrolled banks only, so it admits
     /// the caller to an ingest node, which has no roster.
     pub announcement: Digest,
-    /// Whether the caller holds the round's model and optimizer state.
+    /// Whether the caller holds the round's model and, for an exact step, its optimizer state.
     pub can_derive: bool,
 }
 
 impl SubscribeToResult {
     /// Returns the smallest blob from which the caller obtains the model, unless that is unchanged.
     pub fn select_blob(&self, certificate: &Certificate) -> Option<BlobRef> {
-        let (aggregate, model) = (
-            certificate.get_publication()?.aggregate,
+        let (input, model) = (
+            certificate.get_publication()?.get_derivation_input(),
             certificate.state.model,
         );
-        Some(if self.can_derive && aggregate.length < model.length {
-            aggregate
+        Some(if self.can_derive && input.length < model.length {
+            input
         } else {
             model
         })

@@ -179,6 +179,19 @@ async fn one_node_stutters_and_another_is_throttled() {
 }
 
 #[tokio::test]
+async fn compact_steps_reach_every_bank_although_the_leader_dies() {
+    let faults = ["round = 2, at_s = 0, action = 'kill', target = 'leader'"];
+    let workload = format_workload("ingest_nodes = 3", "", &faults).replace(
+        "duration_s = 6",
+        "dimension = 20000, step_bits = 3, duration_s = 6",
+    );
+    for round in simulate_successfully(&workload).await {
+        assert_eq!(round["honest_in_aggregate"], 24, "{round}");
+        assert!(round["turnaround_s"].is_f64(), "{round}");
+    }
+}
+
+#[tokio::test]
 async fn the_site_of_the_leader_is_lost() {
     let faults = ["round = 1, at_s = -1.5, action = 'kill', target = 'leader_site'"];
     assert_faults_tolerated("coordinators = 4, sites = 4, ingest_nodes = 4", &faults).await;

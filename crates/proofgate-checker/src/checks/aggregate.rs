@@ -148,7 +148,13 @@ fn check_exactly_once(
         }
     }
     if let (Some(current), Some(certificate)) = (model.as_mut(), round.get_certificate()) {
-        current.apply_aggregate(sum, count, parameters.scale, &parameters.server_step);
+        current.apply_aggregate(
+            sum,
+            count,
+            parameters.scale,
+            &parameters.server_step,
+            parameters.step_bits,
+        );
         let (published, expected) = (&certificate.model_hash, current.compute_hash());
         if *published != expected {
             mismatches.push(format!(

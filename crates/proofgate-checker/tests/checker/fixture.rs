@@ -199,6 +199,7 @@ impl Fixture {
             bounds: BOUNDS,
             scale: SCALE,
             server_step: SERVER_STEP,
+            step_bits: None,
             min_participants: 3,
         };
         let announcement = Announcement {
@@ -215,8 +216,13 @@ impl Fixture {
         doctor(&mut updates);
         let is_published = updates.len() >= 3;
         if is_published {
-            self.model
-                .apply_aggregate(&sum_updates(&updates), updates.len(), SCALE, &SERVER_STEP);
+            self.model.apply_aggregate(
+                &sum_updates(&updates),
+                updates.len(),
+                SCALE,
+                &SERVER_STEP,
+                None,
+            );
         }
         let model_hash = self.model.compute_hash();
         let certificate = Certificate {

@@ -22,7 +22,7 @@ fn computes_the_documented_model_across_optimizer_changes() {
     )
     .unwrap();
     for server_step in [fedavg, fedavgm, fedavgm, fedadam, fedadam, fedavgm] {
-        model.apply_aggregate(&[7, -1000, 12345], 3, 0.001, &server_step);
+        model.apply_aggregate(&[7, -1000, 12345], 3, 0.001, &server_step, None);
     }
     assert_eq!(
         model.compute_hash(),
@@ -40,6 +40,7 @@ fn saturates_weights_at_the_largest_finite_value() {
         &ServerStep::FedAvg {
             learning_rate: 1e30,
         },
+        None,
     );
     assert_eq!(model.get_weights(), [f32::MAX, f32::MIN]);
 }

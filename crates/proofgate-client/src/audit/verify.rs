@@ -238,7 +238,7 @@ fn verify_publication(
         &model,
         &state,
         &aggregate,
-        publication.participant_count,
+        publication,
         certificate.state,
     )
     .map_err(AuditError::ModelMismatch)?;

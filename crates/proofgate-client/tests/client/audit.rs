@@ -387,6 +387,20 @@ async fn a_round_that_a_majority_altered_fails() {
 }
 
 #[tokio::test]
+async fn the_compact_step_is_recomputed() {
+    let fixture = Fixture::create_with(TrainingSettings {
+        step_bits: Some(4),
+        ..TrainingSettings::from_integer_bounds(COORDINATE_BOUND, L2_BOUND)
+    })
+    .await;
+    fixture.verify(&fixture.bundle).unwrap();
+    for step in [None, Some(BlobRef::compute(b"another step"))] {
+        let error = fixture.alter_publication(|publication, _| publication.compact_step = step);
+        assert!(error.to_string().contains("the compact step"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_receipt_must_be_valid_and_of_a_published_round() {
     let Fixture {
         cluster,

@@ -9,8 +9,8 @@ use proofgate_core::{
     *,
 };
 use proofgate_model::{
-    Model, OptimizerKind, OptimizerState, TrainingSettings, UpdateProfile, apply_aggregate,
-    evaluate_aggregate,
+    Model, OptimizerKind, OptimizerState, TrainingSettings, UpdateProfile, evaluate_aggregate,
+    take_server_step,
 };
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum, RoundContext, SecretKey, unmask};
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
@@ -213,7 +213,7 @@ impl Service {
             &self.announcements.last().unwrap().statement.plan,
             participants.0.len() as u32,
         );
-        (self.model, self.optimizer_state) = apply_aggregate(
+        let next = take_server_step(
             &self.model,
             &self.optimizer_state,
             plan,
@@ -221,6 +221,7 @@ impl Service {
             participant_count,
         )
         .unwrap();
+        (self.model, self.optimizer_state) = (next.model, next.optimizer_state);
         let evaluation = evaluate_aggregate(
             plan,
             &self.profile,
@@ -236,6 +237,9 @@ impl Service {
             participants: self.store_blob(participants.encode()),
             aggregate: self.store_blob(aggregate.encode()),
             report: evaluation.report.map(Box::new),
+            compact_step: next
+                .compact_step
+                .map(|step| self.store_blob(step.as_bytes().to_vec())),
         };
         self.certify(RoundResult::Published(publication));
     }

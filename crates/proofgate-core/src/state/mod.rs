@@ -221,9 +221,11 @@ impl ClusterState {
                 .certificate
                 .as_ref()
                 .and_then(|certificate| certificate.statement.get_publication());
-            let audit_data = publication
-                .into_iter()
-                .flat_map(|publication| [publication.aggregate, publication.participants]);
+            let audit_data = publication.into_iter().flat_map(|publication| {
+                [publication.aggregate, publication.participants]
+                    .into_iter()
+                    .chain(publication.compact_step)
+            });
             audit_data.chain(round.announcement.statement.base.list_blobs())
         });
         self.model

@@ -167,6 +167,7 @@ fn announcement_is_frozen() {
             optimizer: Optimizer::FedAvg { learning_rate: 1.0 },
             statistics: None,
             report: None,
+            step_bits: None,
         },
         duration_ms: 600_000,
         bank_count: 3_000,
@@ -195,7 +196,8 @@ fn announcement_is_frozen() {
         squared_norm_bound: 9,
         scale: 0.5,
     };
-    let extensions: [&dyn Fn(&mut Announcement); 4] = [
+    let extensions: [&dyn Fn(&mut Announcement); 5] = [
+        &|announcement| announcement.plan.step_bits = Some(4),
         &|announcement| announcement.operator_chain = Some(create_digest(9)),
         &|announcement| announcement.base.profile = profile,
         &|announcement| announcement.plan.statistics = Some(statistics),
@@ -215,8 +217,8 @@ fn announcement_is_frozen() {
     }
     assert_frozen(
         &extended,
-        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 c0cf24 b817 0a 01 08*32 01 09*32",
-        "9c36e7ea98e914377813c1709229271bbbc59142a8306363db16f8760c3fde93",
+        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 01 04 c0cf24 b817 0a 01 08*32 01 09*32",
+        "b3a124e58ec854a1edb725ed55862c86cfba3c8a574a05a95dce70a13fc08095",
     );
 }
 
@@ -236,6 +238,7 @@ fn certificates_are_frozen() {
         participants: create_blob(10, 11),
         aggregate: create_blob(12, 13),
         report: None,
+        compact_step: None,
     };
     assert_upgraded::<v1::Certificate>(
         &certify(RoundResult::Published(publication.clone())),
@@ -260,13 +263,19 @@ fn certificates_are_frozen() {
     assert_frozen(
         &certify(RoundResult::Published(Publication {
             report: Some(report.into()),
+            compact_step: Some(create_blob(14, 15)),
             ..publication.clone()
         })),
-        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 00 00 00 00 08 09*32 0a*32 0b 0c*32 0d 01 000000000000f03f 000000000000e03f 03 01 000000000000e03f 00 08 01 026f6b 01 000000000000e03f 07",
-        "6ae348542cb27bcf1b77482cb378f2a3473948fe7c57a239e004e0bca02c205d",
+        "01*32 ac02 02*32 03*32 04*32 05 06*32 07 00 00 00 00 08 09*32 0a*32 0b 0c*32 0d 01 000000000000f03f 000000000000e03f 03 01 000000000000e03f 00 08 01 026f6b 01 000000000000e03f 07 01 0e*32 0f",
+        "47f5281ddc30dca2693e9ed528a3e0fec3994a9ae3856b923e16601822acce65",
     );
-    let mut certificate = certify(RoundResult::Published(publication));
+    let mut certificate = certify(RoundResult::Published(publication.clone()));
     let digest = certificate.compute_digest();
+    let compact = certify(RoundResult::Published(Publication {
+        compact_step: Some(create_blob(14, 15)),
+        ..publication
+    }));
+    assert_ne!(compact.compute_digest(), digest);
     certificate.state.profile.statistic_count = 1;
     assert_ne!(certificate.compute_digest(), digest);
 

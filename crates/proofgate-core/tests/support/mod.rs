@@ -212,6 +212,7 @@ pub fn create_publication(
         participants: BlobRef::compute(&participants.encode()),
         aggregate: create_blob(&aggregate),
         report: None,
+        compact_step: None,
     };
     let state = create_model_state(announcement.round, &(announcement.base, aggregate));
     announcement.to_certificate(state, RoundResult::Published(publication))

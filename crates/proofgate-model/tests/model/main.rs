@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod compact_step;
 mod encoding;
 mod quantization;
 mod report;

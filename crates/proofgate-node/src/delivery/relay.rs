@@ -176,11 +176,11 @@ impl Relay {
 
     fn is_latest_result(&self, blob: BlobRef) -> bool {
         self.certificate.borrow().as_ref().is_some_and(|latest| {
-            let aggregate = latest
+            let input = latest
                 .statement
                 .get_publication()
-                .map(|publication| publication.aggregate);
-            blob == latest.statement.state.model || Some(blob) == aggregate
+                .map(|publication| publication.get_derivation_input());
+            blob == latest.statement.state.model || Some(blob) == input
         })
     }
 

@@ -10,6 +10,7 @@ mod server;
 use std::time::{Duration, SystemTime};
 
 use proofgate_core::{BankId, Body, Committee};
+use proofgate_model::CompactStep;
 use tokio::time::Instant;
 
 pub use self::{
@@ -34,7 +35,7 @@ pub struct FloorPlan {
     pub servers: Vec<String>,
     /// When the round opens.
     pub opening: SystemTime,
-    /// The bytes that each bank receives; an estimate of the aggregate's size by default.
+    /// The bytes that each bank receives; by default the compact step's size, or an estimate of the aggregate's.
     pub download_bytes: Option<usize>,
 }
 
@@ -63,6 +64,10 @@ impl FloorPlan {
 
     fn get_download_bytes(&self) -> usize {
         let round = &self.workload.round;
+        if let Some(bits) = round.step_bits {
+            let length = CompactStep::compute_length(bits, round.dimension, 0);
+            return self.download_bytes.unwrap_or(length);
+        }
         let deviation = round.l2_bound as f64
             * (f64::from(self.workload.banks.count) / round.dimension as f64).sqrt();
         let bit_count = (2.0 * BLOCK_PEAK_RATIO * deviation)

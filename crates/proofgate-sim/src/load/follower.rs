@@ -236,6 +236,7 @@ impl RoundFollower {
             },
             scale: plan.scale,
             server_step,
+            step_bits: plan.step_bits,
             min_participants: *min_participants as usize,
         };
         let (deadline_s, signers) = (

@@ -121,6 +121,9 @@ pub struct Round {
     pub duration_s: f64,
     /// With fewer accepted updates, the round is aborted.
     pub min_participants: u32,
+    /// The bits per coordinate of the compact step; the step is exact by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub step_bits: Option<u8>,
 }
 
 impl Default for Round {
@@ -131,6 +134,7 @@ impl Default for Round {
             l2_bound: 262_144,
             duration_s: 40.0,
             min_participants: 10,
+            step_bits: None,
         }
     }
 }
@@ -343,10 +347,13 @@ impl Workload {
         RoundSettings {
             duration: Duration::from_secs_f64(self.round.duration_s),
             min_participants: Some(self.round.min_participants),
-            training: TrainingSettings::from_integer_bounds(
-                self.round.coordinate_bound,
-                self.round.l2_bound,
-            ),
+            training: TrainingSettings {
+                step_bits: self.round.step_bits,
+                ..TrainingSettings::from_integer_bounds(
+                    self.round.coordinate_bound,
+                    self.round.l2_bound,
+                )
+            },
             ..RoundSettings::default()
         }
     }

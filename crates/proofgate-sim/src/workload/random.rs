@@ -87,6 +87,7 @@ impl Workload {
                 l2_bound,
                 duration_s: draw_seconds(generator, 4.0..6.0),
                 min_participants: choose(generator, &[1, 3, 3, 3, 3, bank_count * 2 / 3]),
+                step_bits: (seed % 4 == 3).then_some(2 + (seed / 4 % 7) as u8),
             },
             banks: Banks {
                 count: bank_count,

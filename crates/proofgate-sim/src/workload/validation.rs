@@ -82,6 +82,9 @@ impl Workload {
             round.min_participants,
             1..=1_000_000,
         )?;
+        if let Some(bits) = round.step_bits {
+            check_range("round.step_bits", bits, proofgate_model::STEP_BITS)?;
+        }
         check_range("banks.count", banks.count, 1..=1_000_000)?;
         check_range("banks.processes", banks.processes.unwrap_or(1), 1..=10_000)?;
         check_range("banks.participation", banks.participation, 0.0..=1.0)?;

@@ -58,7 +58,7 @@ pub struct PlanOptions {
     /// When the round opens, in seconds since 1970
     #[arg(long, value_name = "SECONDS")]
     opening: u32,
-    /// The bytes that each bank receives [default: an estimate of the aggregate's size]
+    /// The bytes that each bank receives [default: the compact step's size, or an estimate of the aggregate's]
     #[arg(long, value_name = "COUNT")]
     download_bytes: Option<usize>,
 }

@@ -68,6 +68,7 @@ impl Upgrade for TrainingPlan {
             optimizer: self.optimizer.upgrade(),
             statistics: None,
             report: None,
+            step_bits: None,
         }
     }
 }

@@ -77,6 +77,7 @@ impl Upgrade for Publication {
             participants: self.participants,
             aggregate: self.aggregate,
             report: None,
+            compact_step: None,
         }
     }
 }

@@ -9,22 +9,26 @@ use proofgate_core::{
     Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, Publication, RoundResult,
     signer::{Audit, ReleaseKey, Seal, Unmasked},
 };
-use proofgate_model::{Evaluation, Model, OptimizerState, apply_aggregate, evaluate_aggregate};
+use proofgate_model::{
+    CompactStep, Evaluation, Model, OptimizerState, StepResult, evaluate_aggregate,
+    take_server_step,
+};
 use proofgate_proof::{MaskSum, MaskedSum};
+use proofgate_transport::Status;
 
 use super::{Failure, Finalizer};
 use crate::{coordinator::delivery::store_aggregate, failpoint, node::run_blocking};
 
 type Weights = (Model, OptimizerState);
 
-fn take_server_step(
+fn apply_and_evaluate(
     announcement: &Announcement,
     (model, optimizer_state): Weights,
     values: &[i32],
     participant_count: u32,
-) -> anyhow::Result<(Weights, Evaluation)> {
+) -> anyhow::Result<(StepResult, Evaluation)> {
     let (plan, profile) = (&announcement.plan, &announcement.base.profile);
-    let next = apply_aggregate(&model, &optimizer_state, plan, values, participant_count)
+    let next = take_server_step(&model, &optimizer_state, plan, values, participant_count)
         .context("cannot apply the aggregate")?;
     let statistic_count = model.get_statistic_count();
     let evaluation = evaluate_aggregate(plan, profile, statistic_count, values, participant_count)?;
@@ -48,7 +52,7 @@ impl Finalizer<'_> {
             );
             let take_step = move || {
                 let values = summed.get_aggregate().get_values();
-                take_server_step(&announcement.statement, base?, values, participant_count)
+                apply_and_evaluate(&announcement.statement, base?, values, participant_count)
             };
             let (audit, step, aggregate) = tokio::join!(
                 run_blocking(move || audited.audit()),
@@ -57,18 +61,17 @@ impl Finalizer<'_> {
             );
             let audit = audit.map_err(|error| Failure::Audit(masked_sum, error.into()))?;
             tracing::debug!(round = self.number, "the audit passed");
-            let ((model, optimizer_state), evaluation) =
-                step.map_err(|error| Failure::Audit(masked_sum, error))?;
+            let (next, evaluation) = step.map_err(|error| Failure::Audit(masked_sum, error))?;
             let blobs = tokio::try_join!(
-                coordinator.store_blob(model.as_bytes().clone()),
-                coordinator.store_blob(optimizer_state.as_bytes().clone()),
-                store_aggregate(coordinator, self.number, aggregate.into())
+                self.store_derivation_inputs(aggregate.into(), next.compact_step),
+                coordinator.store_blob(next.model.as_bytes().clone()),
+                coordinator.store_blob(next.optimizer_state.as_bytes().clone())
             )?;
             Ok((audit, evaluation, blobs))
         };
         let ((participants, accepted_root), (audit, evaluation, blobs)) =
             tokio::try_join!(self.store_participants(), store_step)?;
-        let (model, optimizer_state, aggregate) = blobs;
+        let ((aggregate, compact_step), model, optimizer_state) = blobs;
         let state = ModelState {
             model,
             optimizer_state,
@@ -80,11 +83,29 @@ impl Finalizer<'_> {
             participants,
             aggregate,
             report: evaluation.report.map(Box::new),
+            compact_step,
         });
         Ok((
             audit,
             self.announcement.statement.to_certificate(state, result),
         ))
+    }
+
+    /// Stores both blobs, and supplies the other nodes with the one that banks download.
+    async fn store_derivation_inputs(
+        &self,
+        aggregate: Bytes,
+        compact_step: Option<CompactStep>,
+    ) -> Result<(BlobRef, Option<BlobRef>), Status> {
+        let supply_blob = |bytes| store_aggregate(self.coordinator, self.number, bytes);
+        let Some(step) = compact_step else {
+            return Ok((supply_blob(aggregate).await?, None));
+        };
+        let (step, aggregate) = tokio::try_join!(
+            supply_blob(step.as_bytes().clone()),
+            self.coordinator.store_blob(aggregate)
+        )?;
+        Ok((aggregate, Some(step)))
     }
 
     /// Returns the stored participants, and the Merkle root of their acceptances.
