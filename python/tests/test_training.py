@@ -112,3 +112,18 @@ def test_the_means_of_metrics_are_certified(create_cluster, caplog):
     report = rounds[0].await_end().report
     assert report.metrics == pytest.approx({"auc": 0.8}, abs=1e-3)
     assert (report.reporter_counts, report.clipped_count) == ({"auc": 2, "loss": 1}, 0)
+
+
+def test_a_compact_step_keeps_ties_and_statistics(create_cluster, join_round, caplog):
+    network = nn.Sequential(nn.Embedding(5000, 4), nn.BatchNorm1d(4), nn.Linear(4, 5000))
+    network[2].weight = network[0].weight
+    training_round = join_round(create_cluster(network, training={"step_bits": 4}))
+    network[0].weight.data += torch.linspace(-0.007, 0.007, 4)
+    network[1].running_var += 0.5
+    training_round.submit(network)
+    model = training_round.await_end().model
+    error = np.abs(model["0.weight"] - network[0].weight.data.numpy()).max()
+    assert 0.0002 < error < 0.0006
+    np.testing.assert_array_equal(model["0.weight"], model["2.weight"])
+    np.testing.assert_allclose(model["1.running_var"], 1.5, atol=0.01)
+    assert "downloaded instead" not in caplog.text

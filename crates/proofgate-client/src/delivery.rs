@@ -108,6 +108,10 @@ impl ModelHolder {
             Box::pin(self.derive_model(certificate, sources, &mut stream)).await?
         {
             model
+        } else if stream.as_ref().is_none_or(|(blob, _)| *blob != state.model)
+            && let Some(model) = self.catch_up(certificate, sources).await
+        {
+            model
         } else {
             Box::pin(self.session.download_model(
                 sources,
@@ -119,6 +123,22 @@ impl ModelHolder {
         let mut held = self.model.lock();
         *held = MODELS.intern(state.model, model);
         Ok(held.find(state.model).expect("the model was just stored"))
+    }
+
+    /// Derives the model of `certificate` from the held one, after rounds that the bank did not join.
+    async fn catch_up(
+        &self,
+        certificate: Option<&Certificate>,
+        sources: &[Endpoint],
+    ) -> Option<Model> {
+        let Certificate { round, state, .. } = *certificate.filter(|certificate| {
+            self.delivery == ModelDelivery::Derive && certificate.get_compact_step().is_some()
+        })?;
+        let (_, base) = self.model.lock().0.clone()?;
+        (self
+            .session
+            .apply_missed_steps(base, round, state.model, sources))
+        .await
     }
 
     /// Connects to the node that will serve the result, so that no handshake follows the deadline.
@@ -273,7 +293,7 @@ impl ModelHolder {
         let derive = move || {
             let (model, state) = match base {
                 Base::Compact(model) => {
-                    return Ok((apply_compact_step(&model, bytes, expected.model)?, None));
+                    return Ok((apply_compact_steps(&model, [bytes], expected.model)?, None));
                 }
                 Base::Exact(model, state) => (model, state),
             };
@@ -316,14 +336,14 @@ fn select_stream(stream: Option<(BlobRef, OpeningStream)>, blob: BlobRef) -> Opt
     stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening))
 }
 
-/// Applies the encoded `step` to `model`, and checks that it results in `expected`.
-pub(crate) fn apply_compact_step(
+/// Applies the encoded `steps` to `model` in order, and checks that they result in `expected`.
+pub(crate) fn apply_compact_steps(
     model: &Model,
-    step: Bytes,
+    steps: impl IntoIterator<Item = Bytes>,
     expected: BlobRef,
 ) -> Result<Model, String> {
-    let model = CompactStep::from_bytes(step)
-        .apply_to(model)
+    let model = (steps.into_iter().map(CompactStep::from_bytes))
+        .try_fold(model.clone(), |model, step| step.apply_to(&model))
         .map_err(|error| error.to_string())?;
     check_derived("model", Some(Digest(model.get_hash())), Some(expected))?;
     Ok(model)

@@ -19,6 +19,7 @@
 
 pub mod audit;
 mod bank;
+mod catch_up;
 mod chain;
 mod config;
 mod delivery;

@@ -1,11 +1,17 @@
 //! Downloads certified models.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use proofgate_core::Digest;
+use proofgate_model::Model;
 
-use crate::{client_options::ClientOptions, files::write_file, output::print_line};
+use crate::{
+    client_options::ClientOptions,
+    files::{read_bytes, write_file},
+    output::print_line,
+};
 
 #[derive(Subcommand)]
 pub enum ModelCommand {
@@ -18,6 +24,9 @@ pub struct GetOptions {
     /// The model after this round, where 0 is the initial model [default: the latest]
     #[arg(long)]
     round: Option<u64>,
+    /// An earlier file from `model get`, which may be the output. If the rounds since took compact steps, only those are downloaded
+    #[arg(long, value_name = "FILE")]
+    base: Option<PathBuf>,
     /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -28,11 +37,12 @@ pub struct GetOptions {
 impl ModelCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self::Get(options) = self;
-        let model = options
-            .client
-            .open_session()?
-            .get_model(options.round)
-            .await?;
+        let base = options.base.as_deref().map(read_base_model).transpose()?;
+        let session = options.client.open_session()?;
+        let model = match base {
+            Some(base) => session.update_model(base, options.round).await?,
+            None => session.get_model(options.round).await?,
+        };
         write_file(&options.output, model.as_bytes())?;
         print_line(format_args!(
             "wrote model {} with {} trained parameters to {}",
@@ -41,4 +51,14 @@ impl ModelCommand {
             options.output.display()
         ))
     }
+}
+
+/// Reads the file of a `--base` option.
+pub fn read_base_model(path: &Path) -> anyhow::Result<Model> {
+    Model::decode(read_bytes(path)?.into()).with_context(|| {
+        format!(
+            "--base {} is not a file from `proofgate model get`",
+            path.display()
+        )
+    })
 }

@@ -6,12 +6,13 @@ use anyhow::{Context, bail};
 use clap::Args;
 use proofgate_client::{Bank, Error};
 use proofgate_core::RoundResult;
-use proofgate_model::{Model, read_safetensors};
+use proofgate_model::read_safetensors;
 use serde_json::json;
 
 use crate::{
     client_options::ClientOptions,
     files::{read_bytes, write_file},
+    model::read_base_model,
     output::{print_json, print_line},
 };
 
@@ -57,12 +58,7 @@ impl SubmitOptions {
     }
 
     async fn submit_update(&self) -> anyhow::Result<()> {
-        let base = Model::decode(read_bytes(&self.base)?.into()).with_context(|| {
-            format!(
-                "--base {} is not a file from `proofgate model get`",
-                self.base.display()
-            )
-        })?;
+        let base = read_base_model(&self.base)?;
         let trained = read_bytes(&self.trained)?;
         let mut update = read_safetensors(&trained)
             .and_then(|tensors| base.compute_update(&tensors))

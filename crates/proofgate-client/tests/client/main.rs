@@ -3,6 +3,7 @@
 mod aborts;
 mod audit;
 mod bank;
+mod compact_step;
 mod config;
 mod delivery;
 mod failover;

@@ -5,6 +5,7 @@ mod audit;
 mod bad_input;
 mod bank_answers;
 mod certificates;
+mod compact_step;
 mod delivery;
 mod deployment;
 mod evaluation;

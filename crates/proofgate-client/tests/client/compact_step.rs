@@ -1,0 +1,121 @@
+//! Which blobs a bank reads when rounds take compact steps.
+
+use std::collections::BTreeSet;
+
+use proofgate_client::Bank;
+use proofgate_core::{BlobRef, Certificate};
+use proofgate_model::OptimizerKind;
+
+use crate::mock_cluster::Cluster;
+
+/// The model is too large to be inline.
+const DIMENSION: usize = 20_000;
+
+/// Starts a cluster whose rounds from 2 on have a compact step and an optimizer state.
+async fn start_cluster() -> (Cluster, Bank) {
+    let cluster = Cluster::start(DIMENSION).await;
+    cluster.lock_service().optimizer = OptimizerKind::FedAdam;
+    cluster.lock_service().training.step_bits = Some(4);
+    let bank = cluster.open_bank(0);
+    run_round(&cluster, &bank).await;
+    (cluster, bank)
+}
+
+/// Returns the certificate of the open round, whose model `bank` has not obtained yet.
+async fn run_round(cluster: &Cluster, bank: &Bank) -> Certificate {
+    let round = bank.await_next_round().await.unwrap();
+    assert_eq!(*round.model, cluster.lock_service().model);
+    let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 23) as i16 - 11));
+    bank.submit(&round, update).await.unwrap();
+    cluster.advance_round();
+    let service = cluster.lock_service();
+    service.certificates.last().unwrap().statement.clone()
+}
+
+/// Returns the blobs that `bank` reads to join the open round.
+async fn join_round(cluster: &Cluster, bank: &Bank) -> BTreeSet<BlobRef> {
+    cluster.take_blob_reads();
+    let round = bank.await_round(0).await.unwrap();
+    assert_eq!(*round.model, cluster.lock_service().model);
+    BTreeSet::from_iter(cluster.take_blob_reads())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bank_reads_only_the_step_and_no_optimizer_state() {
+    let (cluster, founder) = start_cluster().await;
+    run_round(&cluster, &founder).await;
+    let joiner = cluster.open_bank(1);
+    let mut expected = BlobRef::compute(cluster.lock_service().model.as_bytes());
+    for _ in 0..3 {
+        assert_eq!(join_round(&cluster, &joiner).await, [expected].into());
+        let certificate = run_round(&cluster, &founder).await;
+        expected = certificate.get_compact_step().unwrap();
+        let state = certificate.state.optimizer_state;
+        assert!(!cluster.take_blob_reads().contains(&state));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bank_that_missed_rounds_reads_their_steps_or_else_the_model() {
+    let (cluster, founder) = start_cluster().await;
+    let absent = cluster.open_bank(1);
+    join_round(&cluster, &absent).await;
+    for (missed_count, is_derived) in [(3, true), (7, true), (8, false)] {
+        let mut certificates = Vec::new();
+        for _ in 0..missed_count {
+            certificates.push(run_round(&cluster, &founder).await);
+        }
+        let expected = match is_derived {
+            true => {
+                BTreeSet::from_iter(certificates.iter().flat_map(Certificate::get_compact_step))
+            }
+            false => [certificates.pop().unwrap().state.model].into(),
+        };
+        assert_eq!(join_round(&cluster, &absent).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exact_step_among_the_missed_ones_needs_the_model_and_an_abort_does_not() {
+    let (cluster, founder) = start_cluster().await;
+    let session = cluster.open_bank(1).get_session().clone();
+    let initial = session.get_model(Some(0)).await.unwrap();
+    let first = session.get_model(Some(1)).await.unwrap();
+    cluster.lock_service().abort_round();
+    cluster.lock_service().open_round();
+    let certificate = run_round(&cluster, &founder).await;
+    for (base, expected) in [
+        (initial, certificate.state.model),
+        (first, certificate.get_compact_step().unwrap()),
+    ] {
+        cluster.take_blob_reads();
+        let model = session.update_model(base, None).await.unwrap();
+        assert_eq!(model, cluster.lock_service().model);
+        assert_eq!(cluster.take_blob_reads(), [expected]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certified_step_that_does_not_give_the_certified_model_is_not_used() {
+    let (cluster, founder) = start_cluster().await;
+    let earlier = run_round(&cluster, &founder).await;
+    let round = founder.await_next_round().await.unwrap();
+    founder
+        .submit(&round, vec![1_i16; DIMENSION])
+        .await
+        .unwrap();
+    let model = {
+        let mut service = cluster.lock_service();
+        service.publish_round();
+        let mut certificate = service.certificates.pop().unwrap().statement.clone();
+        if let proofgate_core::RoundResult::Published(publication) = &mut certificate.result {
+            publication.compact_step = earlier.get_compact_step();
+        }
+        let endorsed = service.endorse(certificate.clone());
+        service.certificates.push(endorsed.into());
+        service.open_round();
+        certificate.state.model
+    };
+    let expected = [earlier.get_compact_step().unwrap(), model];
+    assert_eq!(join_round(&cluster, &founder).await, expected.into());
+}

@@ -1,0 +1,66 @@
+//! Switches the compact step on and off in a running cluster.
+
+use proofgate_core::{BankId, RoundSettings};
+use proofgate_model::{Model, OptimizerState};
+
+use crate::support::{
+    STEP,
+    cluster::{TestCluster, create_settings},
+};
+
+/// The model is too large to be inline, and so is a step of 4 bits.
+const DIMENSION: usize = 130_000;
+
+fn create_step_settings(step_bits: Option<u8>) -> RoundSettings {
+    let mut settings = create_settings();
+    settings.training.step_bits = step_bits;
+    settings
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
+    let cluster = TestCluster::create(0, 2, create_settings())
+        .start_nodes()
+        .await;
+    let initial = Model::from_flat(&vec![0.0; DIMENSION]).unwrap();
+    let state = OptimizerState::default();
+    cluster.operator.load_model(&initial, &state).await.unwrap();
+    let (bank, shell) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        cluster.get_bank_shell(2),
+    );
+    let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 7) as i16 - 3));
+    shell.write_file("model.safetensors", initial.as_bytes());
+
+    for (number, step_bits) in (1_u8..).zip([Some(4), Some(2), None]) {
+        cluster.configure_rounds(&create_step_settings(step_bits));
+        cluster.open_round().await;
+        let round = bank.await_next_round().await.unwrap();
+        bank.submit(&round, update.clone()).await.unwrap();
+        let count_received = || bank.get_session().get_client().get_byte_counts().1;
+        let received_before = count_received();
+        let ended = bank.await_round_end(&round).await.unwrap();
+        let step = ended.certificate.statement.get_compact_step();
+        assert_eq!(step.is_some(), step_bits.is_some());
+        if step.is_some() {
+            let received = count_received() - received_before;
+            assert!(received < initial.as_bytes().len() as u64 / 2, "{received}");
+        }
+        let sums = update
+            .iter()
+            .map(|&value| f32::from(value) * f32::from(number) * STEP);
+        assert_eq!(
+            ended.model.to_flat().into_iter().eq(sums),
+            step_bits.is_none()
+        );
+
+        let report = shell.run_script(&format!(
+            "proofgate model get --base model.safetensors --output model.safetensors
+            proofgate audit fetch --round {number} --output round-{number}.audit
+            proofgate audit verify round-{number}.audit --consortium ../../consortium.toml"
+        ));
+        assert!(report.contains("follows from the aggregate"), "{report}");
+        shell.write_file("expected.safetensors", ended.model.as_bytes());
+        shell.run_script("cmp model.safetensors expected.safetensors");
+    }
+}
