@@ -173,6 +173,11 @@ impl<T: Statement> Endorsed<T> {
         if found < expected {
             return Err(SignatureError::NoMajority { expected, found });
         }
+        self.verify_signatures(committee)
+    }
+
+    /// Checks that every signature is valid and by a member of `committee`, however many there are.
+    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), SignatureError> {
         let digest = self.statement.compute_digest();
         self.signatures.iter().try_for_each(|(&signer, signature)| {
             let member = committee

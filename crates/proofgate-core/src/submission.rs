@@ -33,6 +33,15 @@ impl Statement for Commitment {
     const DOMAIN: &'static str = "proofgate/commitment/v1";
 }
 
+impl BankSigned<Commitment> {
+    /// Returns whether this has the cluster, the round, the bank and the key of `header`.
+    pub fn is_sent_with(&self, header: &BankSigned<Header>) -> bool {
+        let (own, other) = (&self.statement, &header.statement);
+        (own.cluster_id, own.round, own.bank, self.key)
+            == (other.cluster_id, other.round, other.bank, header.key)
+    }
+}
+
 pub(crate) fn get_limits(parameters: &Parameters) -> (u64, u16, u64) {
     let bounds = parameters.get_first_bounds();
     (

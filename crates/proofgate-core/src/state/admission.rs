@@ -84,30 +84,11 @@ impl ClusterState {
             statement.bank,
             commitment.key,
         )?;
-        check_model(round, statement.model_hash)?;
-        let parameters = round.to_context().parameters;
-        if statement.limits != get_limits(&parameters) {
-            return Err(Refusal::from_malformed(format!(
-                "expected (dimension, coordinate_bound, squared_norm_bound) = {:?}, received {:?}",
-                get_limits(&parameters),
-                statement.limits
-            )));
-        }
-        Refusal::check_length(
-            "commitment",
-            parameters.get_commitment_len(),
-            statement.bytes.len() as u64,
-        )?;
+        check_commitment_form(round, statement)?;
         let received = Digest::compute(&statement.bytes);
-        // Only this bank's own rounds are compared: otherwise a thief who sends a stolen commitment
-        // first would have its victim refused.
-        let is_original = |earlier: &&Arc<Round>| {
-            earlier.get_number() < statement.round
-                && earlier.ledger.get_commitment_digest(statement.bank) == Some(received)
-        };
-        if let Some(original) = self.archive.iter().find(is_original) {
+        if let Some(original) = self.find_replayed_header(commitment, received) {
             return Err(Refusal::Replayed {
-                original_round: original.get_number(),
+                original_round: original.statement.round,
             });
         }
         match round.ledger.get_commitment_digest(statement.bank) {
@@ -117,6 +98,25 @@ impl ClusterState {
             Some(_) => Ok(round),
             None => check_open(round).map(|()| round),
         }
+    }
+
+    /// Returns the header of a retained round that names `commitment`, whose bytes have `digest`.
+    ///
+    /// Only this bank's own rounds are compared: otherwise a thief who sends a stolen commitment
+    /// first would have its victim refused. The header may have come in a snapshot, which is not checked
+    /// for the signatures of past acceptances.
+    fn find_replayed_header(
+        &self,
+        commitment: &BankSigned<Commitment>,
+        digest: Digest,
+    ) -> Option<&Arc<BankSigned<Header>>> {
+        let bank = commitment.statement.bank;
+        let ledgers = self.archive.iter().map(|round| &round.ledger);
+        let attempts = ledgers
+            .filter(|ledger| ledger.get_commitment_digest(bank) == Some(digest))
+            .flat_map(|ledger| ledger.get_attempts(bank));
+        (attempts.map(|attempt| &attempt.header))
+            .find(|header| header.is_replayed_by(commitment, digest) && header.verify().is_ok())
     }
 
     pub(super) fn apply_commitment(
@@ -143,12 +143,18 @@ impl ClusterState {
         {
             return;
         }
-        let committed = commitment.map_or(Ok(()), |commitment| self.apply_commitment(commitment));
+        let committed = (commitment.clone()).map_or(Ok(()), |sent| self.apply_commitment(sent));
+        let refused = commitment.filter(|_| committed.is_err());
+        let earlier_header = refused.as_ref().and_then(|refused| {
+            let digest = Digest::compute(&refused.statement.bytes);
+            self.find_replayed_header(refused, digest).cloned()
+        });
         let round = self.round.as_mut().expect("only the current round is open");
         let checked = committed.and_then(|()| check_content(round, &header.statement));
         round.ledger.record_header(id, header);
         changes.banks.push(id.bank);
         if let Err(refusal) = checked {
+            (round.ledger).keep_header_evidence(id.bank, refused, earlier_header);
             round.ledger.refuse(id, refusal, changes);
         }
     }
@@ -191,7 +197,25 @@ fn check_open(round: &Round) -> Result<(), Refusal> {
     }
 }
 
-fn check_model(round: &Round, received: Digest) -> Result<(), Refusal> {
+/// Checks a commitment against the announcement of its round.
+pub(super) fn check_commitment_form(round: &Round, statement: &Commitment) -> Result<(), Refusal> {
+    check_model(round, statement.model_hash)?;
+    let parameters = round.to_context().parameters;
+    if statement.limits != get_limits(&parameters) {
+        return Err(Refusal::from_malformed(format!(
+            "expected (dimension, coordinate_bound, squared_norm_bound) = {:?}, received {:?}",
+            get_limits(&parameters),
+            statement.limits
+        )));
+    }
+    Refusal::check_length(
+        "commitment",
+        parameters.get_commitment_len(),
+        statement.bytes.len() as u64,
+    )
+}
+
+pub(super) fn check_model(round: &Round, received: Digest) -> Result<(), Refusal> {
     let expected = round.announcement.statement.base.model.hash;
     if received == expected {
         Ok(())
@@ -209,6 +233,23 @@ fn check_content(round: &Round, header: &Header) -> Result<(), Refusal> {
         .get_commitment_digest(header.bank)
         .zip(round.ledger.get_commitment(header.bank));
     let (expected, commitment) = committed.ok_or(Refusal::NoCommitment { received })?;
+    check_committed_header(round, header, expected, commitment)?;
+    match round.ledger.find_accepted(header.bank) {
+        Some(accepted) => Err(Refusal::AlreadyAccepted {
+            accepted: accepted.id.digest,
+        }),
+        None => Ok(()),
+    }
+}
+
+/// Checks a header against its bank's `commitment`, whose bytes have the digest `expected`.
+pub(super) fn check_committed_header(
+    round: &Round,
+    header: &Header,
+    expected: Digest,
+    commitment: &BankSigned<Commitment>,
+) -> Result<(), Refusal> {
+    let received = header.commitment;
     if received != expected {
         return Err(Refusal::CommitmentConflict { expected, received });
     }
@@ -219,11 +260,19 @@ fn check_content(round: &Round, header: &Header) -> Result<(), Refusal> {
         "masked update",
         Digest(committed_update),
         header.masked_update,
-    )?;
-    match round.ledger.find_accepted(header.bank) {
-        Some(accepted) => Err(Refusal::AlreadyAccepted {
-            accepted: accepted.id.digest,
-        }),
-        None => Ok(()),
+    )
+}
+
+impl BankSigned<Header> {
+    /// Returns whether the same key signed `commitment`, whose bytes have `digest`, for a later round.
+    pub(super) fn is_replayed_by(
+        &self,
+        commitment: &BankSigned<Commitment>,
+        digest: Digest,
+    ) -> bool {
+        let (header, later) = (&self.statement, &commitment.statement);
+        (header.commitment, header.cluster_id, self.key)
+            == (digest, later.cluster_id, commitment.key)
+            && header.round < later.round
     }
 }

@@ -67,6 +67,16 @@ impl RoundClock {
         self.duration_ms + self.extension_ms - self.elapsed_ms
     }
 
+    /// Returns whether ticks and extensions can have led to this clock.
+    pub(super) fn is_consistent(&self) -> bool {
+        let end_ms = self.duration_ms.checked_add(self.extension_ms);
+        self.extension_ms <= self.get_extension_limit_ms() && Some(self.elapsed_ms) <= end_ms
+    }
+
+    fn get_extension_limit_ms(&self) -> u64 {
+        self.duration_ms.max(self.recovery_window_ms)
+    }
+
     /// Returns the sum of the extensions.
     pub fn get_extension_ms(&self) -> u64 {
         self.extension_ms
@@ -124,8 +134,7 @@ impl RoundClock {
         let shortfall_ms = self
             .compute_window_ms(cause)
             .saturating_sub(self.get_remaining_ms());
-        let limit_ms = self.duration_ms.max(self.recovery_window_ms);
-        let added_ms = shortfall_ms.min(limit_ms - self.extension_ms);
+        let added_ms = shortfall_ms.min(self.get_extension_limit_ms() - self.extension_ms);
         self.extension_ms += added_ms;
         self.add_overrun(added_ms);
     }

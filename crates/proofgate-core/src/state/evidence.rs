@@ -21,12 +21,9 @@ impl ClusterState {
                 verify_bank(header, bank)?;
                 commitment.iter().try_for_each(|commitment| {
                     // The refusal of any other commitment would be held against the header.
-                    let Commitment {
-                        bank: owner, round, ..
-                    } = commitment.statement;
-                    if (owner, round, commitment.key) != (bank, header.statement.round, header.key)
-                    {
-                        let (signer, domain) = (owner.into(), Commitment::DOMAIN);
+                    if !commitment.is_sent_with(header) {
+                        let (signer, domain) =
+                            (commitment.statement.bank.into(), Commitment::DOMAIN);
                         return Err(Violation::WrongContext { signer, domain });
                     }
                     verify_bank(commitment, bank)

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AttemptStatus, Changes, ClusterState, Ledger, Phase, ledger::find_attempt_mut};
-use crate::{Digest, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId};
+use crate::{
+    Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId,
+};
 
 /// An ingest role that stores a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +17,7 @@ pub struct Holder {
 }
 
 /// What an ingest role found.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BodyReport {
     /// The body matches its header and is durable on the node. It counts as stored once it has as many such
     /// reports as a subset has members, from two sites at least.
@@ -27,7 +29,7 @@ pub enum BodyReport {
 }
 
 /// A batch of one ingest role's reports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BodyReports {
     /// The digest of the announcement against which the node checked the bodies.
     pub announcement: Digest,
@@ -48,7 +50,7 @@ impl ClusterState {
         signed: Signed<BodyReports>,
         changes: &mut Changes,
     ) {
-        let (node, batch) = (signed.signer, signed.statement);
+        let (node, batch) = (signed.signer, &signed.statement);
         let revoked = &self.roster.exclusions.revoked_principals;
         let Some(round) = self.round.as_mut().filter(|round| {
             matches!(round.phase, Phase::Open | Phase::Closed | Phase::Sealed)
@@ -59,7 +61,8 @@ impl ClusterState {
         };
         let (ledger, registry) = (&mut round.ledger, &self.registry);
         let (incarnation, copy_count) = (batch.incarnation, round.committee.get_subset_size());
-        for (id, report) in batch.reports {
+        let mut is_evidence = false;
+        for &(id, ref report) in &batch.reports {
             match report {
                 BodyReport::Stored => {
                     if let Some(attempt) = find_attempt_mut(&mut ledger.banks, id) {
@@ -68,10 +71,13 @@ impl ClusterState {
                     ledger.add_holder(id, Holder { node, incarnation }, copy_count, registry)
                 }
                 BodyReport::Mismatch(refusal) => {
-                    ledger.record_mismatch(id, node, *refusal, registry, changes)
+                    is_evidence |= ledger.record_mismatch(id, node, refusal, registry, changes)
                 }
                 BodyReport::Lost => ledger.remove_holder(id, node, changes),
             }
+        }
+        if is_evidence {
+            ledger.mismatch_reports.push(signed);
         }
     }
 }
@@ -117,25 +123,32 @@ impl Ledger {
         }
     }
 
+    /// Returns whether the report counts: it is the first on the body, or the one that refuses it.
     fn record_mismatch(
         &mut self,
         id: SubmissionId,
         node: Principal,
-        refusal: Refusal,
+        refusal: &Refusal,
         registry: &NodeRegistry,
         changes: &mut Changes,
-    ) {
-        if let Some(attempt) = find_attempt_mut(&mut self.banks, id)
-            && attempt.holders.is_empty()
-            && matches!(
-                refusal,
-                Refusal::UpdateMismatch { .. }
-                    | Refusal::Malformed { .. }
-                    | Refusal::TooLarge { .. }
-            )
-            && registry.count_sites([*attempt.mismatch_reporter.get_or_insert(node), node]) == 2
-        {
-            self.refuse(id, refusal, changes);
+    ) -> bool {
+        let is_about_bytes = matches!(
+            refusal,
+            Refusal::UpdateMismatch { .. } | Refusal::Malformed { .. } | Refusal::TooLarge { .. }
+        );
+        let Some(attempt) = find_attempt_mut(&mut self.banks, id).filter(|attempt| {
+            is_about_bytes && attempt.holders.is_empty() && attempt.status == AttemptStatus::Pending
+        }) else {
+            return false;
+        };
+        let Some(first_reporter) = attempt.mismatch_reporter else {
+            attempt.mismatch_reporter = Some(node);
+            return true;
+        };
+        let is_confirmed = registry.count_sites([first_reporter, node]) >= MIN_VERDICT_SITES;
+        if is_confirmed {
+            self.refuse(id, refusal.clone(), changes);
         }
+        is_confirmed
     }
 }

@@ -7,11 +7,11 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, Holder};
+use super::{BodyReports, Changes, Holder};
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, BankSigned, Commitment,
     Digest, Endorsed, Header, Outcome, Participant, Participants, Principal, Receipt, Refusal,
-    SubmissionId, decision::Decisions,
+    Signed, SubmissionId, decision::Decisions,
 };
 
 /// What the banks sent in one round, and what became of it.
@@ -23,8 +23,10 @@ pub struct Ledger {
     /// The accepted submissions, in order of acceptance.
     pub(crate) accepted: Vec<SubmissionId>,
     pub(crate) batches: Vec<Batch>,
-    /// The entries that decided something, with their evidence. Dropped when the round is archived.
+    /// The entries that decided something, with their evidence. An archived round keeps those with a refusal.
     pub(crate) decisions: Vec<Decisions>,
+    /// The reports that have counted toward the refusal of a body.
+    pub(crate) mismatch_reports: Vec<Signed<BodyReports>>,
     pub(crate) unsigned_batches: BTreeSet<u32>,
     pub(crate) pending_count: u32,
     pub(crate) refusal_counts: BTreeMap<String, u32>,
@@ -37,6 +39,17 @@ pub struct BankRecord {
     /// Dropped when the round is archived.
     pub(crate) commitment: Option<Arc<BankSigned<Commitment>>>,
     pub(crate) attempts: Vec<Attempt>,
+    /// The commitments from which the refusals of its headers follow.
+    pub(crate) faulty_commitments: Vec<Arc<BankSigned<Commitment>>>,
+    /// The headers of earlier rounds whose commitments it has replayed.
+    pub(crate) earlier_headers: Vec<Arc<BankSigned<Header>>>,
+}
+
+impl BankRecord {
+    /// Lists the commitments that the record holds.
+    pub(super) fn list_commitments(&self) -> impl Iterator<Item = &Arc<BankSigned<Commitment>>> {
+        self.commitment.iter().chain(&self.faulty_commitments)
+    }
 }
 
 /// One header in the log.
@@ -246,6 +259,23 @@ impl Ledger {
         self.pending_count += 1;
     }
 
+    /// Keeps the evidence for the refusal of a header of `bank`: its first commitment, the `commitment`
+    /// that came with the header, and the `earlier_header` that this replays.
+    pub(super) fn keep_header_evidence(
+        &mut self,
+        bank: BankId,
+        commitment: Option<Arc<BankSigned<Commitment>>>,
+        earlier_header: Option<Arc<BankSigned<Header>>>,
+    ) {
+        let record = self.banks.entry(bank).or_default();
+        for commitment in record.commitment.clone().into_iter().chain(commitment) {
+            if !record.faulty_commitments.contains(&commitment) {
+                record.faulty_commitments.push(commitment);
+            }
+        }
+        record.earlier_headers.extend(earlier_header);
+    }
+
     pub(super) fn decide(
         &mut self,
         announcement: &Announcement,
@@ -338,10 +368,17 @@ impl Ledger {
         }
     }
 
-    /// Drops what an ended round does not need in order to answer a resend.
+    /// Drops what an ended round does not need in order to answer a resend and to support its refusals.
     pub(super) fn compact(&mut self) {
         self.stored = Vec::new();
-        self.decisions = Vec::new();
+        let mut decisions = std::mem::take(&mut self.decisions);
+        let is_refused = |&id: &_| {
+            self.find_attempt(id)
+                .and_then(Attempt::get_refusal)
+                .is_some()
+        };
+        decisions.retain(|decisions| decisions.submissions.iter().any(is_refused));
+        self.decisions = decisions;
         self.batches
             .iter_mut()
             .for_each(|batch| batch.tree = OnceLock::new());

@@ -1,6 +1,9 @@
 //! What the operators' chain alone implies, whatever any log says.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use super::{Exclusions, Operation, OperatorChain, Order};
 use crate::{
@@ -16,6 +19,8 @@ pub struct Mandate {
     pub chain: OperatorChain,
     /// The enrolled banks.
     pub banks: BTreeMap<BankId, PublicKey>,
+    /// Every key that a bank has been given, revoked ones included.
+    pub issued_keys: BTreeSet<(BankId, PublicKey)>,
     /// The exclusions that orders have made. Replaced coordinators are not among them, and neither
     /// are the keys that version 1 revoked or the nodes that it drained.
     pub exclusions: Exclusions,
@@ -40,9 +45,21 @@ impl Mandate {
         committees: &CommitteeChain,
         orders: &[Arc<Signed<Order>>],
     ) -> Result<Self, Violation> {
+        Self::replay_each(consortium, committees, orders, |_| {})
+    }
+
+    /// Does the same as [`Self::replay`], and passes the result after each order to `visit`.
+    pub(super) fn replay_each(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        orders: &[Arc<Signed<Order>>],
+        mut visit: impl FnMut(&Self),
+    ) -> Result<Self, Violation> {
+        let mut ids = BTreeSet::new();
         let mut mandate = Self {
             chain: OperatorChain::new(consortium.get_founding_charter()),
             banks: BTreeMap::new(),
+            issued_keys: BTreeSet::new(),
             exclusions: Exclusions::default(),
             registry: consortium.coordinators.iter().collect(),
             settings: RoundSettings::default(),
@@ -56,6 +73,7 @@ impl Mandate {
             mandate.chain.verify_order(order, committees)?;
             let is_upgrade = matches!(order.statement.operation, Operation::Upgrade(_));
             if order.statement.previous != mandate.chain.get_head()
+                || !ids.insert(order.statement.id)
                 || mandate.exclusions.revoked_principals.contains(&signer)
                 || is_upgrade == mandate.chain.get_charter().is_some()
             {
@@ -63,6 +81,7 @@ impl Mandate {
             }
             mandate.apply(order.statement.operation.clone(), committees);
             mandate.chain.push(order.clone());
+            visit(&mandate);
         }
         Ok(mandate)
     }
@@ -74,8 +93,12 @@ impl Mandate {
                 self.initial_model = Some((state, dimension))
             }
             Operation::Configure(settings) => self.settings = settings,
-            Operation::Enroll(banks) => self.banks.extend(banks),
+            Operation::Enroll(banks) => {
+                self.issued_keys.extend(&banks);
+                self.banks.extend(banks)
+            }
             Operation::RotateKey(bank, key) => {
+                self.issued_keys.insert((bank, key));
                 exclusions.revoked_keys.extend(self.banks.insert(bank, key))
             }
             Operation::Revoke(bank) if bank.role == Role::Bank => {
@@ -99,6 +122,7 @@ impl Mandate {
                     .flat_map(|entry| &entry.members);
                 self.registry = members.collect();
                 self.registry.extend(upgrade.nodes);
+                self.issued_keys.extend(&upgrade.banks);
                 self.banks = upgrade.banks.into_iter().collect();
                 exclusions.revoked_principals = upgrade.revoked_principals;
                 self.settings = upgrade.settings;

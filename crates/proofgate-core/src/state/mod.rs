@@ -13,6 +13,7 @@ mod evidence;
 mod forgery;
 mod holders;
 mod ledger;
+mod ledger_check;
 mod mandate;
 mod operation;
 mod operation_error;

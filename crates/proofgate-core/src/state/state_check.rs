@@ -4,13 +4,16 @@
 //! statements support it. What no signature covers, such as round time and the holders of bodies, is
 //! what a lying leader controls through ordinary commands too.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 
 use super::{
     Attempt, AttemptStatus, ClusterState, Mandate, Operation, OrdersError, Round, RoundOrders,
+    ledger_check::{LedgerCheck, RoundTerms},
 };
 use crate::{
-    AbortReason, AcceptanceTree, CommitteeChain, Consortium, CoordinatorId, Digest, Member,
+    AbortReason, CommitteeChain, Consortium, CoordinatorId, Digest, Member, NodeRegistry,
     Principal, Role, RoundResult, SignatureError, Statement, Violation, encoding::DecodeError,
 };
 
@@ -32,7 +35,7 @@ pub enum StateError {
     Discards(&'static str),
 }
 
-fn require_support(subject: &'static str, is_supported: bool) -> Result<(), StateError> {
+pub(super) fn require_support(subject: &'static str, is_supported: bool) -> Result<(), StateError> {
     is_supported
         .then_some(())
         .ok_or(StateError::Unsupported(subject))
@@ -63,6 +66,7 @@ impl ClusterState {
             "the effect of orders",
             !superseded.any(|previous| head == Some(previous)),
         )?;
+        self.check_keeps_retained(own)?;
         let is_signed = |round: &&Round| round.is_endorsed(&round.announcement);
         for own_round in own.list_rounds().filter(is_signed) {
             let number = own_round.get_number();
@@ -78,6 +82,27 @@ impl ClusterState {
             }
         }
         Ok(())
+    }
+
+    /// Checks that this state drops no round of `own` that the settings since then retain. Its
+    /// blobs and its proofs would be deleted.
+    fn check_keeps_retained(&self, own: &Self) -> Result<(), StateError> {
+        let known_count = own.operator_chain.get_orders().len();
+        let later_orders = self.operator_chain.get_orders().iter().skip(known_count);
+        let limits = later_orders.filter_map(|order| match &order.statement.operation {
+            Operation::Configure(settings) => Some(settings.retained_rounds),
+            // Version 1 may have had any settings before.
+            Operation::Upgrade(_) => Some(0),
+            _ => None,
+        });
+        let limit = limits.fold(own.settings.retained_rounds, u32::min);
+        let last_dropped = (self.certificates.len() as u64).saturating_sub(limit.into());
+        let numbers = own.archive.iter().map(|round| round.get_number());
+        let is_kept = numbers
+            .filter(|&number| number > last_dropped)
+            .all(|number| self.get_round(number).is_ok());
+        let awaits_upgrade = self.operator_chain.get_charter().is_none();
+        require_kept("retained rounds", is_kept || awaits_upgrade)
     }
 
     /// Checks that every certificate and committee of `own` is in this state too.
@@ -103,23 +128,84 @@ impl ClusterState {
         }
         require_support("committees", committees == self.committees)?;
         self.verify_certificates()?;
-        let mandate = Mandate::replay(consortium, &committees, self.operator_chain.get_orders())?;
+        let (mandate, terms) = self.replay_orders(consortium)?;
         require_support("operators' keys", mandate.chain == self.operator_chain)?;
         require_support(
             "acceptances",
             self.list_rounds().all(Round::has_consistent_batches),
         )?;
+        require_support(
+            "counts",
+            self.list_rounds().all(Round::has_consistent_counts),
+        )?;
         // Until the upgrade, no operation of a version-1 cluster is signed.
-        if mandate.chain.get_charter().is_none() {
-            return Ok(());
-        }
+        let Some(charter) = mandate.chain.get_charter() else {
+            let is_before = |first_round| self.get_next_round_number() <= first_round;
+            let known = consortium.get_charter();
+            return require_support(
+                "round without a charter",
+                known.is_none_or(|charter| is_before(charter.first_round)),
+            );
+        };
         self.verify_administration(&mandate)?;
         self.verify_succession(&mandate)?;
         self.verify_archive(&mandate)?;
         self.round
             .iter()
             .try_for_each(|round| self.verify_round(round, consortium, &mandate))?;
-        Ok(self.check_round_evidence()?)
+        // Version 1 logged no evidence.
+        for round in (self.list_rounds()).filter(|round| round.get_number() >= charter.first_round)
+        {
+            let number = round.get_number();
+            let terms = terms.get(&number).ok_or(OrdersError::UnknownHead)?;
+            require_support("round settings", terms.settings == round.settings)?;
+            let check = LedgerCheck {
+                round,
+                terms,
+                bank_keys: &mandate.issued_keys,
+                revoked_keys: &mandate.exclusions.revoked_keys,
+                is_archived: self.get_certificate(number).is_some(),
+            };
+            check.verify_ledger()?;
+        }
+        Ok(())
+    }
+
+    /// Verifies the operators' chain, and returns its result and the terms of each round, by number.
+    fn replay_orders(
+        &self,
+        consortium: &Consortium,
+    ) -> Result<(Mandate, BTreeMap<u64, RoundTerms>), Violation> {
+        let numbers_by_head = (self.list_rounds())
+            .map(|round| {
+                (
+                    round.announcement.statement.operator_chain,
+                    round.get_number(),
+                )
+            })
+            .into_group_map();
+        let (mut terms, mut registry) = (BTreeMap::<_, RoundTerms>::new(), NodeRegistry::default());
+        let record_terms = |mandate: &Mandate| {
+            // A node may be registered during a round, but its site changes only between rounds.
+            if mandate.registry != registry {
+                registry = mandate.registry.clone();
+                for RoundTerms { registry: own, .. } in terms.values_mut() {
+                    *own = registry.list_nodes().chain(own.list_nodes()).collect();
+                }
+            }
+            let numbers = numbers_by_head.get(&Some(mandate.chain.get_head()));
+            for &number in numbers.into_iter().flatten() {
+                let round_terms = RoundTerms {
+                    settings: mandate.settings.clone(),
+                    registry: registry.clone(),
+                    revoked_nodes: mandate.exclusions.revoked_principals.clone(),
+                };
+                terms.insert(number, round_terms);
+            }
+        };
+        let orders = self.operator_chain.get_orders();
+        let mandate = Mandate::replay_each(consortium, &self.committees, orders, record_terms)?;
+        Ok((mandate, terms))
     }
 
     fn verify_certificates(&self) -> Result<(), StateError> {
@@ -143,6 +229,15 @@ impl ClusterState {
         let banks = mandate.banks.iter().map(|(&bank, &key)| (bank, key));
         require_support("roster", self.roster.list_keys().eq(banks))?;
         require_support("settings", mandate.settings == self.settings)?;
+        // Version 1 wrote the records before the first order.
+        let applied = (self.operations.iter().rev()).filter(|record| record.error.is_none());
+        let orders = mandate.chain.get_orders();
+        let recorded = applied.map(|record| (record.id, record.operator));
+        let ordered = (orders.iter().rev()).map(|order| (order.statement.id, order.signer));
+        require_support(
+            "record of operations",
+            recorded.take(orders.len()).eq(ordered),
+        )?;
         require_support("nodes", mandate.registry == *self.registry)?;
         let is_loaded = mandate.initial_model.is_none_or(|(initial, dimension)| {
             self.model.is_some_and(|model| {
@@ -205,11 +300,14 @@ impl ClusterState {
 
     /// Coordinators delete the blobs of a round that is not archived, so no retained one may be missing.
     fn verify_archive(&self, mandate: &Mandate) -> Result<(), StateError> {
+        let numbers = self.archive.iter().map(|round| round.get_number());
+        require_support("order of rounds", numbers.is_sorted_by(|a, b| a < b))?;
         for round in &self.archive {
             let certificate = self.get_certificate(round.get_number());
             let certificate = certificate.ok_or(StateError::Unsupported("archived round"))?;
             let statement = &certificate.statement;
             let is_certified = round.certificate.as_ref() == Some(certificate)
+                && *round.committee == *self.committees.get_for_round(statement.round)
                 && statement.announcement == round.announcement.statement.compute_digest()
                 && statement.get_publication().is_none_or(|publication| {
                     round.compute_accepted_root() == publication.accepted_root
@@ -247,12 +345,13 @@ impl ClusterState {
     ) -> Result<(), StateError> {
         let (announcement, number) = (&round.announcement.statement, round.get_number());
         let is_next = number == self.certificates.len() as u64 + 1
+            && announcement.cluster_id == consortium.cluster_id
             && *round.committee == *self.committees.get_for_round(number)
             && announcement.to_context().is_ok();
         require_support("round", is_next)?;
-        if round.is_endorsed(&round.announcement) {
-            self.committees.verify_announcement(&round.announcement)?;
-        }
+        require_support("round time", round.clock.is_consistent())?;
+        // A false signature would count toward the majority that honest signers complete.
+        round.announcement.verify_signatures(&round.committee)?;
         let orders = self.operator_chain.get_orders();
         let Some(orders) = RoundOrders::verify(consortium, &self.committees, orders, announcement)?
         else {
@@ -271,9 +370,7 @@ impl ClusterState {
             attempts.all(|attempt| orders.is_enrolled(attempt.id.bank, attempt.header.key)),
         )?;
         if let Some(certificate) = &round.certificate {
-            if round.is_endorsed(certificate) {
-                self.committees.verify_certificate(certificate)?;
-            }
+            certificate.verify_signatures(&round.committee)?;
             // Signers sign an operator's abort even after the seal.
             let is_ordered = match &certificate.statement.result {
                 RoundResult::Aborted(reason) => is_abort_supported(reason, number, mandate),
@@ -322,44 +419,5 @@ impl Round {
             _ => true,
         };
         self.announcement == own.announcement && own_ledger.list_accepted(0).all(is_kept)
-    }
-
-    /// Returns whether the accepted submissions are exactly the leaves of the batches.
-    fn has_consistent_batches(&self) -> bool {
-        let ledger = &self.ledger;
-        let mut accepted = ledger.list_accepted(0);
-        let are_leaves_accepted = ledger.batches.iter().zip(0..).all(|(batch, batch_index)| {
-            let root = AcceptanceTree::build(batch.leaves.iter().copied()).get_root();
-            root == batch.endorsed.statement.root
-                && batch.leaves.iter().zip(0..).all(|(leaf, leaf_index)| {
-                    accepted.next().is_some_and(|attempt| {
-                        (attempt.id.bank, attempt.id.digest) == (leaf.bank, leaf.submission)
-                            && attempt.status
-                                == AttemptStatus::Accepted {
-                                    batch_index,
-                                    leaf_index,
-                                }
-                    })
-                })
-        });
-        let attempts = ledger.banks.values().flat_map(|record| &record.attempts);
-        let is_accepted =
-            |attempt: &&Attempt| matches!(attempt.status, AttemptStatus::Accepted { .. });
-        are_leaves_accepted
-            && accepted.next().is_none()
-            && attempts.filter(is_accepted).count() == ledger.accepted.len()
-            && ledger
-                .unsigned_batches
-                .iter()
-                .all(|&index| (index as usize) < ledger.batches.len())
-    }
-
-    fn compute_accepted_root(&self) -> Digest {
-        let leaves = self
-            .ledger
-            .batches
-            .iter()
-            .flat_map(|batch| batch.leaves.iter().copied());
-        AcceptanceTree::build(leaves.sorted_by_key(|leaf| leaf.bank)).get_root()
     }
 }

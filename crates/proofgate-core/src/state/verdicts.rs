@@ -1,9 +1,9 @@
 //! Applies decisions. Every replica derives each outcome from the signed evidence, and keeps that
 //! evidence until the round ends, for its signer and for the replicas that install its snapshot.
 
-use super::{AttemptStatus, Changes, ClusterState, Round, evidence::verify_bank};
+use super::{Changes, ClusterState, Round, evidence::verify_bank};
 use crate::{
-    Digest, Principal, Refusal, Statement, Violation,
+    Principal, Refusal, Statement, Violation,
     decision::{Decisions, Evidence, Judge},
 };
 
@@ -85,49 +85,6 @@ impl ClusterState {
             )?;
             judge.check_acceptance(id)
         })
-    }
-
-    /// Checks the current round of a state that another node has sent: its banks' signatures,
-    /// and the evidence of its acceptances and of its refusals of proofs.
-    pub fn check_round_evidence(&self) -> Result<(), Violation> {
-        let Some(round) = self.round.as_ref() else {
-            return Ok(());
-        };
-        let ledger = &round.ledger;
-        (0..ledger.batches.len() as u32)
-            .try_for_each(|index| self.check_batch_evidence(round, index))?;
-        let mut outcomes = std::collections::BTreeMap::new();
-        for decisions in &ledger.decisions {
-            let judge = self.create_judge(round, &decisions.evidence, |_| false)?;
-            let decide = |&id| (id, judge.decide(id, crate::MIN_VERDICT_SITES));
-            outcomes.extend(decisions.submissions.iter().map(decide));
-        }
-        for (&bank, record) in &ledger.banks {
-            (record.commitment.iter()).try_for_each(|commitment| verify_bank(commitment, bank))?;
-            let digest =
-                (record.commitment.as_ref()).map(|signed| Digest::compute(&signed.statement.bytes));
-            if digest != record.commitment_digest {
-                return Err(Violation::UnknownSigner(bank.into()));
-            }
-            for attempt in &record.attempts {
-                let (header, id) = (&attempt.header, attempt.id);
-                verify_bank(header, bank)?;
-                if (id.bank, id) != (bank, header.statement.compute_id()) {
-                    return Err(Violation::UnknownSigner(bank.into()));
-                }
-                if let AttemptStatus::Refused(refusal) = &attempt.status
-                    && matches!(
-                        **refusal,
-                        Refusal::InvalidProof { .. } | Refusal::MaskMismatch { .. }
-                    )
-                    && !matches!(outcomes.get(&id), Some(Some(Err(_))))
-                    && !self.predates_evidence(round)
-                {
-                    return Err(Violation::UnsupportedDecision(id));
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether `round` opened before the upgrade from version 1, which logged no evidence.

@@ -69,7 +69,8 @@ fn decision_needs_two_verdicts_that_share_no_site() {
         }
         cluster.apply(create_command(&[(first, copy), (second, other_copy)]));
         assert_eq!(cluster.get_round().ledger.get_pending_count(), 0);
-        cluster.state.check_round_evidence().unwrap();
+        let round = cluster.get_round();
+        cluster.state.check_batch_evidence(round, 0).unwrap();
     }
 }
 

@@ -101,6 +101,28 @@ fn coordinator_with_an_empty_disk_refuses_what_nobody_signed() {
         ("archived round", &|state| {
             Arc::make_mut(state.archive.back_mut().unwrap()).ledger = Ledger::default()
         }),
+        ("order of rounds", &|state| state.archive.swap(0, 1)),
+        ("round settings", &|state| {
+            Arc::make_mut(&mut state.archive[0]).settings.retain_proofs ^= true
+        }),
+        ("record of operations", &|state| {
+            Arc::make_mut(&mut state.operations[0]).id = Digest([7; 32])
+        }),
+        ("counts", &|state| {
+            get_round(state).fold = Some(Fold {
+                participant_count: 3,
+                masked_sum: create_blob(&0),
+            })
+        }),
+        ("invalid signature", &|state| {
+            let announcement = get_announcement(state).clone();
+            let result = RoundResult::Aborted(AbortReason::DataLost { lost_count: 1 });
+            let statement = &announcement.statement;
+            get_round(state).certificate = Some(Endorsed {
+                statement: statement.to_certificate(statement.base, result),
+                signatures: announcement.signatures.into_iter().take(1).collect(),
+            })
+        }),
         ("its round", &|state| {
             get_announcement(state).statement.round += 1
         }),
@@ -220,6 +242,25 @@ fn genuine_older_state_discards_nothing() {
         own,
         &[("round limit", &|state| state.round_limit = None)],
     );
+}
+
+#[test]
+fn snapshot_keeps_the_rounds_that_raised_settings_retain() {
+    let mut cluster = Cluster::start();
+    let settings = RoundSettings {
+        retained_rounds: 4,
+        ..create_settings()
+    };
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    for _ in 0..4 {
+        cluster.accept_banks(0..2);
+        cluster.publish();
+    }
+    let own = cluster.state.clone();
+    cluster.accept_banks(0..2);
+    cluster.publish();
+    let drop_oldest = |state: &mut ClusterState| _ = state.archive.pop_front();
+    assert_refused(&cluster.state, &own, &[("retained rounds", &drop_oldest)]);
 }
 
 #[test]

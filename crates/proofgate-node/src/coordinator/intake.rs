@@ -148,17 +148,18 @@ fn check_signers(
     peer: &Peer,
 ) -> Result<(), Refusal> {
     check_signer(header, header.statement.bank, peer)?;
-    let round = header.statement.round;
-    match commitment {
-        Some(commitment) if commitment.statement.round != round => {
-            Err(Refusal::from_malformed(format!(
-                "expected a commitment for round {round}, received one for round {}",
-                commitment.statement.round
-            )))
-        }
-        Some(commitment) => check_signer(commitment, commitment.statement.bank, peer),
-        None => Ok(()),
+    let Some(commitment) = commitment else {
+        return Ok(());
+    };
+    check_signer(commitment, commitment.statement.bank, peer)?;
+    let (expected, received) = (&header.statement, &commitment.statement);
+    if !commitment.is_sent_with(header) {
+        return Err(Refusal::from_malformed(format!(
+            "expected a commitment for round {} of cluster {}, received one for round {} of cluster {}",
+            expected.round, expected.cluster_id, received.round, received.cluster_id
+        )));
     }
+    Ok(())
 }
 
 /// Only the bank itself can send in its name, so nobody else can have its submission refused.

@@ -16,6 +16,7 @@ impl Upgrade for Ledger {
         Self::Current {
             stored: self.stored,
             decisions: Vec::new(),
+            mismatch_reports: Vec::new(),
             accepted: self.accepted,
             unsigned_batches: self.unsigned_batches,
             pending_count: self.pending_count,
@@ -34,6 +35,8 @@ impl Upgrade for BankRecord {
             commitment_digest: self.commitment_digest,
             commitment: self.commitment.upgrade(),
             attempts: self.attempts.upgrade(),
+            faulty_commitments: Vec::new(),
+            earlier_headers: Vec::new(),
         }
     }
 }
