@@ -143,6 +143,7 @@ impl Session {
         schedule: Schedule<'_>,
         check: impl Fn(&R::Response) -> Result<(), String>,
     ) -> Result<R::Response, Error> {
+        self.cross_check_committee();
         let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
         let call = self.call_until_answered(&request, schedule, &check);
         self.run_with_timeout("request", Some(timeout), Box::pin(call))

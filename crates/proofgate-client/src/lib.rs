@@ -22,6 +22,7 @@ mod bank;
 mod catch_up;
 mod chain;
 mod config;
+mod cross_check;
 mod delivery;
 mod download;
 mod error;

@@ -215,7 +215,8 @@ impl Operator {
             .await
     }
 
-    /// Returns whether two coordinators have applied the order with `id`. One alone may have dropped it.
+    /// Returns whether a majority has applied the order with `id`. Every other majority then has a member
+    /// that signs no later round without it.
     async fn confirm_order(&self, id: Digest) -> bool {
         let coordinators = self.0.list_coordinators(None);
         let Schedule {
@@ -237,10 +238,10 @@ impl Operator {
             .iter()
             .map(|(_, endpoint)| confirm(endpoint))
             .collect();
-        let confirmed = call_hedged(attempts, 2, hedge_delay).await;
+        let confirmed = call_hedged(attempts, coordinators.len() / 2 + 1, hedge_delay).await;
         let record = |status: &Status| {
             self.0.record_cause(format!(
-                "no second coordinator confirms the order: {}",
+                "no majority confirms the order: {}",
                 status.message()
             ))
         };

@@ -16,7 +16,7 @@ use proofgate_transport::{Client, Endpoint, Identity, Status};
 
 use crate::{
     Answer, ClientConfig, Error, Observation, Observer, Timeouts, chain::Chain,
-    observation::Request, run_blocking, storage,
+    cross_check::CrossCheck, observation::Request, run_blocking, storage,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,6 +41,7 @@ pub(crate) struct SessionState {
     pub live_sources: tokio::sync::watch::Sender<Vec<Endpoint>>,
     /// What the latest response time of a coordinator adds to the next hedge delay.
     pub hedge_extension: Mutex<Duration>,
+    pub cross_check: Mutex<CrossCheck>,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
     directory: PathBuf,
@@ -95,6 +96,7 @@ impl Session {
             upload_targets: Mutex::default(),
             live_sources: Default::default(),
             hedge_extension: Mutex::default(),
+            cross_check: Mutex::new(CrossCheck::new(0)),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
             directory,

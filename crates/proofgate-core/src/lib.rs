@@ -11,6 +11,7 @@ pub mod placement;
 mod receipt;
 mod refusal;
 mod registry;
+pub mod retention;
 mod settings;
 mod signed;
 pub mod signer;

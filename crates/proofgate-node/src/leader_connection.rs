@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    CommitteeChain,
+    CommitteeChain, Role,
+    retention::Retention,
     state::Exclusions,
     timeouts::{
         HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
@@ -38,7 +39,7 @@ const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct ReceivedView {
     pub view: View,
-    /// The public inputs of the round that is not yet certified.
+    /// The public inputs of the round that is not yet certified, once a majority has signed them.
     pub context: Option<Arc<RoundContext>>,
     pub received_at: Option<Instant>,
 }
@@ -60,6 +61,7 @@ pub(crate) struct LeaderConnection {
     committees: RwLock<CommitteeChain>,
     /// The coordinators whose revocation others have confirmed.
     ignored: RwLock<BTreeSet<proofgate_core::Principal>>,
+    retention: watch::Sender<Retention>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
 }
@@ -91,6 +93,7 @@ impl LeaderConnection {
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
             ignored: RwLock::default(),
+            retention: watch::Sender::default(),
             refresh: Notify::new(),
             round_trip: Mutex::default(),
         })
@@ -239,7 +242,8 @@ impl LeaderConnection {
             .map(get_endpoint)
             .collect();
         for endpoint in &self.get_state().view.coordinators {
-            if !coordinators.contains(endpoint) {
+            // The other nodes of an evicted leader's site must not take its part.
+            if endpoint.principal.role == Role::Coordinator && !coordinators.contains(endpoint) {
                 coordinators.push(endpoint.clone());
             }
         }
@@ -307,6 +311,23 @@ impl LeaderConnection {
         }
     }
 
+    /// Returns the public inputs of the announcement in `view`, if a majority has signed it. A node opens
+    /// each round once, and allocates by its dimension.
+    async fn verify_context(&self, view: &View) -> Option<Arc<RoundContext>> {
+        let (announcement, known) = (view.announcement.as_ref()?, self.get_state());
+        if known.view.announcement == view.announcement && known.context.is_some() {
+            return known.context.clone();
+        }
+        let verify = || self.committees.read().verify_announcement(announcement);
+        let is_complete = announcement.signatures.len() > view.coordinators.len() / 2;
+        if is_complete && verify().is_err() {
+            // The round may be the first of a new committee.
+            _ = timeout(HEARTBEAT_INTERVAL, self.poll_committee()).await;
+        }
+        verify().ok()?;
+        announcement.statement.to_context().ok().map(Arc::new)
+    }
+
     async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
         let result = self.find_leader(&heartbeat).await;
         self.node.monitor.set_connected(result.is_ok());
@@ -328,11 +349,7 @@ impl LeaderConnection {
             self.round_trip.lock().record_sample(duration);
         }
         let view = response.view;
-        let context = view
-            .announcement
-            .as_ref()
-            .and_then(|announcement| announcement.statement.to_context().ok())
-            .map(Arc::new);
+        let context = self.verify_context(&view).await;
         self.state.send_replace(Arc::new(ReceivedView {
             view,
             context,

@@ -22,6 +22,8 @@ mod verifier;
 mod view;
 
 pub use config::NodeConfig;
-pub use coordinator::{create_wrapping_key, format_coordinator, run_coordinator};
+pub use coordinator::{
+    create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
+};
 pub use ingest::run_ingest;
 pub use verifier::{run_stand_in, run_verifier};

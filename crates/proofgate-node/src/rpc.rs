@@ -83,13 +83,17 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCommitteeChanges(pub u32);
 
-/// What one coordinator knows of the committee.
+/// What one coordinator knows of the committee, and of the rounds that have ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitteeNews {
     /// The requested changes.
     pub changes: Vec<Endorsed<Committee>>,
     /// The revoked coordinators, evicted ones included.
     pub revoked: Vec<proofgate_core::CoordinatorId>,
+    /// The number of certified rounds.
+    pub certified_count: u64,
+    /// The certified rounds whose proofs are retained.
+    pub proof_rounds: Vec<u64>,
 }
 
 /// Asks a coordinator for the restart of an eviction after this epoch.

@@ -12,7 +12,7 @@ use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 
-/// What the leader knows. It guides placement and clean-up, and never decides an outcome.
+/// What the leader knows. It guides placement, and never decides an outcome or deletes anything.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
     /// The latest committee.
@@ -23,8 +23,6 @@ pub struct View {
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
     /// The number of certified rounds.
     pub certified_count: u64,
-    /// The certified rounds whose proofs are retained.
-    pub proof_rounds: Vec<u64>,
     /// The blobs that banks may read.
     pub public_blobs: Vec<BlobRef>,
     /// The key and the site of every node.

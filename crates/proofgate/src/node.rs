@@ -19,6 +19,9 @@ pub enum NodeCommand {
         /// Create the data directory of a founding coordinator, and exit. Use it once, for a new cluster only
         #[arg(long)]
         format: bool,
+        /// Make a stopped coordinator serve only `operator evict` from its next start on, and exit. Use it if a hacked peer makes it crash
+        #[arg(long, conflicts_with = "format")]
+        suspend: bool,
     },
     /// Run an ingest node until SIGTERM or SIGINT
     Ingest(NodeOptions),
@@ -49,6 +52,7 @@ impl NodeCommand {
             Self::Coordinator {
                 options,
                 format: true,
+                ..
             } => {
                 let config = NodeConfig::load(&options.config)?;
                 proofgate_node::format_coordinator(&config)?;
@@ -59,8 +63,15 @@ impl NodeCommand {
             }
             Self::Coordinator {
                 options,
-                format: false,
-            } => run_node(proofgate_node::run_coordinator(&options.config)),
+                suspend: true,
+                ..
+            } => {
+                run_single_threaded(proofgate_node::suspend_coordinator(&options.config))?;
+                print_line("suspended; start the coordinator, and run `proofgate operator evict`")
+            }
+            Self::Coordinator { options, .. } => {
+                run_node(proofgate_node::run_coordinator(&options.config))
+            }
             Self::Ingest(options) => run_node(proofgate_node::run_ingest(&options.config)),
             Self::Verifier {
                 options,

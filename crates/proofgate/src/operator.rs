@@ -49,7 +49,7 @@ enum OperatorCommand {
         #[arg(long = "site", value_name = "SITE=FILE", value_parser = parse_site_nodes)]
         sites: Vec<(SiteId, PathBuf)>,
     },
-    /// Lock out a coordinator and its site without its cooperation, even if it leads. Every other coordinator must be up
+    /// Lock out a coordinator and its site without its cooperation, even if it leads. The others that are up must be a majority
     Evict {
         /// Such as coordinator-2
         #[arg(value_parser = parse_coordinator)]

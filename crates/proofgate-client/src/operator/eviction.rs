@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::future::{select_all, try_join_all};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use proofgate_core::{
     AbortReason, Certificate, Committee, CommitteeChain, CoordinatorId, Digest, Endorsed, Member,
     Signed, Statement, encoding,
@@ -17,26 +17,28 @@ use proofgate_proto::{
     operator::{Freeze, InstallRestart, ReadState, Resolve},
 };
 use proofgate_transport::{Code, Rpc};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{AWAITS_UPGRADE, Operator};
 use crate::Error;
 
 /// A coordinator restarts twice during an eviction, and is unreachable for a moment each time.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Once a majority has answered, the eviction goes on without a member that is silent for this long.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type EndorsedSettlement = Settlement<Endorsed<Certificate>, Endorsed<Committee>>;
 
 impl Operator {
-    /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. Every
-    /// other member of the committee must be up. Returns the certificate of the round that the
+    /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. The
+    /// other members that are up must be a majority of the committee. Returns the certificate of the round that the
     /// eviction ended, if there was one. After an error, call it again.
     pub async fn evict_coordinator(
         &self,
         evicted: CoordinatorId,
     ) -> Result<Option<Certificate>, Error> {
         let mut committees = CommitteeChain::clone(&self.0.get_committees());
-        let states = self.read_states(&mut committees, evicted).await?;
+        let (mut members, states) = self.read_states(&mut committees, evicted, &[]).await?;
         let latest = states
             .iter()
             .max_by_key(|state| state.operator_chain.get_orders().len());
@@ -55,6 +57,7 @@ impl Operator {
             evicted,
             order: latest.operator_chain.get_head(),
             sequence_number: get_unix_time().as_millis() as u64,
+            epoch: latest.get_epoch() + 1,
             reason: AbortReason::Operator {
                 operator: self.0.get_identity().get_principal(),
                 reason: format!("coordinator-{evicted} was evicted"),
@@ -62,16 +65,20 @@ impl Operator {
         });
         let (reports, states) = loop {
             let version = committees.get_latest().version;
-            let reports = self
-                .call_remaining(&committees, evicted, Freeze(eviction.clone()))
-                .await?;
-            let states = self.read_states(&mut committees, evicted).await?;
+            let reports = (self.call_members(&members, Freeze(eviction.clone()))).await?;
+            let (reached, states) = (self.read_states(&mut committees, evicted, &members)).await?;
             if committees.get_latest().version == version {
                 break (reports, states);
             }
+            members = reached;
         };
         let settlement = self
-            .settle_round(&committees, eviction.statement, reports, &states)
+            .settle_round(
+                (&committees, &members),
+                eviction.statement,
+                reports,
+                &states,
+            )
             .await?;
         let certificate = match &settlement {
             Settlement::Certificate(certificate) => Some(certificate.statement.clone()),
@@ -79,52 +86,58 @@ impl Operator {
         };
         let merged = ClusterState::merge_settled(&states, settlement).map_err(refuse)?;
         let restart = self.sign_restart(&committees, evicted, merged)?;
-        self.call_remaining(&committees, evicted, InstallRestart(restart))
-            .await?;
+        self.call_members(&members, InstallRestart(restart)).await?;
         Ok(certificate)
     }
 
-    /// Returns the state of every remaining member of the latest committee, to which it extends `committees`.
+    /// Returns the remaining members of the latest committee that are up, and their states. It extends
+    /// `committees` to that committee. If the `frozen` members belong to it, it asks exactly those.
     async fn read_states(
         &self,
         committees: &mut CommitteeChain,
         evicted: CoordinatorId,
-    ) -> Result<Vec<ClusterState>, Error> {
+        mut frozen: &[Member],
+    ) -> Result<(Vec<Member>, Vec<ClusterState>), Error> {
         loop {
             let committee = committees.get_latest().clone();
-            let read_state = async |member| {
+            let read_state = async |member: &Member| {
                 let bytes = self.call_member(member, ReadState).await?;
-                encoding::decode::<ClusterState>(&bytes).map_err(refuse)
+                let state = encoding::decode::<ClusterState>(&bytes).map_err(refuse)?;
+                Ok::<_, Error>((member.clone(), state))
             };
-            let mut reads: Vec<_> = list_remaining(&committee, evicted)
-                .map(|member| Box::pin(read_state(member)))
+            let mut reads: FuturesUnordered<_> = list_remaining(&committee, evicted)
+                .filter(|member| frozen.is_empty() || frozen.contains(member))
+                .map(read_state)
                 .collect();
-            let mut states = Vec::new();
+            let mut answers = Vec::new();
             // A member that does not answer may have left the committee, which any other one shows.
-            while !reads.is_empty() && committees.get_latest().version == committee.version {
-                let (state, _, unfinished) = select_all(reads).await;
-                let state = state?;
+            while committees.get_latest().version == committee.version {
+                let is_enough = answers.len() >= committee.get_majority().max(frozen.len());
+                let answer = match is_enough {
+                    true => (timeout(ABSENCE_TIMEOUT, reads.next()).await.ok().flatten())
+                        .filter(Result::is_ok),
+                    false => reads.next().await,
+                };
+                let Some((member, state)) = answer.transpose()? else {
+                    return Ok(answers.into_iter().unzip());
+                };
                 for change in state.committees.get_changes_after(0) {
                     committees.extend(change.clone()).map_err(refuse)?;
                 }
-                states.push(state);
-                reads = unfinished;
+                answers.push((member, state));
             }
-            if committees.get_latest().version == committee.version {
-                return Ok(states);
-            }
+            frozen = &[];
         }
     }
 
-    /// Has every remaining signer sign what follows from their `reports`.
+    /// Has `members` sign what follows from their `reports`.
     async fn settle_round(
         &self,
-        committees: &CommitteeChain,
+        (committees, members): (&CommitteeChain, &[Member]),
         eviction: Eviction,
         reports: Vec<Report>,
         states: &[ClusterState],
     ) -> Result<EndorsedSettlement, Error> {
-        let evicted = eviction.evicted;
         let mut resolution = Resolution {
             eviction,
             reports,
@@ -136,14 +149,16 @@ impl Operator {
         resolution.previous = states
             .iter()
             .find_map(|state| state.get_certificate(previous_round).cloned());
-        resolution.decide(&mut committees.clone()).map_err(refuse)?;
-
         let committee = committees.get_latest();
+        (resolution.decide(&mut committees.clone())).map_err(|denial| {
+            let absent = list_remaining(committee, resolution.eviction.evicted)
+                .filter(|member| !members.contains(member))
+                .map(|member| format!("; coordinator-{} did not answer", member.id));
+            refuse(format!("{denial}{}", absent.collect::<String>()))
+        })?;
+
         let (mut certificates, mut successors) = (Tally::default(), Tally::default());
-        for signed in self
-            .call_remaining(committees, evicted, Resolve(resolution))
-            .await?
-        {
+        for signed in self.call_members(members, Resolve(resolution)).await? {
             let settlement = match signed {
                 Settlement::Nothing => Ok(Some(Settlement::Nothing)),
                 Settlement::Certificate(signed) => certificates
@@ -193,13 +208,12 @@ impl Operator {
         })
     }
 
-    async fn call_remaining<R: Rpc + Clone>(
+    async fn call_members<R: Rpc + Clone>(
         &self,
-        committees: &CommitteeChain,
-        evicted: CoordinatorId,
+        members: &[Member],
         request: R,
     ) -> Result<Vec<R::Response>, Error> {
-        let members = list_remaining(committees.get_latest(), evicted);
+        let members = members.iter();
         try_join_all(members.map(|member| self.call_member(member, request.clone()))).await
     }
 

@@ -247,6 +247,28 @@ async fn a_restarted_bank_follows_replaced_coordinators() {
 }
 
 #[tokio::test]
+async fn a_bank_leaves_an_evicted_coordinator_that_keeps_answering() {
+    let cluster = Cluster::start(1).await;
+    let mut config = cluster.create_config(BankId(0).into());
+    config.timeouts.request = Duration::from_secs(3);
+    let bank = Bank::open(&config).unwrap();
+    let stale_info = cluster.lock_service().get_round_info(0);
+    cluster.set_fault(0, Fault::Stale(Box::new(stale_info)));
+    {
+        let mut service = cluster.lock_service();
+        service.abort_round();
+        service.replace_coordinator(0, cluster.members[3].clone());
+        service.open_round();
+    }
+    // The evicted coordinator chooses the deadline, until which no poll is broadcast.
+    let deadline = Instant::now() + Duration::from_secs(86_400);
+    let session = bank.get_session();
+    let certified = session.await_certificate(1, Some(deadline), None).await;
+    assert_eq!(certified.unwrap().certificate.statement.round, 1);
+    assert!(cluster.nodes[0].calls.lock().len() > 1);
+}
+
+#[tokio::test]
 async fn errors_name_their_cause() {
     let cluster = Cluster::start(1).await;
     let mut config = cluster.create_config(BankId(4).into());

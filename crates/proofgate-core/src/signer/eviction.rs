@@ -5,6 +5,9 @@
 //! majority on a certificate or a successor, everyone signs it too. Otherwise nothing can be
 //! completed, and everyone signs the operator's abort. This is the only time that a signer signs a
 //! second certificate for a round. It is safe if no remaining member lies.
+//!
+//! A majority of the committee must report. A member that does not is counted as a signer of every
+//! statement. If two conflicting statements could then be complete, the eviction needs its report.
 
 use std::sync::Arc;
 
@@ -30,6 +33,8 @@ pub struct Eviction {
     pub order: Digest,
     /// Is greater for each later order, so that a replayed order replaces no later one.
     pub sequence_number: u64,
+    /// The number of evictions, this one included.
+    pub epoch: u32,
     /// Goes into the certificate of a round that is aborted.
     pub reason: AbortReason,
 }
@@ -75,7 +80,7 @@ pub struct Report {
 pub struct Resolution {
     /// The eviction.
     pub eviction: Eviction,
-    /// A report of every other member of the latest committee.
+    /// The reports of a majority of the latest committee, or more.
     pub reports: Vec<Report>,
     /// Every committee change, oldest first.
     pub committee_changes: Vec<Endorsed<Committee>>,
@@ -126,7 +131,9 @@ impl Resolution {
             extended.map_err(|_| Rule::SignedPredecessor)?;
         }
         let (committee, round) = (committees.get_latest(), self.get_round());
-        rules.check(Rule::CompleteReports, self.has_all_reports(committee))?;
+        let absent_count = self.count_absent(committee);
+        rules.check(Rule::MajorityOfReports, absent_count.is_some())?;
+        let absent_count = absent_count.unwrap_or_default();
         let previous = self.previous.as_ref().map(|previous| &previous.statement);
         let is_signed = |previous: &Arc<_>| committees.verify_certificate(previous).is_ok();
         let is_predecessor = previous.map_or(0, |previous| previous.round) == round - 1
@@ -134,22 +141,39 @@ impl Resolution {
         rules.check(Rule::SignedPredecessor, is_predecessor)?;
 
         let has_evicted = committee.find_member(self.eviction.evicted).is_some();
-        let threshold = committee.get_majority() - usize::from(has_evicted);
-        let of_version = |record: &&FrozenRecord| record.committee_version == committee.version;
-        let successors = self.list_records().filter(of_version);
-        if let Some(digest) = find_most_common(successors.map(|record| record.successor), threshold)
-        {
+        let unknown_count = usize::from(has_evicted) + absent_count;
+        let list_latest = |select: fn(&FrozenRecord) -> Option<Digest>| {
+            let latest = self.list_records().filter(|record| {
+                (record.round, record.committee_version) == (round, committee.version)
+            });
+            let counted = latest.filter_map(select).sorted().dedup_with_count();
+            counted.sorted().rev().collect_vec()
+        };
+        let list_completable = |select| {
+            let counted = list_latest(select).into_iter();
+            let completable =
+                counted.filter(|(count, _)| count + unknown_count >= committee.get_majority());
+            completable.map(|(_, digest)| digest).collect_vec()
+        };
+        let mut successors = Vec::new();
+        for digest in list_completable(|record| record.successor) {
             let statements = self.reports.iter().map(|report| &report.successor);
-            return find_statement(statements, digest).map(Settlement::Successor);
+            // A successor for an earlier round has lost to the certificate of that round.
+            let successor = find_statement::<Committee>(statements, digest)?;
+            successors.extend((successor.first_round == round).then_some(successor));
         }
-        let list_latest = || self.list_records().filter(|record| record.round == round);
-        let certificates = list_latest().map(|record| record.certificate);
-        if let Some(digest) = find_most_common(certificates, threshold) {
+        let certificates = list_completable(|record| record.certificate);
+        let announced_count = list_completable(|record| record.announcement).len();
+        let is_unambiguous = successors.len() + announced_count.max(certificates.len()) <= 1;
+        rules.check(Rule::ConclusiveReports, absent_count == 0 || is_unambiguous)?;
+        if let Some(successor) = successors.into_iter().next() {
+            return Ok(Settlement::Successor(successor));
+        }
+        if let Some(&digest) = certificates.first() {
             let statements = self.reports.iter().map(|report| &report.certificate);
             return find_statement(statements, digest).map(Settlement::Certificate);
         }
-        let announcements = list_latest().map(|record| record.announcement);
-        let Some(announcement) = find_most_common(announcements, 1) else {
+        let Some(&(_, announcement)) = list_latest(|record| record.announcement).first() else {
             return Ok(Settlement::Nothing);
         };
         let base = previous.map(|previous| previous.state);
@@ -163,13 +187,12 @@ impl Resolution {
         }))
     }
 
-    /// Returns whether the reports are exactly those of the remaining members, on this eviction.
-    fn has_all_reports(&self, committee: &Committee) -> bool {
+    /// Counts the remaining members without a report. Returns `None` unless the reports are valid
+    /// ones on this eviction, from a majority of `committee`.
+    fn count_absent(&self, committee: &Committee) -> Option<usize> {
         let eviction = self.eviction.compute_digest();
         let members = committee.members.iter();
-        let remaining: Vec<_> = members
-            .filter(|member| member.id != self.eviction.evicted)
-            .collect();
+        let remaining = members.filter(|member| member.id != self.eviction.evicted);
         let has_reported = |member: &&crate::Member| {
             self.reports.iter().any(|Report { record, .. }| {
                 record.signer == Principal::from(member.id)
@@ -178,17 +201,10 @@ impl Resolution {
                     && record.verify(member.signing_key).is_ok()
             })
         };
-        self.reports.len() == remaining.len() && remaining.iter().all(has_reported)
+        let (present, absent): (Vec<_>, Vec<_>) = remaining.partition(has_reported);
+        (present.len() == self.reports.len() && present.len() >= committee.get_majority())
+            .then_some(absent.len())
     }
-}
-
-/// Returns the most common of `digests` if it occurs at least `threshold` times.
-fn find_most_common(
-    digests: impl Iterator<Item = Option<Digest>>,
-    threshold: usize,
-) -> Option<Digest> {
-    let (count, digest) = digests.flatten().sorted().dedup_with_count().max()?;
-    (count >= threshold).then_some(digest)
 }
 
 fn find_statement<'a, T: Statement + Clone + 'a>(
@@ -212,6 +228,7 @@ impl Signer {
             }
             _ => Freeze {
                 sequence_number: eviction.sequence_number,
+                epoch: eviction.epoch,
                 settlement: None,
                 record: FrozenRecord {
                     eviction: digest,

@@ -131,7 +131,8 @@ impl Signer {
     /// Moves to the round after the latest certificate of `state`, which erases older subset keys.
     pub fn follow_certificates(&mut self, state: &ClusterState) -> Result<(), Denial> {
         let freeze = self.record.promises.freeze;
-        let is_resolved = freeze.is_none_or(|freeze| freeze.settlement.is_some());
+        let is_resolved = freeze
+            .is_none_or(|freeze| freeze.settlement.is_some() || state.get_epoch() >= freeze.epoch);
         self.rules.check(Rule::Frozen, is_resolved)?;
         let known_version = self.committees.get_latest().version;
         for change in state.committees.get_changes_after(known_version) {
@@ -152,11 +153,13 @@ impl Signer {
             rules.check(Rule::SignedPredecessor, predecessor.is_none_or(is_signed))?;
             self.predecessor = predecessor.cloned();
         }
-        if version != promises.committee_version {
+        // A round that a successor has taken over was never announced by a majority before.
+        let is_new_committee = version != promises.committee_version;
+        if is_new_committee {
             (promises.committee_version, promises.successor) = (version, None);
             self.record.successor = None;
         }
-        if number != promises.round {
+        if number != promises.round || is_new_committee {
             *promises = Promises {
                 committee_version: version,
                 successor: promises.successor,

@@ -44,8 +44,10 @@ pub(super) struct Promises {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Freeze {
     pub sequence_number: u64,
+    pub epoch: u32,
     pub record: FrozenRecord,
-    /// The digest of the signed settlement. The signer is frozen until it has one.
+    /// The digest of the signed settlement. The signer is frozen until it has one, or until the
+    /// others have completed the eviction without it.
     pub settlement: Option<Digest>,
 }
 

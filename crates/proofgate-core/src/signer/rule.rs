@@ -58,8 +58,10 @@ pub enum Rule {
     SuccessorBetweenRounds,
     #[error("an eviction has frozen the signer, or has ended the round")]
     Frozen,
-    #[error("the resolution lacks a valid report of a remaining member")]
-    CompleteReports,
+    #[error("the resolution lacks valid reports of a majority of the committee")]
+    MajorityOfReports,
+    #[error("the members that have not reported may have completed either of two statements")]
+    ConclusiveReports,
 }
 
 /// Why the signer signs or releases nothing.

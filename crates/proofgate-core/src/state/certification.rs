@@ -80,6 +80,11 @@ impl Round {
             && self.ledger.list_unsigned_batches().next().is_none()
     }
 
+    /// Returns whether `certificate` names the announcement and, unless it is an abort, the acceptances.
+    pub(super) fn is_ended_by(&self, certificate: &Certificate) -> bool {
+        certificate.is_end_of(&self.announcement.statement) && self.matches_result(certificate)
+    }
+
     /// Returns the digest that a signer signs to cast `vote`.
     pub fn compute_vote_digest(&self, vote: Vote) -> Digest {
         let announcement = self.announcement.statement.compute_digest();
@@ -128,7 +133,7 @@ impl Round {
         if self.is_complete()
             && !self.certificate.as_ref().is_some_and(is_signed)
             && statement.get_publication().is_some()
-            && statement.is_end_of(&self.announcement.statement)
+            && self.is_ended_by(statement)
         {
             self.phase = Phase::Published;
             self.abort_request = None;

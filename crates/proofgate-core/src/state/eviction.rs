@@ -83,9 +83,7 @@ impl ClusterState {
     ) -> Result<Self, StateError> {
         let count_settled = |state: &Self| match (&settlement, &state.round) {
             (Settlement::Certificate(certificate), Some(round))
-                if certificate
-                    .statement
-                    .is_end_of(&round.announcement.statement) =>
+                if round.is_ended_by(&certificate.statement) =>
             {
                 Some(round.ledger.get_accepted_count())
             }
@@ -173,9 +171,10 @@ impl ClusterState {
             return;
         }
         let round = self.round.take();
-        let Some(mut round) =
-            round.filter(|round| statement.is_end_of(&round.announcement.statement))
-        else {
+        let Some(mut round) = round.filter(|round| round.is_ended_by(statement)) else {
+            self.model = self
+                .model
+                .map(|(_, dimension)| (statement.state, dimension));
             return self.certificates.push(Arc::new(certificate));
         };
         let refusal = Refusal::RoundAborted { round: number };
@@ -184,7 +183,7 @@ impl ClusterState {
             Some(_) => Phase::Published,
             None => Phase::Aborted,
         };
-        round.certificate = Some(certificate);
+        (round.certificate, round.abort_request) = (Some(certificate), None);
         self.archive_round(round);
     }
 }

@@ -14,7 +14,7 @@ use super::{
     state_check::require_support,
 };
 use crate::{
-    AcceptanceTree, BankId, BankSigned, Commitment, Digest, Header, MIN_VERDICT_SITES,
+    AcceptanceTree, BankId, BankSigned, Certificate, Commitment, Digest, Header, MIN_VERDICT_SITES,
     NodeRegistry, Principal, PublicKey, Refusal, RoundSettings, Statement, SubmissionId, Violation,
 };
 
@@ -242,12 +242,14 @@ impl Round {
                 .all(|&index| (index as usize) < ledger.batches.len())
     }
 
-    pub(super) fn compute_accepted_root(&self) -> Digest {
-        let leaves = self
-            .ledger
-            .batches
-            .iter()
-            .flat_map(|batch| batch.leaves.iter().copied());
-        AcceptanceTree::build(leaves.sorted_by_key(|leaf| leaf.bank)).get_root()
+    /// Returns whether `certificate` is an abort, or publishes exactly the acceptances of this ledger. A
+    /// lying leader can give a replica another ledger than the signers had.
+    pub(super) fn matches_result(&self, certificate: &Certificate) -> bool {
+        certificate.get_publication().is_none_or(|publication| {
+            let batches = self.ledger.batches.iter();
+            let leaves = batches.flat_map(|batch| batch.leaves.iter().copied());
+            let tree = AcceptanceTree::build(leaves.sorted_by_key(|leaf| leaf.bank));
+            tree.get_root() == publication.accepted_root
+        })
     }
 }

@@ -83,6 +83,12 @@ impl OperatorChain {
         self.charter.as_ref()?.find_key(operator).or_else(added_key)
     }
 
+    /// Lists the pinned keys of all operators.
+    pub(super) fn list_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let founders = self.charter.iter().flat_map(|charter| &charter.operators);
+        (founders.map(|operator| operator.key)).chain(self.added_keys.values().copied())
+    }
+
     /// Checks that an operator signed `signed`. The caller checks that it is not revoked.
     pub fn verify<T: Statement>(&self, signed: &Signed<T>) -> Result<(), Violation> {
         let key = self.get_key(signed.signer);

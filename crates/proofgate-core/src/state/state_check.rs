@@ -4,7 +4,7 @@
 //! statements support it. What no signature covers, such as round time and the holders of bodies, is
 //! what a lying leader controls through ordinary commands too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
@@ -65,6 +65,14 @@ impl ClusterState {
         require_kept(
             "the effect of orders",
             !superseded.any(|previous| head == Some(previous)),
+        )?;
+        let is_cancelled = |new: &Member| {
+            own.roster.is_revoked(new.id.into())
+                && own.list_newcomers().all(|member| member.id != new.id)
+        };
+        require_kept(
+            "the cancellation of a committee change",
+            !self.list_newcomers().any(is_cancelled),
         )?;
         self.check_keeps_retained(own)?;
         let is_signed = |round: &&Round| round.is_endorsed(&round.announcement);
@@ -227,7 +235,10 @@ impl ClusterState {
 
     fn verify_administration(&self, mandate: &Mandate) -> Result<(), StateError> {
         let banks = mandate.banks.iter().map(|(&bank, &key)| (bank, key));
-        require_support("roster", self.roster.list_keys().eq(banks))?;
+        let mut first_rounds = self.roster.banks.values().map(|entry| entry.first_round);
+        // An eviction may have dropped the round that was in progress at an enrollment.
+        let is_due = first_rounds.all(|round| round <= self.certificates.len() as u64 + 2);
+        require_support("roster", is_due && self.roster.list_keys().eq(banks))?;
         require_support("settings", mandate.settings == self.settings)?;
         // Version 1 wrote the records before the first order.
         let applied = (self.operations.iter().rev()).filter(|record| record.error.is_none());
@@ -258,6 +269,13 @@ impl ClusterState {
                 && self.committees.has_member(id)
                 && self.committees.get_latest().find_member(id).is_none()
         };
+        // Version 1 has revoked keys without an order. A revoked key is denied whatever its role.
+        let node_keys = mandate.registry.list_nodes().map(|(_, entry)| entry.key);
+        let used_keys: BTreeSet<_> = (mandate.banks.values().copied())
+            .chain(node_keys)
+            .chain(mandate.chain.list_keys())
+            .collect();
+        let is_unused = |key| !used_keys.contains(key);
         let is_ordered = found
             .revoked_principals
             .is_superset(&ordered.revoked_principals)
@@ -266,10 +284,7 @@ impl ClusterState {
                 .difference(&ordered.revoked_principals)
                 .all(has_left)
             && found.revoked_keys.is_superset(&ordered.revoked_keys)
-            && mandate
-                .banks
-                .values()
-                .all(|key| !found.revoked_keys.contains(key));
+            && (found.revoked_keys.difference(&ordered.revoked_keys)).all(is_unused);
         require_support("revocations", is_ordered)
     }
 
@@ -277,20 +292,19 @@ impl ClusterState {
     fn verify_succession(&self, mandate: &Mandate) -> Result<(), StateError> {
         let (leaver, newcomer) = &mandate.succession;
         let latest = self.committees.get_latest();
-        let is_ordered = |members: &Vec<Member>| {
-            let staying = latest
-                .members
-                .iter()
-                .filter(|member| Some(member.id) != *leaver);
-            let expected: Vec<_> = staying.chain(newcomer).collect();
-            let is_cancelled = newcomer.as_ref().is_some_and(|new| {
-                self.next_committee.is_none() && self.roster.is_revoked(new.id.into())
-            });
-            !is_cancelled
-                && *members != latest.members
-                && members.len() == expected.len()
-                && expected.iter().all(|member| members.contains(member))
-        };
+        let mut expected = latest.members.clone();
+        let leaver_index = (expected.iter()).position(|member| Some(member.id) == *leaver);
+        match (leaver_index, newcomer.clone()) {
+            (Some(index), Some(new)) => expected[index] = new,
+            (Some(index), None) => _ = expected.remove(index),
+            (None, new) => expected.extend(new),
+        }
+        let is_open = newcomer.as_ref().map_or(leaver_index.is_some(), |new| {
+            let is_cancelled =
+                self.next_committee.is_none() && self.roster.is_revoked(new.id.into());
+            !is_cancelled && !self.committees.has_member(new.id)
+        });
+        let is_ordered = |members: &Vec<Member>| is_open && *members == expected;
         let is_valid = self.next_members.iter().all(is_ordered)
             && self.next_committee.iter().all(|next| {
                 next.statement.validate().is_ok() && is_ordered(&next.statement.members)
@@ -309,9 +323,7 @@ impl ClusterState {
             let is_certified = round.certificate.as_ref() == Some(certificate)
                 && *round.committee == *self.committees.get_for_round(statement.round)
                 && statement.announcement == round.announcement.statement.compute_digest()
-                && statement.get_publication().is_none_or(|publication| {
-                    round.compute_accepted_root() == publication.accepted_root
-                });
+                && round.matches_result(statement);
             require_support("archived round", is_certified)?;
         }
         // Version 1 may have retained fewer rounds than any signed settings say.
@@ -324,16 +336,15 @@ impl ClusterState {
             .iter()
             .rev()
             .take(mandate.min_retained_rounds as usize);
-        let is_complete = retained
+        let missing = retained
             .map(|certificate| &certificate.statement)
             .filter(|certificate| {
-                certificate.round >= first_round && certificate.get_publication().is_some()
-            })
-            .all(|certificate| {
-                self.archive
-                    .iter()
-                    .any(|round| round.get_number() == certificate.round)
+                certificate.round >= first_round
+                    && certificate.get_publication().is_some()
+                    && self.get_round(certificate.round).is_err()
             });
+        // An eviction may publish a round whose ledger the evicted leader has replaced everywhere.
+        let is_complete = missing.count() <= self.get_epoch() as usize;
         require_support("choice of retained rounds", is_complete)
     }
 
@@ -358,6 +369,10 @@ impl ClusterState {
             return require_support("announcement", round.is_endorsed(&round.announcement));
         };
         require_support("round settings", orders.mandate.settings == round.settings)?;
+        let has_model =
+            orders.mandate.initial_model.is_some() || consortium.get_founding_charter().is_none();
+        let may_open = has_model && orders.mandate.round_limit != Some(0);
+        require_support("opening of a round", may_open)?;
         let model = (announcement.base, announcement.plan.dimension as u64);
         require_support("announcement", self.model == Some(model))?;
         let mut attempts = round
@@ -374,7 +389,9 @@ impl ClusterState {
             // Signers sign an operator's abort even after the seal.
             let is_ordered = match &certificate.statement.result {
                 RoundResult::Aborted(reason) => is_abort_supported(reason, number, mandate),
-                RoundResult::Published(_) => round.is_endorsed(certificate),
+                RoundResult::Published(_) => {
+                    round.is_endorsed(certificate) && round.matches_result(&certificate.statement)
+                }
             };
             require_support(
                 "result",

@@ -33,6 +33,7 @@ fn create_eviction(sequence_number: u64) -> Eviction {
         evicted: CoordinatorId(1),
         order: compute_hash(&sequence_number),
         sequence_number,
+        epoch: 1,
         reason: AbortReason::DataLost { lost_count: 0 },
     }
 }

@@ -87,6 +87,18 @@ fn coordinator_with_an_empty_disk_refuses_what_nobody_signed() {
             let key = state.roster.banks[&BankId(0)].key;
             get_roster(state).exclusions.revoked_keys.insert(key);
         }),
+        ("revocations", &|state| {
+            let key = state.operator_chain.get_key(OPERATOR).unwrap();
+            get_roster(state).exclusions.revoked_keys.insert(key);
+        }),
+        ("revocations", &|state| {
+            let key = create_member(2).signing_key;
+            get_roster(state).exclusions.revoked_keys.insert(key);
+        }),
+        ("roster", &|state| {
+            let enrollment = get_roster(state).banks.get_mut(&BankId(3));
+            enrollment.unwrap().first_round = u64::MAX
+        }),
         ("next committee", &|state| {
             state.next_members = Some(other_members())
         }),
@@ -261,6 +273,85 @@ fn snapshot_keeps_the_rounds_that_raised_settings_retain() {
     cluster.publish();
     let drop_oldest = |state: &mut ClusterState| _ = state.archive.pop_front();
     assert_refused(&cluster.state, &own, &[("retained rounds", &drop_oldest)]);
+}
+
+#[test]
+fn completed_or_cancelled_committee_change_admits_no_further_member() {
+    let (old, new) = (CoordinatorId(1), create_member(4));
+    for operation in [
+        Operation::AddCoordinator(new.clone()),
+        Operation::ReplaceCoordinator {
+            old,
+            new: new.clone(),
+        },
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.operate(operation).unwrap();
+        let (mut cancelled, members) = (cluster.state.clone(), cluster.state.next_members.clone());
+        let cluster_id = cluster.state.committees.get_latest().cluster_id;
+        cluster.apply(Command::ReportReady(sign_as(
+            new.id,
+            Readiness { cluster_id },
+        )));
+        cluster.accept_banks(0..2);
+        cluster.publish();
+        let latest = cluster.state.committees.get_latest();
+        assert_eq!(Some(&latest.members), members.as_ref());
+        let add_accomplice = |state: &mut ClusterState| {
+            state.next_members = Some([&latest.members[..], &[create_member(9)]].concat())
+        };
+        let own = &cluster.state;
+        assert_refused(own, own, &[("next committee", &add_accomplice)]);
+
+        let revocation = create_operate_command(&cancelled, 999, Operation::Revoke(new.id.into()));
+        cancelled.apply(revocation, &mut Changes::default());
+        let revive =
+            |state: &mut ClusterState| state.next_committee = Some(Endorsed::new(latest.clone()));
+        assert_refused(&cancelled, &cancelled, &[("cancellation", &revive)]);
+    }
+}
+
+#[test]
+fn no_round_opens_while_the_operator_has_paused() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    cluster.operate(Operation::Pause).unwrap();
+    let own = cluster.state.clone();
+    cluster.state.round_limit = Some(1);
+    cluster.offer_keys();
+    let open_round = |state: &mut ClusterState| *state = cluster.state.clone();
+    assert_refused(&own, &own, &[("opening of a round", &open_round)]);
+}
+
+/// The leader has shown one replica a log with other acceptances than those that the signers certified.
+#[test]
+fn forked_ledger_is_never_archived_and_blocks_no_eviction() {
+    let consortium = create_consortium(3);
+    let [mut signed, mut forked] = [0..2, 1..4].map(|banks| {
+        let mut cluster = Cluster::start();
+        cluster.accept_banks(banks);
+        cluster.close();
+        cluster
+    });
+    let before = signed.state.clone();
+    signed.publish();
+    let certificate = Endorsed::clone(&signed.state.certificates[0]);
+    forked.apply_to_round(RoundCommand::Publish(certificate.clone().into()));
+    assert!(forked.state.certificates.is_empty());
+
+    for (states, archived_count) in [
+        (vec![before, forked.state.clone()], 1),
+        (vec![forked.state], 0),
+    ] {
+        let settlement = signer::Settlement::Certificate(certificate.clone());
+        let mut merged = ClusterState::merge_settled(&states, settlement).unwrap();
+        let order = create_order(&merged, usize::MAX, Operation::Evict(CoordinatorId(1)));
+        merged.apply_eviction(Arc::new(sign_as(OPERATOR, order)));
+        merged.verify_evidence(&consortium).unwrap();
+        assert_eq!(
+            (merged.certificates.len(), merged.archive.len()),
+            (1, archived_count)
+        );
+    }
 }
 
 #[test]

@@ -8,14 +8,19 @@
 //! Every step is idempotent. A coordinator that misses the last one gets the restart from a peer.
 
 use std::{
-    convert::Infallible, env, fs, os::unix::process::CommandExt, path::PathBuf, process::Command,
-    sync::Arc, time::Duration,
+    convert::Infallible,
+    env, fs, io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Context;
 use bytes::Bytes;
 use proofgate_core::{
-    encoding,
+    Role, encoding,
     signer::{Report, SignedSettlement},
     state::{ClusterState, Restart},
 };
@@ -34,7 +39,7 @@ use crate::{
     failpoint,
     files::write_durably,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
-    raft::{AppliedState, load_restart, store_restart},
+    raft::{AppliedState, load_restart, replay_stored_log, store_restart},
     rpc::GetRestart,
 };
 
@@ -69,6 +74,23 @@ pub(super) fn load_suspended_state(node: &Node) -> anyhow::Result<Option<Cluster
         Ok(None)
     };
     load().with_context(|| format!("cannot load {}", path.display()))
+}
+
+/// Suspends a stopped coordinator from its next start on, with the state in its log. Raft does not run, so
+/// an eviction is possible even if a peer's messages or entries make it crash.
+pub async fn suspend_coordinator(config_path: &Path) -> anyhow::Result<()> {
+    let node = Node::load_file(config_path, Role::Coordinator)?;
+    let _listener = (node.bind_listener()).context("stop the coordinator first")?;
+    if load_suspended_state(&node)?.is_none() {
+        let state = replay_stored_log(&node).await?;
+        store_suspended_state(&node, &state).context("cannot save the state")?;
+    }
+    Ok(())
+}
+
+fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
+    let bytes = encoding::encode_versioned(FORMAT_VERSION, state);
+    write_durably(&get_suspension_path(node), &[&bytes])
 }
 
 /// Serves the eviction alone, until it completes or a signal arrives.
@@ -166,13 +188,8 @@ impl Evictor {
                 return Ok(report);
             }
             failpoint::trigger("signer_frozen");
-            let (state, path) = (self.applied.read().clone(), get_suspension_path(&self.node));
-            let save = move || {
-                write_durably(
-                    &path,
-                    &[&encoding::encode_versioned(FORMAT_VERSION, &state)],
-                )
-            };
+            let (state, node) = (self.applied.read().clone(), self.node.clone());
+            let save = move || store_suspended_state(&node, &state);
             run_blocking(save).await.map_err(to_retry)?;
             self.must_restart.notify_one();
             std::future::pending().await

@@ -28,7 +28,6 @@ use parking_lot::RwLock;
 use proofgate_core::{CoordinatorId, Member, PublicKey, Role};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Router};
-pub use signing::create_wrapping_key;
 use tokio::sync::watch;
 
 use self::{
@@ -40,6 +39,7 @@ use self::{
     mask_sums::MaskSums,
     signing::{LocalSigner, StoredSigner},
 };
+pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
     NodeConfig,
     ingest::Ingest,

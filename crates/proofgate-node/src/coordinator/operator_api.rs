@@ -59,9 +59,8 @@ async fn find_order(
 ) -> Result<bool, Status> {
     coordinator.replica.catch_up().await?;
     let state = coordinator.applied.read();
-    Ok(state
-        .find_operation(id)
-        .is_some_and(|record| record.error.is_none()))
+    let mut orders = state.operator_chain.get_orders().iter();
+    Ok(orders.any(|order| order.statement.id == id) && !crate::failpoint::trigger("find_order"))
 }
 
 async fn list_orders(

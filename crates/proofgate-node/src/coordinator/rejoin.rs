@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use proofgate_core::{
     CoordinatorId, Role,
+    retention::Retention,
     state::{Command, Readiness},
 };
 use proofgate_transport::{Code, Peer, Status};
@@ -30,11 +31,14 @@ pub(super) async fn handle_committee_changes(
     let state = coordinator.applied.read();
     let revoked = state.roster.exclusions.revoked_principals.iter();
     let revoked = revoked.filter(|principal| principal.role == Role::Coordinator);
+    let retention = Retention::from(&*state);
     Ok(CommitteeNews {
         changes: state.committees.get_changes_after(version).to_vec(),
         revoked: revoked
             .map(|principal| CoordinatorId(principal.id))
             .collect(),
+        certified_count: retention.certified_count,
+        proof_rounds: retention.proof_rounds,
     })
 }
 

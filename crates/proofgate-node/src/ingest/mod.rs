@@ -160,15 +160,12 @@ impl Ingest {
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
-        let mut states = self.leader_connection.subscribe();
+        let mut receiver = self.leader_connection.subscribe_to_retention();
         loop {
-            states
-                .changed()
-                .await
-                .expect("the connection holds the sender");
-            let state = self.leader_connection.get_state();
+            (receiver.changed().await).expect("the connection holds the sender");
+            let retention = receiver.borrow_and_update().clone();
             self.store
-                .delete_ended(state.view.certified_count, &state.view.proof_rounds)
+                .delete_ended(retention.certified_count, &retention.proof_rounds)
                 .await;
         }
     }

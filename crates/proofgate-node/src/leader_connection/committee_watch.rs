@@ -1,19 +1,29 @@
-//! Follows the committee without trusting the leader, which would never report its own eviction.
+//! Follows the committee and the ends of rounds without trusting the leader, which would never report
+//! its own eviction, and could have any body deleted.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use proofgate_core::{CoordinatorId, Principal};
-use tokio::time::sleep;
+use proofgate_core::{
+    CoordinatorId, Principal,
+    retention::{REQUIRED_WITNESS_COUNT, Retention},
+};
+use tokio::{sync::watch, time::sleep};
 
 use super::{HEARTBEAT_TIMEOUT, LeaderConnection};
 use crate::rpc::GetCommitteeChanges;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// At most one coordinator lies.
-const REQUIRED_WITNESS_COUNT: usize = 2;
 
 impl LeaderConnection {
+    pub fn subscribe_to_retention(&self) -> watch::Receiver<Retention> {
+        self.retention.subscribe()
+    }
+
     pub(super) async fn watch_committee(&self) -> Infallible {
         loop {
             self.poll_committee().await;
@@ -30,7 +40,7 @@ impl LeaderConnection {
     }
 
     /// Asks every known coordinator for changes and revocations. Returns whether the committee has changed.
-    async fn poll_committee(&self) -> bool {
+    pub(super) async fn poll_committee(&self) -> bool {
         let committee = self.committees.read().get_latest().clone();
         let coordinators = self.list_coordinators();
         let calls = coordinators.iter().map(async |endpoint| {
@@ -39,7 +49,8 @@ impl LeaderConnection {
             (CoordinatorId(endpoint.principal.id), response.await)
         });
         let mut responses: FuturesUnordered<_> = calls.collect();
-        let mut witnesses = BTreeMap::<_, std::collections::BTreeSet<_>>::new();
+        let mut witnesses = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut answers = BTreeMap::new();
         while let Some((witness, response)) = responses.next().await {
             let Ok(news) = response else { continue };
             for change in news.changes {
@@ -59,6 +70,16 @@ impl LeaderConnection {
                 if witnesses.len() >= REQUIRED_WITNESS_COUNT {
                     self.ignore_coordinator(revoked.into());
                 }
+            }
+            let retention = Retention {
+                certified_count: news.certified_count,
+                proof_rounds: news.proof_rounds,
+            };
+            // The view may list a coordinator under several addresses.
+            answers.insert(witness, retention);
+            let distinct = Vec::from_iter(answers.values().cloned());
+            if let Some(retention) = Retention::combine_answers(&distinct) {
+                self.retention.send_replace(retention);
             }
         }
         false

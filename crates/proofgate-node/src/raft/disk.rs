@@ -11,7 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use proofgate_core::{CoordinatorId, state::Restart};
+use futures::stream;
+use openraft::{RaftLogReader, storage::RaftStateMachine};
+use proofgate_core::{
+    CoordinatorId,
+    state::{ClusterState, Restart},
+};
 
 use super::{
     LogId, OpenError,
@@ -62,6 +67,18 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
         "{principal} was formatted or started before; start it without --format, and it rejoins by itself if its data is lost"
     );
     create_storage(node, principal.id.into(), None)
+}
+
+/// Returns the state after every stored entry, without starting Raft. It may include entries that were
+/// never committed, which is no more than a lying leader can cause.
+pub(crate) async fn replay_stored_log(node: &Node) -> anyhow::Result<ClusterState> {
+    let mut disk = Disk::open(node)?;
+    let applied = disk.state_machine.get_meta().last_log_id;
+    let first_index = applied.map_or(0, |log_id| log_id.index + 1);
+    let entries = disk.log.try_get_log_entries(first_index..).await?;
+    let entries = entries.into_iter().map(|entry| Ok((entry, None)));
+    disk.state_machine.apply(stream::iter(entries)).await?;
+    Ok(disk.state_machine.applied.read().clone())
 }
 
 impl Disk {

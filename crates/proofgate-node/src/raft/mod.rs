@@ -25,7 +25,7 @@ mod write_counter;
 use std::fmt;
 
 pub(crate) use applied::AppliedState;
-pub(crate) use disk::format_disk;
+pub(crate) use disk::{format_disk, replay_stored_log};
 use openraft::type_config::alias;
 use proofgate_core::{CoordinatorId, Member, state::Command, v1};
 use proofgate_transport::Endpoint;

@@ -15,6 +15,9 @@ define_tests! {
     stalling_leader_of_4_is_evicted: evict_stalling_leader(4);
     stalling_leader_of_6_is_evicted: evict_stalling_leader(6);
 
+    leader_of_6_is_evicted_while_a_member_is_down: evict_without_a_member(false);
+    member_that_crashed_while_frozen_signs_again: evict_without_a_member(true);
+
     certificate_that_the_leader_can_complete_is_published: evict_during_signing(2);
     certificate_that_the_leader_cannot_complete_is_aborted: evict_during_signing(1);
 
@@ -206,6 +209,77 @@ async fn eviction_suspends_nothing_while_another_coordinator_is_down() {
     assert_stalls("the eviction", eviction).await;
     round.wait_for_phase(Phase::Open).await;
     round.finish().await;
+}
+
+/// One liar and one crash are within what 6 coordinators survive.
+async fn evict_without_a_member(is_frozen: bool) {
+    let cluster = Cluster::start(Setup::new(6, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    let (evicted, absent) = (coordinators[0], coordinators[5]);
+    if is_frozen {
+        cluster.arm_failpoint(absent, "signer_frozen", "pause once");
+        tokio::select! {
+            _ = evict(&cluster, evicted) => panic!("the eviction ended while {absent} was paused"),
+            _ = cluster.wait_for_failpoint(absent, "signer_frozen") => {}
+        }
+    }
+    cluster.kill_nodes(&[absent]);
+    evict(&cluster, evicted).await.unwrap();
+    expect_eviction_abort(&round).await;
+    cluster.run_round().await;
+
+    // The member follows when it is back, and every majority of the five then needs its signer.
+    cluster.start_nodes(&[absent]);
+    wait_for_voters(&cluster, &coordinators[1..]).await;
+    cluster.run_round().await;
+    cluster.kill_nodes(&coordinators[1..3]);
+    cluster.run_round().await;
+}
+
+/// A liar's entry may crash a coordinator at every start, before it can be frozen.
+#[tokio::test]
+async fn coordinators_that_crash_in_raft_are_suspended_and_evict() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    let suspend = |node| {
+        let path = cluster
+            .nodes
+            .get_directory()
+            .get_node(node)
+            .get_config_path();
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_proofgate"));
+        let command = command.args(["coordinator", "--suspend", "--config"]);
+        command.arg(path).output().unwrap()
+    };
+    let while_running = String::from_utf8(suspend(coordinators[1]).stderr).unwrap();
+    assert!(
+        while_running.contains("stop the coordinator first"),
+        "{while_running}"
+    );
+    for &node in &coordinators[1..] {
+        cluster.kill_nodes(&[node]);
+        cluster.arm_failpoint(node, "apply_voters", "crash");
+        let output = suspend(node);
+        assert!(output.status.success(), "{output:?}");
+    }
+    cluster.start_nodes(&coordinators[1..]);
+    for &node in &coordinators[1..] {
+        let path = cluster.nodes.get_directory().get_node(node).get_log_path();
+        let is_suspended = async || {
+            let log = std::fs::read_to_string(&path).unwrap();
+            log.contains("an eviction is in progress")
+        };
+        wait_until(&format!("the suspension of {node}"), is_suspended).await;
+        cluster.disarm_failpoint(node, "apply_voters");
+    }
+    evict(&cluster, coordinators[0]).await.unwrap();
+    expect_eviction_abort(&round).await;
+    cluster.run_round().await;
 }
 
 /// The newcomer is no member, so the operator does not call it, and it holds the old group's log.

@@ -1,7 +1,7 @@
 //! A coordinator, or its whole site, that forges the evidence of commands. The tests play the liar
 //! with the keys of their own cluster's nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use proofgate_client::SendOptions;
 use proofgate_core::{decision::*, state::*, *};
@@ -9,7 +9,9 @@ use proofgate_node::rpc::Propose;
 use proofgate_transport::{Code, Identity};
 
 use crate::{
-    support::{ANY_NODE, Cluster, Round, Setup, choose_coordinator, wait_for, wait_until},
+    support::{
+        ANY_NODE, Cluster, Round, Setup, assert_stalls, choose_coordinator, wait_for, wait_until,
+    },
     verifiers::create_report,
 };
 
@@ -237,6 +239,20 @@ async fn coordinator_that_refuses_every_header_keeps_no_bank_out() {
     round.finish().await;
 }
 
+/// A liar and the two coordinators that lack an order would be a majority that ignores it.
+#[tokio::test]
+async fn order_succeeds_only_once_a_majority_confirms_it() {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    let coordinators = cluster.list_coordinators();
+    for node in &coordinators[..2] {
+        cluster.arm_failpoint(node, "find_order", "fail");
+    }
+    let mut order = std::pin::pin!(cluster.operate(Operation::Revoke(BankId(1).into())));
+    assert_stalls("the order", &mut order).await;
+    cluster.disarm_failpoint(coordinators[0], "find_order");
+    order.await;
+}
+
 #[tokio::test]
 async fn coordinator_that_drops_an_order_cannot_confirm_it() {
     let cluster = Cluster::start(create_sites(4, false)).await;
@@ -253,6 +269,53 @@ async fn coordinator_that_drops_an_order_cannot_confirm_it() {
         assert!(!roster.banks.contains_key(&BankId(id)));
     }
     assert!(cluster.has_fired(liar, "drop_order"));
+}
+
+/// The leader tells every node that all rounds have ended, and announces a round that nobody signed.
+#[tokio::test]
+async fn false_view_deletes_no_body_and_no_retained_proof() {
+    let mut setup = create_sites(4, true);
+    setup.settings.retain_proofs = true;
+    let cluster = Cluster::start(setup).await;
+    cluster.run_round().await;
+    let list_files = || {
+        let nodes = cluster.nodes.list_nodes(Role::Ingest).into_iter();
+        let entries = nodes.flat_map(|node| {
+            std::fs::read_dir(cluster.get_data_path(node).join("bodies")).unwrap()
+        });
+        BTreeSet::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    let has_extension = |expected: &str| {
+        (list_files().iter()).any(|path| path.extension().is_some_and(|found| found == expected))
+    };
+    wait_until("the end of round 1", async || !has_extension("bodies")).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    assert!(has_extension("bodies") && has_extension("proofs"));
+
+    let before = list_files();
+    cluster.arm_failpoint(ANY_NODE, "false_view", "fail");
+    cluster.wait_for_failpoint(ANY_NODE, "false_view").await;
+    assert_stalls(
+        "a deletion",
+        wait_until("a deletion", async || !list_files().is_superset(&before)),
+    )
+    .await;
+    cluster.disarm_failpoint(ANY_NODE, "false_view");
+    round.finish().await;
+}
+
+/// An ingest node opens each round once, so it must not open it with a forged announcement.
+#[tokio::test]
+async fn false_announcement_leaves_no_trace_in_ingest_nodes() {
+    let cluster = Cluster::start(create_sites(4, true)).await;
+    cluster.arm_failpoint(ANY_NODE, "false_view", "fail");
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    assert_stalls("the receipts", round.expect_receipts(&honest)).await;
+    cluster.disarm_failpoint(ANY_NODE, "false_view");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
 }
 
 #[tokio::test]

@@ -229,13 +229,21 @@ impl LyingLeader {
             evicted: self.world.liar.unwrap(),
             order: compute_hash(&"eviction"),
             sequence_number: 1,
+            epoch: 1,
             reason: AbortReason::Operator {
                 operator: OPERATOR,
                 reason: "eviction".into(),
             },
         };
-        let nodes = self.world.nodes.iter_mut();
-        let reports: Vec<_> = nodes.map(|node| node.freeze(&eviction)).collect();
+        // The operator does not reach the members beyond a majority, which go on signing for the liar.
+        let (node_count, majority) = (self.world.nodes.len(), self.world.committee.get_majority());
+        let reached_count = self.world.rng.random_range(majority..=node_count);
+        let mut reached = (0..node_count).sample(&mut self.world.rng, reached_count);
+        let freeze_all = |world: &mut World, reached: &[usize]| {
+            let freeze = |&index: &usize| world.nodes[index].freeze(&eviction);
+            reached.iter().map(freeze).collect::<Vec<_>>()
+        };
+        let reports = freeze_all(&mut self.world, &reached);
         self.run_episode();
         let mut resolution = self.create_resolution(eviction.clone(), reports.clone());
         if self.world.rng.random_bool(0.5) {
@@ -248,8 +256,19 @@ impl LyingLeader {
                 node.resolve(&partial, &mut self.world.oracle);
             }
         }
+        let World { nodes, oracle, .. } = &mut self.world;
+        if reached_count < node_count {
+            if nodes[reached[0]].resolve(&resolution, oracle).is_some() {
+                oracle.count_event("eviction without a member");
+            } else {
+                oracle.count_event("eviction awaits a member");
+                reached = (0..node_count).collect();
+                let reports = freeze_all(&mut self.world, &reached);
+                resolution = self.create_resolution(eviction.clone(), reports);
+            }
+        }
         let mut settlements = Vec::new();
-        for index in 0..self.world.nodes.len() {
+        for &index in &reached {
             let World {
                 nodes, oracle, rng, ..
             } = &mut self.world;
@@ -261,10 +280,7 @@ impl LyingLeader {
             // The operator's command fails here, and is run again.
             if rng.random_bool(0.3) {
                 nodes[index].crash();
-                resolution.reports = nodes
-                    .iter_mut()
-                    .map(|node| node.freeze(&eviction))
-                    .collect();
+                resolution.reports = freeze_all(&mut self.world, &reached);
             }
         }
         let oracle = &mut self.world.oracle;

@@ -41,6 +41,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "eviction completes a model",
     "eviction completes a successor",
     "eviction aborts",
+    "eviction without a member",
+    "eviction awaits a member",
 ];
 
 /// The names with which the messages of violated invariants start.

@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use self::{pool::Pool, verification::Verification};
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
+    failpoint,
     ingest::log_reports,
     node::{Tasks, to_retry},
     rpc::{Heartbeat, HeartbeatResponse, ReportBodies},
@@ -131,7 +132,13 @@ async fn handle_heartbeat(
         .pool
         .lock()
         .record_heartbeat(peer.principal, heartbeat);
-    let view = leader.build_view();
+    let mut view = leader.build_view();
+    if failpoint::trigger("false_view") {
+        view.certified_count = u64::MAX;
+        if let Some(announcement) = &mut view.announcement {
+            Arc::make_mut(announcement).statement.bank_count += 1;
+        }
+    }
     let state = coordinator.applied.read();
     // Only operator actions and committee changes alter the exclusions.
     let version =

@@ -132,12 +132,6 @@ impl Leader {
             registry: state.registry.clone(),
             announcement: state.round.as_ref().map(|round| round.announcement.clone()),
             certified_count: state.certificates.len() as u64,
-            proof_rounds: state
-                .archive
-                .iter()
-                .filter(|round| round.settings.retain_proofs)
-                .map(|round| round.get_number())
-                .collect(),
             public_blobs: state.list_public_blobs().collect(),
             leader: Some(self.coordinator.node.principal),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),

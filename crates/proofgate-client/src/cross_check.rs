@@ -1,0 +1,61 @@
+//! Learns of committee changes from a second coordinator. A client keeps to the coordinator that
+//! answers it, and an evicted one can go on answering with valid statements of the past.
+
+use std::time::{Duration, Instant};
+
+use proofgate_proto::bank::GetRound;
+
+use crate::{Session, refusal::CALL_TIMEOUT};
+
+/// When to ask next, and whom.
+pub(crate) struct CrossCheck {
+    started_at: Instant,
+    /// The share of the interval after which it is due. It is random, so that banks ask at different times.
+    interval_share: f64,
+    /// Each failure selects the next coordinator.
+    failure_count: usize,
+}
+
+impl CrossCheck {
+    pub fn new(failure_count: usize) -> Self {
+        Self {
+            started_at: Instant::now(),
+            interval_share: rand::random_range(0.5..1.0),
+            failure_count,
+        }
+    }
+
+    /// Returns the failure count if a check is due, and starts the next `interval`.
+    fn take_if_due(&mut self, interval: Duration) -> Option<usize> {
+        (self.started_at.elapsed() >= interval.mul_f64(self.interval_share)).then(|| {
+            *self = Self::new(self.failure_count);
+            self.failure_count
+        })
+    }
+}
+
+impl Session {
+    /// Asks a coordinator other than the preferred one in the background, about once per `timeouts.request`.
+    pub(crate) fn cross_check_committee(&self) {
+        let interval = self.0.timeouts.request;
+        let Some(failure_count) = self.0.cross_check.lock().take_if_due(interval) else {
+            return;
+        };
+        let mut others = self.list_coordinators(None).split_off(1);
+        let (_, endpoint) = others.swap_remove(failure_count % others.len());
+        let request = GetRound {
+            min_round: 0,
+            wait_ms: 0,
+            committee_version: self.get_committees().get_latest().version,
+        };
+        let state = self.0.clone();
+        tokio::spawn(async move {
+            let answer = state.client.call(&endpoint, request, CALL_TIMEOUT).await;
+            let changes = answer.map(|info| info.committee_changes);
+            if !changes.is_ok_and(|changes| state.chain.lock().extend_committees(&changes).is_ok())
+            {
+                state.cross_check.lock().failure_count += 1;
+            }
+        });
+    }
+}

@@ -1,0 +1,75 @@
+//! What an ingest role may delete. It holds no log, so it believes what two coordinators say.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
+use crate::state::ClusterState;
+
+/// The number of coordinators among which one is honest.
+pub const REQUIRED_WITNESS_COUNT: usize = 2;
+
+/// What an ingest role must keep.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// The number of certified rounds, whose bodies are no longer needed.
+    pub certified_count: u64,
+    /// The certified rounds whose proofs are retained.
+    pub proof_rounds: Vec<u64>,
+}
+
+impl From<&ClusterState> for Retention {
+    fn from(state: &ClusterState) -> Self {
+        let rounds = state.archive.iter();
+        let with_proofs = rounds.filter(|round| round.settings.retain_proofs);
+        Self {
+            certified_count: state.certificates.len() as u64,
+            proof_rounds: with_proofs.map(|round| round.get_number()).collect(),
+        }
+    }
+}
+
+impl Retention {
+    /// Gives up only what two of `answers`, which are from different coordinators, have given up.
+    pub fn combine_answers(answers: &[Self]) -> Option<Self> {
+        let counts = answers.iter().map(|answer| answer.certified_count);
+        let certified_count = counts.sorted().nth_back(REQUIRED_WITNESS_COUNT - 1)?;
+        let sets: Vec<_> = (answers.iter())
+            .map(|answer| BTreeSet::from_iter(&answer.proof_rounds))
+            .collect();
+        let is_retained = |round: &u64| {
+            let witnesses = (answers.iter().zip(&sets))
+                .filter(|(answer, set)| answer.certified_count >= *round && !set.contains(round));
+            witnesses.count() < REQUIRED_WITNESS_COUNT
+        };
+        let listed = sets.iter().flatten().map(|&&round| round).sorted().dedup();
+        Some(Self {
+            certified_count,
+            proof_rounds: listed.filter(is_retained).collect(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_coordinator_alone_neither_deletes_nor_keeps_anything() {
+        let create_retention = |&(certified_count, rounds): &(u64, &[u64])| Retention {
+            certified_count,
+            proof_rounds: rounds.to_vec(),
+        };
+        let (honest, deleting, keeping) = ((5, &[4, 5][..]), (99, &[][..]), (0, &[1, 2][..]));
+        for (answers, expected) in [
+            (&[deleting][..], None),
+            (&[deleting, honest], Some(honest)),
+            (&[deleting, (3, &[3]), honest], Some(honest)),
+            (&[keeping, honest, honest], Some(honest)),
+        ] {
+            let answers: Vec<_> = answers.iter().map(create_retention).collect();
+            let expected = expected.as_ref().map(create_retention);
+            assert_eq!(Retention::combine_answers(&answers), expected);
+        }
+    }
+}
