@@ -115,3 +115,20 @@ fn random_workloads_are_valid_and_printable() {
         );
     }
 }
+
+#[test]
+fn random_workloads_draw_every_size_behavior_and_fault() {
+    let texts: Vec<_> = (0..200)
+        .map(|seed| toml::to_string(&Workload::generate_random(seed)).unwrap())
+        .collect();
+    let sizes =
+        (3..=7).flat_map(|count| ["coordinators", "sites"].map(|key| format!("{key} = {count}")));
+    let keys = "[[link]] abandon_upload trickle_upload interrupted_upload exit_after_receipt \
+                stutter throttle wipe rollback leader_site follower_site";
+    for expected in sizes.chain(keys.split(' ').map(String::from)) {
+        assert!(
+            texts.iter().any(|text| text.contains(&expected)),
+            "{expected}"
+        );
+    }
+}

@@ -1,14 +1,15 @@
 //! Small random workloads with faults near the deadline.
 
 use proofgate_checker::{Behavior, FaultAction, UpdateKind};
+use proofgate_core::Committee;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 
 use super::{
     Arrival, Banks, BehaviorShare, BurstShape, Fault, FaultTarget, Retries, Round, Topology,
-    Workload,
+    Workload, link::LinkShare,
 };
 
-const BEHAVIORS: [Behavior; 15] = {
+const BEHAVIORS: [Behavior; 19] = {
     use Behavior::*;
     [
         OverNorm,
@@ -26,6 +27,10 @@ const BEHAVIORS: [Behavior; 15] = {
         WrongBlinder,
         WrongMask,
         Flood,
+        AbandonUpload,
+        TrickleUpload,
+        InterruptedUpload,
+        ExitAfterReceipt,
     ]
 };
 
@@ -38,6 +43,32 @@ fn draw_seconds(generator: &mut ChaCha8Rng, range: std::ops::Range<f64>) -> f64 
     (generator.random_range(range) * 20.0).round() / 20.0
 }
 
+fn draw_topology(generator: &mut ChaCha8Rng) -> Topology {
+    let coordinators = choose(generator, &[3, 4, 4, 5, 6, 7]);
+    let min_sites = Committee::compute_subset_size(coordinators as usize) as u32;
+    let shared_sites = generator.random_range(min_sites..=coordinators);
+    let sites = choose(generator, &[0, coordinators, coordinators, shared_sites]);
+    Topology {
+        coordinators,
+        verifiers: choose(generator, &[0, 1, 2, 3, 4, 4]),
+        threads_per_verifier: 1,
+        ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
+        sites,
+        site_round_trip_ms: choose(generator, &[0.0, 0.0, 4.0, 20.0]),
+    }
+}
+
+/// Draws links on which the largest body takes well under the body window.
+fn draw_links(generator: &mut ChaCha8Rng) -> Vec<LinkShare> {
+    let draw_link = |generator: &mut ChaCha8Rng| LinkShare {
+        fraction: choose(generator, &[0.1, 0.3, 0.5]),
+        mbit_s: choose(generator, &[None, Some(5.0), Some(25.0), Some(1_000.0)]),
+        round_trip_ms: choose(generator, &[0.0, 10.0, 40.0, 80.0]),
+    };
+    let link_count = generator.random_range(0..=2);
+    (0..link_count).map(|_| draw_link(generator)).collect()
+}
+
 impl Workload {
     /// Draws a workload of a few short rounds. Every fault heals, and a majority of coordinator
     /// disks stays intact, so every round must end.
@@ -47,14 +78,7 @@ impl Workload {
             generator.random_range(2..=3),
             generator.random_range(20..=50),
         );
-        let cluster = Topology {
-            coordinators: choose(generator, &[3, 4, 4, 5, 6, 7]),
-            verifiers: choose(generator, &[0, 1, 2, 3, 4, 4]),
-            threads_per_verifier: 1,
-            sites: 0,
-            ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
-            ..Topology::default()
-        };
+        let cluster = draw_topology(generator);
         let (dimension, coordinate_bound, l2_bound) = choose(
             generator,
             &[
@@ -107,7 +131,7 @@ impl Workload {
                 extra_requests: choose(generator, &[0, 30]),
                 ..Retries::default()
             },
-            links: Vec::new(),
+            links: draw_links(generator),
             behaviors,
             faults: Vec::new(),
         };
@@ -118,9 +142,10 @@ impl Workload {
     }
 
     fn add_random_fault(&mut self, generator: &mut ChaCha8Rng) {
-        use FaultAction::{Kill, Partition, Pause, Rollback, Wipe};
+        use FaultAction::{Kill, Partition, Pause, Rollback, Stutter, Throttle, Wipe};
         use FaultTarget::{
-            AllCoordinators, AllVerifiers, Follower, Ingest, Leader, Majority, Verifier,
+            AllCoordinators, AllVerifiers, Follower, FollowerSite, Ingest, Leader, LeaderSite,
+            Majority, Verifier,
         };
         let mut targets = vec![
             Leader,
@@ -131,6 +156,8 @@ impl Workload {
             Majority,
             AllCoordinators,
             Ingest,
+            LeaderSite,
+            FollowerSite,
         ];
         if self.cluster.verifiers > 0 {
             targets.extend([Verifier, AllVerifiers]);
@@ -141,20 +168,30 @@ impl Workload {
             .iter()
             .filter(|fault| matches!(fault.action, Wipe | Rollback))
             .count() as u32;
-        let may_lose_disk = matches!(target, Leader | Follower | Ingest)
-            && disk_loss_count < self.cluster.count_tolerated_failures();
-        let actions: &[_] = if may_lose_disk {
-            &[Kill, Pause, Partition, Wipe, Rollback]
-        } else {
-            &[Kill, Pause, Partition]
+        let has_one_coordinator = match target {
+            Leader | Follower | Ingest => true,
+            LeaderSite | FollowerSite => {
+                !(1..self.cluster.coordinators).contains(&self.cluster.sites)
+            }
+            _ => false,
         };
+        let mut actions = vec![Kill, Kill, Pause, Partition, Stutter, Throttle];
+        if has_one_coordinator && disk_loss_count < self.cluster.count_tolerated_failures() {
+            actions.extend([Wipe, Rollback]);
+        }
+        let action = choose(generator, &actions);
+        // A degradation shows only if it lasts for a few periods.
+        let max_duration_s = if action.is_degradation() { 10.0 } else { 4.0 };
         self.faults.push(Fault {
             round: generator.random_range(1..=self.rounds),
             at_s: draw_seconds(generator, -2.0..0.3),
-            action: choose(generator, actions),
+            action,
             target,
-            duration_s: Some(draw_seconds(generator, 0.2..4.0)),
-            ..Fault::default()
+            count: None,
+            duration_s: Some(draw_seconds(generator, 0.2..max_duration_s)),
+            pause_s: (action == Stutter).then(|| draw_seconds(generator, 0.1..0.8)),
+            period_s: (action == Stutter).then(|| draw_seconds(generator, 1.0..2.0)),
+            mbit_s: (action == Throttle).then(|| choose(generator, &[5.0, 20.0, 100.0])),
         });
     }
 }
