@@ -1,4 +1,5 @@
-//! The one binary encoding of messages, signed statements and stored records: postcard.
+//! The canonical encoding of signed statements, which small local files use too: postcard.
+//! Messages and replicated data use [`protobuf`](crate::protobuf).
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -18,6 +19,37 @@ pub enum DecodeError {
         found: u8,
         /// The version that this release reads.
         supported: u8,
+    },
+    /// The bytes are not a protobuf message of the expected type.
+    #[error(transparent)]
+    Protobuf(#[from] prost::DecodeError),
+    /// A message lacks a required field.
+    #[error("the field {0} is missing")]
+    MissingField(&'static str),
+    /// The named field is invalid.
+    #[error("{0}: {1}")]
+    InvalidField(&'static str, Box<DecodeError>),
+    /// A field has a length or a value that the named type does not allow.
+    #[error("the value is not a valid {0}")]
+    InvalidValue(&'static str),
+    /// An enum or a `oneof` holds none of the known variants.
+    #[error("this release does not know the variant of {0}")]
+    UnknownVariant(&'static str),
+    /// Replicated data has a field of a later release.
+    #[error("this release does not know field {number} of {message}")]
+    UnknownField {
+        /// The name of the message.
+        message: &'static str,
+        /// The field number.
+        number: u32,
+    },
+    /// Repeated fields would take too much memory for the length of their encoding.
+    #[error("the repeated fields need {required} bytes of memory; the limit is {limit} bytes")]
+    TooManyElements {
+        /// The memory that they need.
+        required: usize,
+        /// The limit for a message of this length.
+        limit: usize,
     },
 }
 
@@ -48,8 +80,13 @@ pub fn decode_versioned<T: DeserializeOwned>(
     supported: u8,
     bytes: &[u8],
 ) -> Result<T, DecodeError> {
+    decode(strip_version(supported, bytes)?)
+}
+
+/// Returns the bytes after the format version, if that is `supported`.
+pub(crate) fn strip_version(supported: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match postcard::take_from_bytes::<u8>(bytes)? {
-        (found, payload) if found == supported => decode(payload),
+        (found, payload) if found == supported => Ok(payload),
         (found, _) => Err(DecodeError::UnsupportedVersion { found, supported }),
     }
 }

@@ -1,5 +1,8 @@
 //! Identifiers, signed messages and the round state machine. No I/O and no clock.
 
+// Generated code names this crate as its dependents do.
+extern crate self as proofgate_core;
+
 mod charter;
 pub mod closing;
 mod committee;
@@ -8,6 +11,7 @@ pub mod duration;
 pub mod encoding;
 mod ids;
 pub mod placement;
+pub mod protobuf;
 mod receipt;
 mod refusal;
 mod registry;
@@ -38,3 +42,9 @@ pub use submission::{
     Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,
 };
 pub use violation::Violation;
+
+/// The messages of `proto/`.
+#[allow(missing_docs, clippy::all)]
+pub mod schema {
+    include!(concat!(env!("OUT_DIR"), "/schema.rs"));
+}

@@ -30,7 +30,7 @@ impl From<&Member> for Registration {
 /// The nodes, past and present. No entry is removed and no key changes, so a signature that is valid
 /// once stays valid. Revocations are in [`Exclusions`](crate::state::Exclusions).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeRegistry(BTreeMap<Principal, Registration>);
+pub struct NodeRegistry(pub(crate) BTreeMap<Principal, Registration>);
 
 impl NodeRegistry {
     /// Returns the site of `node`, if it is registered.

@@ -27,3 +27,11 @@ pub use coordinator::{
 };
 pub use ingest::run_ingest;
 pub use verifier::{run_stand_in, run_verifier};
+
+/// The messages of `proto/`.
+#[allow(missing_docs, clippy::all)]
+pub mod schema {
+    pub use proofgate_proto::schema::*;
+
+    include!(concat!(env!("OUT_DIR"), "/schema.rs"));
+}

@@ -18,16 +18,16 @@ use proofgate_core::{
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
-use serde::{Deserialize, Serialize};
 
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
-use crate::sums::MAX_RANGE_BYTES;
 pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
 pub use crate::view::{IngestView, View};
+use crate::{schema, sums::MAX_RANGE_BYTES};
 
 /// The limit of a message that holds a sum or a batch of log entries.
 const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
-define_rpcs! { "Node":
+
+define_rpcs! {
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
     GetCommitteeChanges -> CommitteeNews, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -63,7 +63,7 @@ define_rpcs! { "Node":
 }
 
 /// Tells the leader that a node is up. Any other coordinator answers `Unavailable`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Heartbeat {
     /// The sender's incarnation.
     pub incarnation: u64,
@@ -80,11 +80,11 @@ pub struct Heartbeat {
 }
 
 /// Asks any coordinator for the committee changes after this version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetCommitteeChanges(pub u32);
 
 /// What one coordinator knows of the committee, and of the rounds that have ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CommitteeNews {
     /// The requested changes.
     pub changes: Vec<Endorsed<Committee>>,
@@ -97,11 +97,11 @@ pub struct CommitteeNews {
 }
 
 /// Asks a coordinator for the restart of an eviction after this epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetRestart(pub u32);
 
 /// The load of an ingest role.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct IngestLoad {
     /// The address at which others reach it. A coordinator's is in the committee.
     pub address: Option<String>,
@@ -118,7 +118,7 @@ pub struct IngestLoad {
 }
 
 /// The leader's answer to a [`Heartbeat`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct HeartbeatResponse {
     /// The leader's view.
     pub view: View,
@@ -127,7 +127,7 @@ pub struct HeartbeatResponse {
 }
 
 /// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct AdmitUpload {
     /// The header.
     pub header: Arc<BankSigned<Header>>,
@@ -138,7 +138,7 @@ pub struct AdmitUpload {
 }
 
 /// The answer to [`AdmitUpload`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     /// The header is in the log, and the round needs the body.
     Admitted,
@@ -153,18 +153,18 @@ pub enum Admission {
 }
 
 /// Logs an ingest role's findings. The response is the log index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReportBodies(pub Vec<Signed<BodyReports>>);
 
 /// Waits briefly for submissions to verify.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct LeaseWork {
     /// The verifier's incarnation.
     pub incarnation: u64,
 }
 
 /// Submissions to verify.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Lease {
     /// Their round.
     pub round: u64,
@@ -175,7 +175,7 @@ pub struct Lease {
 }
 
 /// One submission of a lease.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct LeasedSubmission {
     /// Its header.
     pub header: Arc<BankSigned<Header>>,
@@ -186,7 +186,7 @@ pub struct LeasedSubmission {
 }
 
 /// Returns the result of a lease.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReportVerdicts {
     /// The round.
     pub round: u64,
@@ -199,7 +199,7 @@ pub struct ReportVerdicts {
 }
 
 /// Asks a holder for what a verifier needs of each body. A missing or corrupt body gives `None`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct FetchProofs {
     /// The round.
     pub round: u64,
@@ -208,7 +208,7 @@ pub struct FetchProofs {
 }
 
 /// Asks a holder for a range of a body, so that a verifier need not trust its projection.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReadBody {
     /// The round.
     pub round: u64,
@@ -224,7 +224,7 @@ impl ReadBody {
 }
 
 /// What a verifier needs of one body.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct FetchedProof {
     /// The commitment and the proof.
     pub bytes: Bytes,
@@ -233,7 +233,7 @@ pub struct FetchedProof {
 }
 
 /// Tells a serving node of a round's result.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum PushResult {
     /// The caller has audited this aggregate. The node copies it, but serves none of it yet.
     Audited(BlobRef),
@@ -242,20 +242,20 @@ pub enum PushResult {
 }
 
 /// Asks the leader to commit commands. The response is the log index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Propose(pub Vec<Command>);
 
 /// Asks the leader for the index that a linearizable read must wait for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetReadIndex;
 
 /// Waits until the headers that a coordinator has received are in the log. The response says
 /// whether it is overloaded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct FlushHeaders;
 
 /// Asks a holder of subset keys to sign which claims hold.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CheckMaskClaims {
     /// The round.
     pub round: u64,
@@ -264,22 +264,22 @@ pub struct CheckMaskClaims {
 }
 
 /// Asks a coordinator to sign the statements that lack a majority in its own log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct SignLogged {
     /// The coordinator first applies the log up to this index.
     pub min_log_index: u64,
 }
 
 /// Waits briefly for a coordinator's signature on the seal of this round.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct AwaitSealSignature(pub u64);
 
 /// Waits briefly for a coordinator's signature on the model of this round.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct AwaitCertificateSignature(pub u64);
 
 /// Asks a holder of subset keys for the encrypted total of their masks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct EncryptMaskSum {
     /// Names the accepted set of a closed round, which may still grow.
     pub seal: Seal,
@@ -288,7 +288,7 @@ pub struct EncryptMaskSum {
 }
 
 /// Asks for the key of an [`EncryptMaskSum`] over the sealed set.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReleaseMaskSum {
     /// The seal of the current round, which a majority must have signed.
     pub seal: Endorsed<Seal>,
@@ -297,11 +297,11 @@ pub struct ReleaseMaskSum {
 }
 
 /// Asks a coordinator to copy a blob from the caller and make it durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct StoreBlob(pub BlobRef);
 
 /// Asks the leader to replicate the log to a new disk, and then to make it the caller's vote.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Join {
     /// The Raft id of the disk.
     pub raft_id: u64,
@@ -312,11 +312,11 @@ pub struct Join {
 }
 
 /// Asks for the highest claim that a peer has seen from the caller's disk with this Raft id.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct GetWriteClaim(pub u64);
 
 /// Binds a Raft message to two disks. Each response ends with the responder's claim.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Envelope {
     /// The sender's Raft id and write count.
     pub sender: WriteClaim,
@@ -327,11 +327,11 @@ pub struct Envelope {
 }
 
 /// Raft's AppendEntries.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct RaftAppend(pub Envelope, pub AppendEntriesRequest<RaftTypes>);
 
 /// The answer to [`RaftAppend`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum AppendResponse {
     /// The log matches up to this entry.
     Matched(Option<LogId>),
@@ -342,7 +342,7 @@ pub enum AppendResponse {
 }
 
 /// Raft's RequestVote.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct RaftVote {
     /// The disks.
     pub envelope: Envelope,
@@ -353,9 +353,11 @@ pub struct RaftVote {
 }
 
 /// Hands over leadership.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct RaftTransfer(pub Envelope, pub TransferLeaderRequest<RaftTypes>);
 
 /// Starts Raft's InstallSnapshot; the snapshot follows in chunks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct RaftSnapshot(pub Envelope, pub Vote, pub SnapshotMeta);
+
+proofgate_core::include_conversions!("node");

@@ -10,10 +10,9 @@ use proofgate_core::{
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
-use serde::{Deserialize, Serialize};
 
 /// What the leader knows. It guides placement, and never decides an outcome or deletes anything.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct View {
     /// The latest committee.
     pub coordinators: Vec<Endpoint>,
@@ -46,7 +45,7 @@ pub struct View {
 }
 
 /// One ingest role: a dedicated node or a coordinator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct IngestView {
     /// The node.
     pub endpoint: Endpoint,

@@ -12,12 +12,11 @@ use proofgate_core::{
     state::{Order, Phase},
 };
 use proofgate_transport::Endpoint;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     MIB, SMALL_MESSAGE_BYTES,
     blob::{ReadBlob, SubscribeToResult},
-    define_rpcs,
+    define_rpcs, schema,
     upload::{Upload, UploadStatus},
 };
 
@@ -29,7 +28,7 @@ pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
 pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
 const MAX_COMMITMENT_MESSAGE_BYTES: usize = 128 * 1_024;
 
-define_rpcs! { "Bank":
+define_rpcs! {
     GetRound -> RoundInfo, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     Commit -> Result<(), Refusal>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Submit -> Progress, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, MIB;
@@ -47,7 +46,7 @@ define_rpcs! { "Bank":
 }
 
 /// Asks a coordinator for the current round. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetRound {
     /// Waits until a round with at least this number is announced.
     pub min_round: u64,
@@ -58,7 +57,7 @@ pub struct GetRound {
 }
 
 /// The state of the cluster, as a bank needs it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RoundInfo {
     /// The committee changes that the caller does not know yet.
     pub committee_changes: Vec<Endorsed<Committee>>,
@@ -73,7 +72,7 @@ pub struct RoundInfo {
 }
 
 /// A round in progress.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CurrentRound {
     /// The announcement.
     pub announcement: Arc<Endorsed<Announcement>>,
@@ -88,11 +87,11 @@ pub struct CurrentRound {
 }
 
 /// Logs a commitment ahead of its header.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Commit(pub Arc<BankSigned<Commitment>>);
 
 /// Logs a header unless it is known, and returns the progress of its submission.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Submit {
     /// The header.
     pub header: Arc<BankSigned<Header>>,
@@ -107,7 +106,7 @@ pub struct Submit {
 }
 
 /// The progress of a submission. Unless it is refused, its header is in the log and on time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Progress {
     /// No reachable node stores the body. Upload it to one of these, best first.
     NeedsBody(Vec<Endpoint>),
@@ -118,7 +117,7 @@ pub enum Progress {
 }
 
 /// Asks a coordinator to sign its own refusal of a header; `None` if it has none. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SignRefusal {
     /// The header.
     pub header: Arc<BankSigned<Header>>,
@@ -127,12 +126,12 @@ pub struct SignRefusal {
 }
 
 /// Asks for the operators' chain, oldest order first. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ListOrders;
 
 /// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
 /// This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetOutcomes {
     /// The round.
     pub round: u64,
@@ -140,14 +139,14 @@ pub struct GetOutcomes {
 
 /// Asks whether the caller's key is revoked. This is a linearizable read, and the only call that a
 /// revoked key may make.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetRevocation {
     /// A header that the caller may have sent, signed with the caller's key.
     pub header: Option<Arc<BankSigned<Header>>>,
 }
 
 /// The answer to [`GetRevocation`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Revocation {
     /// The log has no revocation of the key.
     NotRevoked,
@@ -157,7 +156,7 @@ pub enum Revocation {
 }
 
 /// Waits for the certificate of a round.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct AwaitCertificate {
     /// The round.
     pub round: u64,
@@ -170,7 +169,7 @@ pub struct AwaitCertificate {
 }
 
 /// The answer to [`AwaitCertificate`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum RoundEnd {
     /// The round has not ended. These nodes serve [`ReadBlob`] and are up, best first.
     Pending(Vec<Endpoint>),
@@ -190,14 +189,14 @@ pub enum RoundEnd {
 }
 
 /// Asks for up to [`MAX_CERTIFICATE_COUNT`] consecutive certificates. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ListCertificates {
     /// The round of the first one.
     pub first_round: u64,
 }
 
 /// Asks for the announcement of the current or a retained round.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetAnnouncement {
     /// The round.
     pub round: u64,
@@ -205,10 +204,12 @@ pub struct GetAnnouncement {
 
 /// Reads the commitment and the proof of a submission in a round with `retain_proofs`.
 /// A node that does not store it answers `NotFound`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReadProof {
     /// The round.
     pub round: u64,
     /// The submission.
     pub submission: SubmissionId,
 }
+
+proofgate_core::include_conversions!("bank");

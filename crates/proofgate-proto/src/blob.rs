@@ -5,10 +5,9 @@
 use std::ops::Range;
 
 use proofgate_core::{BlobRef, Certificate, Digest};
-use serde::{Deserialize, Serialize};
 
 /// Streams part of a model, an optimizer state, an aggregate, a compact step or a list of participants.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum ReadBlob {
     /// The chunks with these indices. Those past the end of the blob are ignored.
     Chunks(BlobRef, Range<usize>),
@@ -35,7 +34,7 @@ impl ReadBlob {
 
 /// Waits without a time limit for the certificate of a round, which is the response, and then
 /// streams the blob that [`Self::select_blob`] names. No round trip follows the certificate.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct SubscribeToResult {
     /// The round.
     pub round: u64,
@@ -60,3 +59,5 @@ impl SubscribeToResult {
         })
     }
 }
+
+proofgate_core::include_conversions!("blob");

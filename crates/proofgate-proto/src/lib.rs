@@ -15,6 +15,14 @@ use proofgate_core::Member;
 use proofgate_transport::Endpoint;
 pub use proofgate_transport::call_hedged;
 
+/// The messages of `proto/`.
+#[allow(missing_docs, clippy::all)]
+pub mod schema {
+    pub use proofgate_core::schema::*;
+
+    include!(concat!(env!("OUT_DIR"), "/schema.rs"));
+}
+
 /// One mebibyte.
 pub const MIB: usize = 1 << 20;
 /// The limit of a message without bulk data.
@@ -25,16 +33,19 @@ pub const MAX_BLOB_BYTES: usize = (4_096 + 512) * MIB;
 
 /// Implements [`Rpc`](proofgate_transport::Rpc) for request types, one row each:
 /// request, response, permitted roles, and the size limits of request and response.
-/// It also defines `ACCESS`, the table of paths and roles.
+/// It also defines `ACCESS`, the table of paths and roles. The paths and the messages are those of
+/// the `rpc` lines in the crate's `schema`, which must be in scope.
 #[macro_export]
 macro_rules! define_rpcs {
-    ($service:literal: $($request:ident -> $response:ty, [$($role:ident),+], $request_bytes:expr, $response_bytes:expr;)+) => {
+    ($($request:ident -> $response:ty, [$($role:ident),+], $request_bytes:expr, $response_bytes:expr;)+) => {
         $(impl proofgate_transport::Rpc for $request {
-            const PATH: &'static str = concat!("/proofgate.v1.", $service, "/", stringify!($request));
+            const PATH: &'static str = <schema::$request as proofgate_core::protobuf::Method>::PATH;
             const ROLES: &'static [proofgate_core::Role] = &[$(proofgate_core::Role::$role),+];
             const MAX_REQUEST_BYTES: usize = $request_bytes;
             const MAX_RESPONSE_BYTES: usize = $response_bytes;
             type Response = $response;
+            type RequestMessage = schema::$request;
+            type ResponseMessage = <schema::$request as proofgate_core::protobuf::Method>::Response;
         })+
 
         /// The path of each RPC of this service, with the roles that may call it.

@@ -8,14 +8,13 @@ use proofgate_core::{
     signer::{Eviction, Report, Resolution, SignedSettlement},
     state::{OperationRecord, Order, Restart, Roster},
 };
-use serde::{Deserialize, Serialize};
 
-use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::ClusterStatus};
+use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, schema, status::ClusterStatus};
 
 /// The limit of a message that holds the whole replicated state.
 pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
 
-define_rpcs! { "Operator":
+define_rpcs! {
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FindOrder -> bool, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
@@ -31,20 +30,20 @@ define_rpcs! { "Operator":
 }
 
 /// Asks for the head of the operators' chain; `None` if the cluster awaits its upgrade from version 1.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetChainHead;
 
 /// Logs and applies an order. A retry with the same id is applied once. An order that loads a model
 /// needs [`LoadModel`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Operate(pub Arc<Signed<Order>>);
 
 /// Asks whether the order with this id has taken effect. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct FindOrder(pub Digest);
 
 /// What became of an order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OrderOutcome {
     /// It took effect.
     Applied,
@@ -55,24 +54,24 @@ pub enum OrderOutcome {
 }
 
 /// Asks a coordinator of a cluster that awaits its upgrade to endorse a charter that lists the caller.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SignCharter(pub Charter);
 
 /// Stores the initial model on a majority of coordinators, then logs the order that names it. The
 /// model and the optimizer state follow as chunks, in their canonical encodings.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct LoadModel(pub Arc<Signed<Order>>);
 
 /// Asks one coordinator for its own view of the cluster. It answers without a majority too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetStatus;
 
 /// Asks for the settings, the roster and the record of operator actions. This is a linearizable read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct GetAdministration;
 
 /// What operators have set up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Administration {
     /// The settings of the next round.
     pub settings: RoundSettings,
@@ -85,17 +84,19 @@ pub struct Administration {
 }
 
 /// Asks one coordinator for the encoding of its own applied state. It needs no leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReadState;
 
 /// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Freeze(pub Signed<Eviction>);
 
 /// Asks a frozen coordinator to sign what follows from the reports of all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Resolve(pub Resolution);
 
 /// Ends an eviction on one coordinator: it founds a new Raft group on this state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct InstallRestart(pub Restart);
+
+proofgate_core::include_conversions!("operator");

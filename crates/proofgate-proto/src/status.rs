@@ -128,3 +128,5 @@ pub struct Alarm {
     /// The details of its latest occurrence.
     pub message: String,
 }
+
+proofgate_core::include_conversions!("status");

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{BankSigned, Header};
 use proofgate_transport::Endpoint;
-use serde::{Deserialize, Serialize};
 
 /// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
 /// length needs no round trip.
@@ -18,7 +17,7 @@ pub const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// A bank calls this while it logs the header; the node waits for that. A body that does not match the
 /// header gets `InvalidArgument`, and the submission is refused once nodes of two sites have found that.
 /// `FailedPrecondition` means that no node would take the body: the round does not need it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Upload {
     /// The header.
     pub header: Arc<BankSigned<Header>>,
@@ -29,7 +28,7 @@ pub struct Upload {
 }
 
 /// A response to an [`Upload`]. The last one is [`UploadStatus::Stored`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum UploadStatus {
     /// The node is working on the upload, or waits for the sender.
     InProgress {
@@ -46,7 +45,7 @@ pub enum UploadStatus {
 }
 
 /// The flow control of an [`Upload`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Credit {
     /// The number of bytes that the node had before this call. The sender skips them.
     pub start_offset: u64,
@@ -55,3 +54,5 @@ pub struct Credit {
     /// The sender may send the bytes before this offset.
     pub limit: u64,
 }
+
+proofgate_core::include_conversions!("upload");

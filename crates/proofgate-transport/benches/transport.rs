@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use proofgate_core::{Principal, Role};
+use proofgate_core::{Principal, Role, protobuf::Canonical, schema};
 use proofgate_transport::{pki::Authority, *};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -37,12 +37,16 @@ enum Count {
     Nothing,
 }
 
+impl Canonical for Count {}
+
 impl Rpc for Count {
     const PATH: &'static str = "/bench/Count";
     const ROLES: &'static [Role] = &Role::ALL;
     const MAX_REQUEST_BYTES: usize = 2 * BODY_BYTES;
     const MAX_RESPONSE_BYTES: usize = 16;
     type Response = usize;
+    type RequestMessage = schema::BytesValue;
+    type ResponseMessage = schema::LogIndex;
 }
 
 async fn run_server(directory: &Path) {

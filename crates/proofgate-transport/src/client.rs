@@ -245,7 +245,7 @@ fn send_request<R: Rpc>(
     request: R,
     is_end_of_stream: bool,
 ) -> Result<(ResponseFuture, SendStream<Message>), Status> {
-    let message = wire::encode_message(request, MessageLimit::for_request::<R>())?;
+    let message = wire::encode_request(&request)?;
     let uri = Uri::builder()
         .scheme("https")
         .authority(connection.authority.clone())
@@ -287,12 +287,12 @@ async fn read_response<R: Rpc>(
     let limit = MessageLimit::for_response::<R>();
     let mut latest = None;
     while let Some(payload) = reader.read_payload(limit).await.map_err(name_endpoint)? {
-        observe(latest.insert(wire::decode_payload(Some(payload), limit).map_err(name_endpoint)?));
+        observe(latest.insert(wire::decode_response::<R>(Some(payload)).map_err(name_endpoint)?));
     }
     let trailers = reader.read_trailers().await.map_err(name_endpoint)?;
     check_status(&trailers.unwrap_or_default())?;
     latest.map_or_else(
-        || wire::decode_payload(None, limit).map_err(name_endpoint),
+        || wire::decode_response::<R>(None).map_err(name_endpoint),
         Ok,
     )
 }

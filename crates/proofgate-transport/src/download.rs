@@ -33,7 +33,7 @@ impl Download {
         let name_endpoint = |status| name_endpoint(endpoint, status);
         let limit = MessageLimit::for_response::<R>();
         let payload = reader.read_payload(limit).await.map_err(name_endpoint)?;
-        let response = wire::decode_payload(payload, limit).map_err(name_endpoint)?;
+        let response = wire::decode_response::<R>(payload).map_err(name_endpoint)?;
         let call = connection.activity.start_call();
         let download = Self {
             reader,

@@ -1,7 +1,7 @@
 //! Typed gRPC over mutual TLS 1.3, and the certificate authority that issues its identities.
 //!
 //! A request type implements [`Rpc`]. A [`Router`] maps it to a handler, [`serve`] accepts
-//! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::encoding`].
+//! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::protobuf`].
 
 mod capacity;
 mod client;
@@ -22,8 +22,11 @@ mod socket;
 mod upload;
 mod wire;
 
-use proofgate_core::{Principal, PublicKey, Role};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use proofgate_core::{
+    Principal, PublicKey, Role,
+    protobuf::{Convert, Message},
+};
+use serde::{Deserialize, Serialize};
 
 pub use client::Client;
 pub use download::Download;
@@ -39,8 +42,8 @@ pub use tonic::{Code, Status};
 pub use upload::{CHUNK_BYTES, ChunkReader, InterimSender, MAX_CHUNK_BYTES, split_into_chunks};
 
 /// A remote procedure, implemented by its request type.
-pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// The gRPC path, such as `/proofgate.v1.Ingest/Submit`.
+pub trait Rpc: Sized + Send + Sync + 'static {
+    /// The gRPC path, such as `/proofgate.v2.Bank/Submit`.
     const PATH: &'static str;
     /// The roles that may call the procedure.
     const ROLES: &'static [Role];
@@ -49,7 +52,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The size limit of the encoded response.
     const MAX_RESPONSE_BYTES: usize;
     /// The response type.
-    type Response: Serialize + DeserializeOwned + Send + Sync + 'static;
+    type Response: Send + Sync + 'static;
+    /// The protobuf message of the request.
+    type RequestMessage: Message + Convert<Self>;
+    /// The protobuf message of the response.
+    type ResponseMessage: Message + Convert<Self::Response>;
 }
 
 /// A server and the address at which it is reachable.

@@ -155,15 +155,10 @@ async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), St
     responder: &mut Responder,
 ) -> Result<(Message, C), Status> {
     let limit = MessageLimit::for_request::<R>();
-    let request = wire::decode_payload(reader.read_payload(limit).await?, limit)?;
+    let request = wire::decode_request(reader.read_payload(limit).await?)?;
     let (chunks, mut upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
-    let encode = |(response, chunks)| {
-        Ok((
-            wire::encode_message(response, MessageLimit::for_response::<R>())?,
-            chunks,
-        ))
-    };
+    let encode = |(response, chunks)| Ok((wire::encode_response::<R>(&response)?, chunks));
     let prefetch_bytes = get_profile(peer.principal.role).prefetch_bytes;
     tokio::select! {
         biased;

@@ -257,7 +257,9 @@ impl Server {
             let server = self.identity.get_principal();
             return Err(match self.router.suspension {
                 Some(cause) => Status::unavailable(format!("{server} is suspended: {cause}")),
-                None => Status::unimplemented(format!("{server} has no RPC {path}")),
+                None => Status::unimplemented(format!(
+                    "{server} has no RPC {path}; the caller may run another release"
+                )),
             });
         };
         let role = session.peer.principal.role;

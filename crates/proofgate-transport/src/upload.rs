@@ -10,7 +10,7 @@ use std::{marker::PhantomData, pin::pin};
 use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt, stream};
 use h2::SendStream;
-use proofgate_core::encoding;
+use proofgate_core::protobuf::Message as _;
 use tokio::sync::{oneshot, watch};
 use tonic::Status;
 
@@ -86,7 +86,8 @@ pub struct InterimSender<R>(watch::Sender<Bytes>, PhantomData<fn(R)>);
 impl<R: Rpc> InterimSender<R> {
     /// Queues `response`. It replaces a queued response that has not been sent yet.
     pub fn send_response(&self, response: &R::Response) {
-        self.0.send_replace(encoding::encode(response).into());
+        self.0
+            .send_replace(R::ResponseMessage::encode_value(response).into());
     }
 }
 

@@ -5,11 +5,12 @@ use std::future::poll_fn;
 use bytes::{Buf, BufMut, Bytes, BytesMut, buf::Chain};
 use h2::{RecvStream, SendStream};
 use http::{HeaderMap, HeaderValue};
-use proofgate_core::encoding;
-use serde::{Serialize, de::DeserializeOwned};
+use proofgate_core::protobuf::{self, Convert, Message as _};
 use tonic::Status;
 
-pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+postcard");
+use crate::Rpc;
+
+pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
 pub(crate) const MAX_HEADER_BYTES: u32 = 16 * 1024;
 const PREFIX_BYTES: usize = 5;
 
@@ -25,7 +26,7 @@ pub(crate) struct MessageLimit {
 }
 
 impl MessageLimit {
-    pub fn for_request<R: crate::Rpc>() -> Self {
+    pub fn for_request<R: Rpc>() -> Self {
         Self {
             kind: "request",
             path: R::PATH,
@@ -33,7 +34,7 @@ impl MessageLimit {
         }
     }
 
-    pub fn for_response<R: crate::Rpc>() -> Self {
+    pub fn for_response<R: Rpc>() -> Self {
         Self {
             kind: "response",
             path: R::PATH,
@@ -63,11 +64,14 @@ pub(crate) fn frame_payload(payload: Bytes, limit: MessageLimit) -> Result<Messa
     Ok(prefix.freeze().chain(payload))
 }
 
-pub(crate) fn encode_message(
-    value: impl Serialize,
-    limit: MessageLimit,
-) -> Result<Message, Status> {
-    frame_payload(encoding::encode(&value).into(), limit)
+pub(crate) fn encode_request<R: Rpc>(request: &R) -> Result<Message, Status> {
+    let payload = R::RequestMessage::encode_value(request);
+    frame_payload(payload.into(), MessageLimit::for_request::<R>())
+}
+
+pub(crate) fn encode_response<R: Rpc>(response: &R::Response) -> Result<Message, Status> {
+    let payload = R::ResponseMessage::encode_value(response);
+    frame_payload(payload.into(), MessageLimit::for_response::<R>())
 }
 
 pub(crate) fn convert_stream_error(error: h2::Error) -> Status {
@@ -203,11 +207,19 @@ impl MessageReader {
     }
 }
 
+pub(crate) fn decode_request<R: Rpc>(payload: Option<Bytes>) -> Result<R, Status> {
+    decode_payload::<R::RequestMessage, _>(payload, MessageLimit::for_request::<R>())
+}
+
+pub(crate) fn decode_response<R: Rpc>(payload: Option<Bytes>) -> Result<R::Response, Status> {
+    decode_payload::<R::ResponseMessage, _>(payload, MessageLimit::for_response::<R>())
+}
+
 /// Decodes the `payload` of a message that the stream must contain.
-pub(crate) fn decode_payload<T: DeserializeOwned>(
+fn decode_payload<M: protobuf::Message + Convert<T>, T>(
     payload: Option<Bytes>,
     limit: MessageLimit,
 ) -> Result<T, Status> {
     let payload = payload.ok_or_else(|| limit.describe_defect("missing"))?;
-    encoding::decode(&payload).map_err(|error| limit.describe_defect(format!("malformed: {error}")))
+    M::decode_value(payload).map_err(|error| limit.describe_defect(format!("malformed: {error}")))
 }

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use proofgate_core::{
     AbortReason, Certificate, Committee, CommitteeChain, CoordinatorId, Digest, Endorsed, Member,
-    Signed, Statement, encoding,
+    Signed, Statement,
     signer::{Eviction, Report, Resolution, Settlement, Tally},
     state::{ClusterState, Operation, Order, Restart, RestartOrder},
 };
@@ -102,7 +102,7 @@ impl Operator {
             let committee = committees.get_latest().clone();
             let read_state = async |member: &Member| {
                 let bytes = self.call_member(member, ReadState).await?;
-                let state = encoding::decode::<ClusterState>(&bytes).map_err(refuse)?;
+                let state = ClusterState::decode(bytes).map_err(refuse)?;
                 Ok::<_, Error>((member.clone(), state))
             };
             let mut reads: FuturesUnordered<_> = list_remaining(&committee, evicted)
@@ -195,7 +195,7 @@ impl Operator {
         {
             return Err(refuse(error));
         }
-        let bytes = encoding::encode(&state);
+        let bytes = state.encode();
         Ok(Restart {
             order: self.sign(RestartOrder {
                 epoch: state.get_epoch(),

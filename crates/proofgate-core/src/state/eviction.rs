@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Changes, ClusterState, Command, Operation, OperationError, Order, Phase, StateError};
 use crate::{
     Certificate, Committee, Consortium, CoordinatorId, Digest, Endorsed, Refusal, Signed,
-    Statement, encoding, signer::Settlement,
+    Statement, signer::Settlement,
 };
 
 /// What an operator signs to restart Raft.
@@ -47,7 +47,7 @@ impl Restart {
         own: &ClusterState,
     ) -> Result<ClusterState, StateError> {
         let order = &self.order.statement;
-        let state: ClusterState = encoding::decode(&self.state)?;
+        let state = ClusterState::decode(self.state.clone())?;
         state.verify_evidence(consortium)?;
         state.operator_chain.verify(&self.order)?;
         state.check_keeps_certified(own)?;

@@ -34,6 +34,7 @@ use std::{
 
 pub use admission::MAX_ATTEMPTS;
 pub use bodies::Fold;
+use bytes::Bytes;
 pub use certification::{AbortRequest, Vote};
 pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use command::{Command, RoundCommand};
@@ -50,14 +51,16 @@ pub use registration::Upgrade;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
-use serde::{Deserialize, Serialize};
 pub use state_check::StateError;
 pub use succession::Readiness;
 
 use crate::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium,
     CoordinatorId, Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement,
-    Violation, signer::SubsetKey,
+    Violation,
+    protobuf::{DecodeError, Message},
+    schema,
+    signer::SubsetKey,
 };
 
 /// What applying commands changed, for those who wait.
@@ -70,7 +73,7 @@ pub struct Changes {
 }
 
 /// The whole replicated state. Only log entries change it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ClusterState {
     /// The committees, past and present.
     pub committees: CommitteeChain,
@@ -124,6 +127,16 @@ impl ClusterState {
             certificates: Vec::new(),
             operations: Vec::new(),
         }
+    }
+
+    /// Returns the protobuf encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        schema::ClusterState::encode_value(self)
+    }
+
+    /// Decodes the output of [`Self::encode`]. A field of a later release is an error.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        schema::ClusterState::decode_value(bytes)
     }
 
     /// Applies one committed command, and every transition that follows from it.

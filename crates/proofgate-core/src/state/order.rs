@@ -45,11 +45,11 @@ pub struct OperationRecord {
 /// The operators' keys, and the orders that took effect. A refused order is not part of the chain.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OperatorChain {
-    charter: Option<Charter>,
+    pub(crate) charter: Option<Charter>,
     /// The operators that orders have added to those of the charter.
-    added_keys: BTreeMap<Principal, PublicKey>,
-    orders: Vec<Arc<Signed<Order>>>,
-    head: Digest,
+    pub(crate) added_keys: BTreeMap<Principal, PublicKey>,
+    pub(crate) orders: Vec<Arc<Signed<Order>>>,
+    pub(crate) head: Digest,
 }
 
 impl OperatorChain {

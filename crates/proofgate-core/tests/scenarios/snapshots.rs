@@ -367,7 +367,7 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
         state.apply(Command::Operate(order.clone()), &mut changes);
         assert_eq!((state.get_epoch(), changes.violations.len()), (0, 1));
         state.apply_eviction(order);
-        let bytes = encoding::encode(&state);
+        let bytes = state.encode();
         let order = RestartOrder {
             epoch: 1,
             state: Digest::compute(&bytes),

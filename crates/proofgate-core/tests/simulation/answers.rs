@@ -100,11 +100,11 @@ impl World {
                 request.answer
             );
         }
-        let expected = encoding::encode(&self.head);
+        let expected = self.head.encode();
         for replica in &mut self.replicas {
             replica.apply_entries(&self.log);
             assert!(
-                encoding::encode(&replica.state) == expected,
+                replica.state.encode() == expected,
                 "replica_agreement: coordinator {} differs",
                 replica.id
             );

@@ -31,7 +31,7 @@ impl Replica {
             id,
             state: state.clone(),
             applied_count: 0,
-            snapshot: (0, encoding::encode(state)),
+            snapshot: (0, state.encode()),
             restart_at_ms: None,
         }
     }
@@ -86,7 +86,7 @@ impl World {
                         .max(replica.applied_count)],
                 );
                 if self.rng.random_bool(0.03) {
-                    replica.snapshot = (replica.applied_count, encoding::encode(&replica.state));
+                    replica.snapshot = (replica.applied_count, replica.state.encode());
                     assert!(
                         replica.applied_count < self.log.len() || replica.state == self.head,
                         "replica_agreement: coordinator {} differs",
@@ -116,7 +116,7 @@ impl World {
             "snapshot installed"
         });
         let (applied_count, bytes) = self.replicas[source_index].snapshot.clone();
-        let state: ClusterState = encoding::decode(&bytes).unwrap();
+        let state = ClusterState::decode(bytes.clone().into()).unwrap();
         let consortium = create_consortium(self.replicas.len() as u32 - 1);
         let replica = &mut self.replicas[index];
         if applied_count > replica.applied_count {

@@ -154,7 +154,7 @@ impl World {
         self.check_final_round(final_round);
         Summary {
             entry_count: self.log.len(),
-            final_state: compute_hash(&self.head),
+            final_state: Digest::compute(&self.head.encode()),
             events: self.events,
         }
     }

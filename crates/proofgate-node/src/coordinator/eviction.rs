@@ -20,7 +20,8 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use proofgate_core::{
-    Role, encoding,
+    Role,
+    protobuf::Message,
     signer::{Report, SignedSettlement},
     state::{ClusterState, Restart},
 };
@@ -41,6 +42,7 @@ use crate::{
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
     raft::{AppliedState, load_restart, replay_stored_log, store_restart},
     rpc::GetRestart,
+    schema,
 };
 
 const SUSPENSION_FILE_NAME: &str = "suspended-state";
@@ -66,7 +68,8 @@ pub(super) fn load_suspended_state(node: &Node) -> anyhow::Result<Option<Cluster
         if !path.try_exists()? {
             return anyhow::Ok(None);
         }
-        let state: ClusterState = encoding::decode_versioned(FORMAT_VERSION, &fs::read(&path)?)?;
+        let state: ClusterState =
+            schema::ClusterState::decode_versioned(FORMAT_VERSION, fs::read(&path)?.into())?;
         if get_epoch(&load_restart(node)?) <= state.get_epoch() {
             return Ok(Some(state));
         }
@@ -89,7 +92,7 @@ pub async fn suspend_coordinator(config_path: &Path) -> anyhow::Result<()> {
 }
 
 fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
-    let bytes = encoding::encode_versioned(FORMAT_VERSION, state);
+    let bytes = schema::ClusterState::encode_versioned(FORMAT_VERSION, state);
     write_durably(&get_suspension_path(node), &[&bytes])
 }
 
@@ -162,7 +165,7 @@ impl Evictor {
     async fn read_state(self: Arc<Self>, _: Peer, _: ReadState) -> Result<Bytes, Status> {
         drop(self.transition.lock().await);
         let state = self.applied.read().clone();
-        Ok(run_blocking(move || encoding::encode(&state).into()).await)
+        Ok(run_blocking(move || state.encode().into()).await)
     }
 
     async fn freeze_signer(

@@ -16,8 +16,7 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::RwLock;
-use proofgate_core::{Digest, encoding};
-use serde::{Deserialize, Serialize};
+use proofgate_core::{Digest, protobuf::Message};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -25,7 +24,7 @@ use super::{
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
-use crate::failpoint;
+use crate::{failpoint, schema};
 
 const FILE_NAME: &str = "log";
 const FORMAT_VERSION: u8 = 3;
@@ -33,7 +32,7 @@ const QUEUE_CAPACITY: usize = 1_024;
 /// One AppendEntries carries about this many commands at most, which bounds its size.
 const MAX_REPLICATED_COMMANDS: usize = 512;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Metadata {
     pub cluster_id: Digest,
     pub position: DiskPosition,
@@ -48,7 +47,6 @@ struct Log {
     entries: BTreeMap<u64, Entry>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) enum Change {
     Append(Vec<Entry>),
     SaveVote(Vote),
@@ -59,11 +57,12 @@ pub(super) enum Change {
 }
 
 /// One commit: its changes, and the metadata after them.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Record {
     pub metadata: Metadata,
     pub changes: Vec<Change>,
 }
+
+proofgate_core::include_conversions!("storage");
 
 struct Write {
     change: Change,
@@ -161,7 +160,7 @@ impl LogStore {
             metadata,
             changes: Vec::new(),
         };
-        let payload = encoding::encode_versioned(FORMAT_VERSION, &record);
+        let payload = schema::Record::encode_versioned(FORMAT_VERSION, &record);
         RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
     }
 
@@ -195,7 +194,7 @@ fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
     for payload in payloads {
         let record = match payload.first() {
             Some(&log_v2::FORMAT_VERSION) => log_v2::decode_record(payload)?,
-            _ => encoding::decode_versioned(FORMAT_VERSION, payload)?,
+            _ => schema::Record::decode_versioned(FORMAT_VERSION, payload.clone())?,
         };
         metadata = Some(record.metadata);
         for change in record.changes {
@@ -265,7 +264,7 @@ impl Record {
     fn commit(&mut self, file: &mut RecordFile) -> io::Result<()> {
         failpoint::check_disk_space("log_write")?;
         self.metadata.position.write_count += 1;
-        let payload = encoding::encode_versioned(FORMAT_VERSION, self);
+        let payload = schema::Record::encode_versioned(FORMAT_VERSION, self);
         match std::mem::take(&mut self.changes).first() {
             Some(Change::Purge(..)) => file.replace(&payload),
             _ => file.append(&payload),

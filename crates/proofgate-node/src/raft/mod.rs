@@ -2,6 +2,7 @@
 
 mod applied;
 mod config;
+mod conversions;
 mod disk;
 mod election;
 mod forwarder;

@@ -3,9 +3,11 @@
 use std::{collections::BTreeMap, fs, io, path::Path};
 
 use anyhow::Context;
+use bytes::Bytes;
 use openraft::{Membership, StoredMembership};
 use proofgate_core::{
     CoordinatorId, Digest, Statement, encoding,
+    protobuf::Message,
     state::{ClusterState, Restart},
 };
 
@@ -15,14 +17,14 @@ use super::{
     snapshot::{SnapshotStore, StoredState, encode_snapshot},
     write_counter::verify_checksum,
 };
-use crate::{files::write_durably, node::Node};
+use crate::{files::write_durably, node::Node, schema};
 
 const FILE_NAME: &str = "restart";
 const FORMAT_VERSION: u8 = 1;
 
 /// Stores a verified restart. From the next start on, no log of an earlier epoch is used.
 pub(crate) fn store_restart(node: &Node, restart: &Restart) -> io::Result<()> {
-    let payload = encoding::encode_versioned(FORMAT_VERSION, restart);
+    let payload = schema::Restart::encode_versioned(FORMAT_VERSION, restart);
     let path = node.config.data_directory.join(FILE_NAME);
     write_durably(&path, &[&Digest::compute(&payload).0, &payload])
 }
@@ -34,8 +36,9 @@ pub(crate) fn load_restart(node: &Node) -> anyhow::Result<Option<Restart>> {
         if !path.try_exists()? {
             return anyhow::Ok(None);
         }
-        let bytes = fs::read(&path)?;
-        let decode = |payload| encoding::decode_versioned(FORMAT_VERSION, payload);
+        let bytes = Bytes::from(fs::read(&path)?);
+        let decode =
+            |payload| schema::Restart::decode_versioned(FORMAT_VERSION, bytes.slice_ref(payload));
         Ok(verify_checksum(&bytes).ok().map(decode).transpose()?)
     };
     load().with_context(|| format!("cannot read {}", path.display()))
@@ -51,7 +54,7 @@ pub(super) fn derive_raft_id(restart: &Restart, coordinator: CoordinatorId) -> O
 
 /// Writes the snapshot from which the group of `restart` starts. It is the same for every founder.
 pub(super) fn write_first_snapshot(directory: &Path, restart: &Restart) -> anyhow::Result<()> {
-    let state: ClusterState = encoding::decode(&restart.state)?;
+    let state = ClusterState::decode(restart.state.clone())?;
     let members = state
         .committees
         .list_committees()

@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Digest,
     encoding::{self, DecodeError},
+    protobuf::Message,
     state::ClusterState,
     v1,
 };
 
 use super::{LogId, SnapshotMeta, write_counter::verify_checksum};
-use crate::files::write_durably;
+use crate::{files::write_durably, schema};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -29,18 +30,20 @@ pub(super) enum StoredState {
 
 pub(super) fn encode_snapshot(meta: &SnapshotMeta, state: &StoredState) -> Bytes {
     match state {
-        StoredState::Current(state) => encoding::encode_versioned(FORMAT_VERSION, &(meta, state)),
+        StoredState::Current(state) => {
+            schema::Snapshot::encode_versioned(FORMAT_VERSION, &(meta.clone(), state.clone()))
+        }
         StoredState::V1(state) => encoding::encode_versioned(1, &(meta, state)),
     }
     .into()
 }
 
-pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SnapshotMeta, StoredState), DecodeError> {
+pub(super) fn decode_snapshot(bytes: &Bytes) -> Result<(SnapshotMeta, StoredState), DecodeError> {
     match bytes.first() {
         Some(1) => {
             encoding::decode_versioned(1, bytes).map(|(meta, state)| (meta, StoredState::V1(state)))
         }
-        _ => encoding::decode_versioned(FORMAT_VERSION, bytes)
+        _ => schema::Snapshot::decode_versioned(FORMAT_VERSION, bytes.clone())
             .map(|(meta, state)| (meta, StoredState::Current(state))),
     }
 }

@@ -12,7 +12,6 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{Digest, Principal};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
@@ -23,7 +22,7 @@ use crate::node::Node;
 const MAX_DISKS_PER_PEER: usize = 1_024;
 
 /// A disk's own statement of how many commits it holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct WriteClaim {
     /// The Raft id of the disk.
     pub raft_id: u64,

@@ -4,10 +4,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use proofgate_core::{BlobRef, SubmissionId};
 use proofgate_transport::Endpoint;
-use serde::{Deserialize, Serialize};
 
 /// The bodies that one fold adds.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct FoldJob {
     /// The round.
     pub round: u64,
@@ -20,7 +19,7 @@ pub struct FoldJob {
 }
 
 /// Asks a coordinator to make `base` plus the bodies of `job` durable. The response names the sum.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct StoreFold {
     /// The bodies.
     pub job: Arc<FoldJob>,
@@ -31,7 +30,7 @@ pub struct StoreFold {
 }
 
 /// Asks a reducer for some blocks of the sum of all bodies of `job`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReduceRange {
     /// The bodies.
     pub job: Arc<FoldJob>,
@@ -40,7 +39,7 @@ pub struct ReduceRange {
 }
 
 /// Asks a holder for some blocks of the sum of these masked updates.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SumRange {
     /// The round.
     pub round: u64,

@@ -8,13 +8,13 @@ use futures::{
     future::{BoxFuture, Shared, try_join_all},
 };
 use parking_lot::Mutex;
-use proofgate_core::{Digest, closing::FoldError, encoding, timeouts::FOLD_INTERVAL};
+use proofgate_core::{Digest, closing::FoldError, protobuf::Message, timeouts::FOLD_INTERVAL};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_transport::{Client, Peer, Status};
 use tokio::time::sleep;
 
 use super::{ReduceRange, SumRange, check_blocks};
-use crate::{leader_connection::LeaderConnection, node::run_computation};
+use crate::{leader_connection::LeaderConnection, node::run_computation, schema};
 
 type Reduction = Shared<BoxFuture<'static, Result<Bytes, FoldError>>>;
 
@@ -44,7 +44,7 @@ impl Reducer {
             .get_context(request.job.round)
             .await?;
         check_blocks(&context.parameters, &request.blocks)?;
-        let key = Digest::compute(&encoding::encode(&request));
+        let key = Digest::compute(&schema::ReduceRange::encode_value(&request));
         let start_reduction = || {
             let reducer = self.clone();
             let (client, parameters) = (self.client.clone(), context.parameters);

@@ -18,10 +18,7 @@ async fn only_listed_roles_may_call() {
         let identity = consortium.issue_identity(Principal::new(role, 9));
         let client = Client::new(&identity, None);
         let peer = server.call(&client, GetPeer()).await.unwrap();
-        assert_eq!(
-            peer,
-            (identity.get_principal(), identity.get_public_key().0)
-        );
+        assert_eq!(peer, (identity.get_principal(), identity.get_public_key()));
         match (role, server.call(&client, Administer()).await) {
             (Role::Operator, result) => result.unwrap(),
             (_, result) => assert_status(

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{Digest, Principal, Role};
+use proofgate_core::{Digest, Principal, PublicKey, Role, protobuf::Canonical, schema};
 use proofgate_transport::{pki::Authority, *};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
@@ -25,9 +25,11 @@ pub const BANK: Principal = Principal::new(Role::Bank, 7);
 pub const NODE: Principal = Principal::new(Role::Ingest, 2);
 
 macro_rules! define_rpc {
-    ($name:ident($($field:ty)?) -> $response:ty, $roles:expr, $max_bytes:expr) => {
+    ($name:ident($($field:ty)?) -> $response:ty as $message:ident, $roles:expr, $max_bytes:expr) => {
         #[derive(Serialize, Deserialize)]
         pub struct $name($(pub $field)?);
+
+        impl Canonical for $name {}
 
         impl Rpc for $name {
             const PATH: &'static str = concat!("/test/", stringify!($name));
@@ -35,19 +37,21 @@ macro_rules! define_rpc {
             const MAX_REQUEST_BYTES: usize = $max_bytes;
             const MAX_RESPONSE_BYTES: usize = $max_bytes;
             type Response = $response;
+            type RequestMessage = schema::BytesValue;
+            type ResponseMessage = schema::$message;
         }
     };
 }
 
-define_rpc!(Echo(Bytes) -> Bytes, &Role::ALL, 9 << 20);
-define_rpc!(GetPeer() -> (Principal, [u8; 32]), &Role::ALL, 64);
-define_rpc!(GetRuntimeId() -> String, &Role::ALL, 64);
-define_rpc!(Administer() -> (), &[Role::Operator], 64);
-define_rpc!(Generate(usize) -> Bytes, &Role::ALL, 64);
-define_rpc!(Fail(Option<String>) -> (), &Role::ALL, 1 << 20);
-define_rpc!(Unrouted() -> (), &Role::ALL, 64);
+define_rpc!(Echo(Bytes) -> Bytes as BytesValue, &Role::ALL, 9 << 20);
+define_rpc!(GetPeer() -> (Principal, PublicKey) as OperatorKeyEntry, &Role::ALL, 64);
+define_rpc!(GetRuntimeId() -> Bytes as BytesValue, &Role::ALL, 64);
+define_rpc!(Administer() -> () as Empty, &[Role::Operator], 64);
+define_rpc!(Generate(usize) -> Bytes as BytesValue, &Role::ALL, 64);
+define_rpc!(Fail(Option<String>) -> () as Empty, &Role::ALL, 1 << 20);
+define_rpc!(Unrouted() -> () as Empty, &Role::ALL, 64);
 // Waits until the gate is open, then returns the digest of at most this many chunks.
-define_rpc!(Store(usize) -> Digest, &Role::ALL, 64);
+define_rpc!(Store(usize) -> Digest as BytesValue, &Role::ALL, 64);
 
 #[derive(Default)]
 pub struct State {
@@ -198,10 +202,12 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
     let task_state = state.clone();
     let router = Router::new()
         .add_bank_task(async move { *task_state.bank_task_runtime.lock() = Some(get_runtime_id()) })
-        .route(&state, async |_, _, GetRuntimeId()| Ok(get_runtime_id()))
+        .route(&state, async |_, _, GetRuntimeId()| {
+            Ok(get_runtime_id().into())
+        })
         .route(&state, async |_, _, Echo(bytes)| Ok(bytes))
         .route(&state, async |_, peer: Peer, GetPeer()| {
-            Ok((peer.principal, peer.public_key.0))
+            Ok((peer.principal, peer.public_key))
         })
         .route(&state, async |_, _, Administer()| Ok(()))
         .route(&state, async |_, _, Generate(length)| {

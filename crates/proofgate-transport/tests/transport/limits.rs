@@ -99,7 +99,7 @@ async fn new_connection_displaces_the_oldest_of_the_same_key() {
 async fn unread_upload_past_the_prefetch_limit_is_refused() {
     let (consortium, server) = start_default_server();
     server.state.is_gate_closed.send_replace(true);
-    let body = [&[0, 0, 0, 0, 1, 9], &generate_bytes(1 << 20)[..]].concat();
+    let body = [&[0, 0, 0, 0, 3, 10, 1, 9], &generate_bytes(1 << 20)[..]].concat();
     let client = consortium.connect_raw(&server, Some(BANK)).await;
     let status = client.send_body(Store::PATH, &body).await;
     assert_status::<()>(Err(status), Code::ResourceExhausted, &["131072 bytes"]);
@@ -143,7 +143,7 @@ async fn bank_task_shares_the_runtime_of_banks_and_not_of_nodes() {
         let client = consortium.create_client(principal);
         let runtime = server.call(&client, GetRuntimeId()).await.unwrap();
         assert_eq!(
-            *server.state.bank_task_runtime.lock() == Some(runtime),
+            *server.state.bank_task_runtime.lock() == String::from_utf8(runtime.into()).ok(),
             is_shared
         );
     }

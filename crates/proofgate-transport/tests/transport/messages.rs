@@ -38,13 +38,13 @@ async fn oversized_messages_are_refused() {
         Code::OutOfRange,
         &["request of /test/Echo", "limit is 9437184"],
     );
-    let result = server.call(&client, Generate(64)).await;
+    let result = server.call(&client, Generate(63)).await;
     assert_status(
         result,
         Code::OutOfRange,
         &["response of /test/Generate has 65 bytes"],
     );
-    assert_eq!(server.call(&client, Generate(63)).await.unwrap().len(), 63);
+    assert_eq!(server.call(&client, Generate(62)).await.unwrap().len(), 62);
     let chunks = stream::iter([Bytes::from(vec![0; MAX_CHUNK_BYTES + 1])]);
     let result = client
         .upload(&server.endpoint, Store(1), chunks, TIMEOUT)
@@ -68,12 +68,12 @@ async fn invalid_requests_name_their_defect() {
             "truncated at 1 of 9 bytes",
         ),
         (
-            &[0, 0, 0, 0, 2, 5, 1],
+            &[0, 0, 0, 0, 3, 10, 5, 1],
             Code::InvalidArgument,
-            "malformed: invalid encoding",
+            "malformed: failed to decode Protobuf message",
         ),
         (
-            &[0, 0, 0, 0, 2, 0, 1],
+            &[0, 0, 0, 0, 4, 10, 2, 0, 1],
             Code::InvalidArgument,
             "1 trailing bytes",
         ),

@@ -8,7 +8,7 @@ use openraft::{
     testing::log_id,
     type_config::alias::EntryOf,
 };
-use proofgate_core::{CoordinatorId, Digest, Principal, encoding, state::ClusterState};
+use proofgate_core::{CoordinatorId, Digest, Principal, protobuf::Message, state::ClusterState};
 use proofgate_node::rpc::{
     AppendResponse, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes, RaftVote,
     SnapshotMeta, Vote, WriteClaim,
@@ -137,8 +137,8 @@ impl<'a> Liar<'a> {
             self.cluster.operator.get_session().get_client(),
             self.cluster.get_endpoint(victim),
         );
-        encoding::decode(
-            &client
+        ClusterState::decode(
+            client
                 .call(&endpoint, ReadState, CALL_TIMEOUT)
                 .await
                 .unwrap(),
@@ -153,8 +153,13 @@ impl<'a> Liar<'a> {
             last_log_id,
             last_membership: StoredMembership::new(last_log_id, self.create_membership()),
         };
-        let chunks =
-            split_into_chunks(encoding::encode_versioned(FORMAT_VERSION, &(&meta, state)).into());
+        let chunks = split_into_chunks(
+            proofgate_node::schema::Snapshot::encode_versioned(
+                FORMAT_VERSION,
+                &(meta.clone(), state.clone()),
+            )
+            .into(),
+        );
         let request = RaftSnapshot(self.create_envelope(victim), self.create_vote(), meta);
         let endpoint = self.cluster.get_endpoint(victim);
         self.client

@@ -1,21 +1,25 @@
 //! The request and the response of every RPC.
 
-use proofgate_core::encoding::{decode, encode};
+use bytes::Bytes;
+use proofgate_core::protobuf::{Convert, DecodeError, Message};
 use proofgate_node::rpc;
 use proofgate_proto::{bank, operator};
 use proofgate_transport::Rpc;
-use serde::{Serialize, de::DeserializeOwned};
 
-use super::Target;
+/// Decodes a message and encodes its value again.
+pub type Transcoder = fn(&[u8]) -> Result<Vec<u8>, DecodeError>;
 
 macro_rules! list_rpcs {
     ($($rpc:ty),+) => {
-        &[$((<$rpc>::PATH, [check_round_trip::<$rpc>, check_round_trip::<<$rpc as Rpc>::Response>])),+]
+        &[$((<$rpc>::PATH, [
+            transcode_message::<<$rpc as Rpc>::RequestMessage, $rpc>,
+            transcode_message::<<$rpc as Rpc>::ResponseMessage, <$rpc as Rpc>::Response>,
+        ])),+]
     };
 }
 
-/// The path of each RPC, with the checks of its request and of its response.
-pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
+/// The path of each RPC, with the transcoders of its request and of its response.
+pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     bank::SignRefusal, bank::ListOrders, operator::FindOrder, operator::GetChainHead, operator::SignCharter,
     bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::GetRevocation, bank::AwaitCertificate,
     bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload,
@@ -31,26 +35,18 @@ pub const RPCS: &[(&str, [Target; 2])] = list_rpcs! {
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature
 };
 
-/// Decodes a prefix of `bytes`. A value that one node decodes is encoded again for the log or for
-/// another node, where it must decode too.
-pub fn check_round_trip<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
-    let Ok((value, _)) = postcard::take_from_bytes::<T>(bytes) else {
-        return false;
-    };
-    let mut encoded = encode(&value);
-    assert_eq!(
-        encode(&decode::<T>(&encoded).expect("an encoded value decodes")),
-        encoded
-    );
-    assert!(encoded.is_empty() || decode::<T>(&encoded[..encoded.len() - 1]).is_err());
-    encoded.push(0);
-    assert!(decode::<T>(&encoded).is_err());
-    true
+/// A value that one node decodes is encoded again for the log or for another node, where it must
+/// decode to the same.
+pub fn transcode_message<M: Message + Convert<T>, T>(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let encoded = M::encode_value(&M::decode_value(Bytes::copy_from_slice(bytes))?);
+    let value = M::decode_value(encoded.clone().into()).expect("an encoded value decodes");
+    assert_eq!(M::encode_value(&value), encoded);
+    Ok(encoded)
 }
 
 /// The first byte of `input` selects the message type.
 pub fn check_message(input: &[u8]) -> bool {
     input.split_first().is_some_and(|(&selector, bytes)| {
-        RPCS[usize::from(selector / 2) % RPCS.len()].1[usize::from(selector % 2)](bytes)
+        RPCS[usize::from(selector / 2) % RPCS.len()].1[usize::from(selector % 2)](bytes).is_ok()
     })
 }

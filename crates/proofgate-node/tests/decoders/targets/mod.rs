@@ -6,7 +6,7 @@ mod state;
 #[path = "../../../../proofgate-core/tests/support/mod.rs"]
 mod support;
 
-pub use messages::{RPCS, check_message, check_round_trip};
+pub use messages::{RPCS, Transcoder, check_message, transcode_message};
 pub use proofs::{check_body, check_proof_value};
 pub use state::{check_commands, check_model, check_snapshot};
 
@@ -14,7 +14,7 @@ pub use state::{check_commands, check_model, check_snapshot};
 pub type Target = fn(&[u8]) -> bool;
 
 /// Applies one edit to `original` per 4 bytes of `edits`: an operation, an offset and a value.
-fn apply_edits(original: &[u8], edits: &[u8]) -> Vec<u8> {
+pub fn apply_edits(original: &[u8], edits: &[u8]) -> Vec<u8> {
     let mut bytes = original.to_vec();
     for &[operation, low, high, value] in edits.as_chunks().0 {
         let Some(start) = usize::from(u16::from_le_bytes([low, high])).checked_rem(bytes.len())

@@ -2,12 +2,13 @@
 
 use std::sync::LazyLock;
 
-use proofgate_core::{encoding::*, state::*, *};
+use proofgate_core::{protobuf::Message, state::*, *};
 use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate};
 
 use super::{
-    apply_edits, check_round_trip,
+    apply_edits,
     support::{cluster::*, proofs::ProofKind, *},
+    transcode_message,
 };
 
 /// A cluster whose log holds every kind of command.
@@ -62,10 +63,11 @@ pub fn check_commands(input: &[u8]) -> bool {
             .iter()
             .for_each(|command| _ = cluster.apply(command.clone()));
         next_index = end_index;
-        let original = encode(&log[(next_index + usize::from(*distance)) % log.len()]);
+        let original =
+            schema::Command::encode_value(&log[(next_index + usize::from(*distance)) % log.len()]);
         let bytes = apply_edits(&original, edit);
-        if check_round_trip::<Command>(&bytes)
-            && let Ok(command) = decode(&bytes)
+        if transcode_message::<schema::Command, Command>(&bytes).is_ok()
+            && let Ok(command) = schema::Command::decode_value(bytes.clone().into())
         {
             has_decoded |= bytes != original;
             cluster.apply(command);
@@ -75,7 +77,7 @@ pub fn check_commands(input: &[u8]) -> bool {
         .iter()
         .for_each(|command| _ = cluster.apply(command.clone()));
     assert_eq!(
-        decode::<ClusterState>(&encode(&cluster.state)).unwrap(),
+        ClusterState::decode(cluster.state.encode().into()).unwrap(),
         cluster.state
     );
     for round in cluster.state.list_rounds() {
@@ -93,9 +95,9 @@ pub fn check_commands(input: &[u8]) -> bool {
 
 /// Only decodes: a node applies nothing to a snapshot that fails its checksum.
 pub fn check_snapshot(edits: &[u8]) -> bool {
-    static SNAPSHOT: LazyLock<Vec<u8>> = LazyLock::new(|| encode(&CLUSTER.state));
+    static SNAPSHOT: LazyLock<Vec<u8>> = LazyLock::new(|| CLUSTER.state.encode());
     let bytes = apply_edits(&SNAPSHOT, edits);
-    check_round_trip::<ClusterState>(&bytes) && bytes != *SNAPSHOT
+    transcode_message::<schema::ClusterState, ClusterState>(&bytes).is_ok() && bytes != *SNAPSHOT
 }
 
 /// Edits a model or an optimizer state, as the first byte of `input` selects, and takes a server step.

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use proofgate_core::{Principal, encoding};
+use proofgate_core::{Principal, protobuf::Message};
 use proofgate_transport::{Rpc, Status, pki};
 use tokio::net::TcpStream;
 use tokio_rustls::{
@@ -74,7 +74,7 @@ impl RawConnection {
     }
 
     pub async fn send_request<R: Rpc>(&self, request: &R) -> anyhow::Result<Status> {
-        let payload = encoding::encode(request);
+        let payload = R::RequestMessage::encode_value(request);
         self.send_bytes(R::PATH, frame_payload(payload.len() as u32, &payload))
             .await
     }
