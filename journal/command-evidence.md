@@ -47,7 +47,33 @@ hedged a verifier's fetch after 30 ms instead of 200 ms. That was reverted: unde
 - One coordinator could drop a revocation and answer that it was applied. The operator's client now asks a second.
 - `operator roster` first listed the nodes too, which broke a test that counts its lines, as a script might. They have their own command.
 
-## Not closed
+## Refusals in snapshots
 
-Snapshots keep no evidence for refusals of headers and bodies, nor for any refusal in an ended round. A lying leader can plant such a refusal on an honest coordinator, and so get it signed twice.
-Closing that needs the refused commitments and the holders' reports in the ledger for `retained_rounds`.
+Snapshots first kept no evidence for the refusals of headers and bodies, nor for any refusal in an ended round. A lying leader could plant one on an honest coordinator, and so get it signed twice.
+It could also plant the cause and let the honest replica draw the conclusion: a header of an earlier round, a commitment under another key, a first reporter of a mismatch, or the digest of the bank's
+current commitment in an earlier round, which made the bank a replayer.
+
+| Option | Result |
+|---|---|
+| Turn every unsupported refusal of a snapshot into `unverifiable` | Replicas would differ, and a resend could get another answer. Not built |
+| Sign no refusal of a round that came in a snapshot | `status` would still show the false reason, and a true one might find no two signers. Not built |
+| A digest of the refusals in the certificate | Covers ended rounds only, and not one that an eviction ends. Not built |
+| **Keep the evidence with the round, and derive each refusal again** | Chosen. It costs one log entry's verdicts per refused proof, or up to four commitments per bank with refused headers, for `retained_rounds` |
+
+`replayed` now needs a signed header of the earlier round. Verifying every past header in a snapshot was the alternative: 3,000 signatures per retained round.
+
+## Holes that a second review found
+
+A model that had not written the code compared it with the design. Each of these has a test.
+
+| Hole | Cause |
+|---|---|
+| A snapshot could add a member of the liar's choice | After a completed change, the expected list held the newcomer twice. Equal length and "contains all" then left one entry free |
+| A snapshot could revoke the operator's key, and so prevent the eviction | Extra revoked keys were allowed for version 1, and compared with the banks' keys only |
+| A leader could make every later eviction fail | A replica archived a certificate on a forked ledger, or completed one that held false signatures. Its state then failed the check that a restart must pass |
+| A confirmed order could be ignored | The liar and one honest coordinator confirmed it. The liar and the two others are a majority |
+| The leader's view deleted bodies and retained proofs, and could bind an ingest node to a forged round until its restart | The view was believed. The view could also list the liar's ingest node as a coordinator, which would have outlived the eviction |
+| A snapshot could shorten the archive, clear `retain_proofs`, open a paused round, or count the verdicts of a node that was revoked earlier | Only the current round was compared with the operators' chain |
+
+Two reported gaps were left as they are. A mask match by two holders would stop acceptances while one of four coordinators is down, and a false match only fails the audit. Projecting a masked update in the
+coordinator's process turned out to parse nothing: it compares version bytes and hashes the rest, which a test now pins.

@@ -43,8 +43,25 @@ build on 32 cores at a load average of 100 to 250.
 Removing the MAC check fails `false_write_count_discards_no_log`. Removing the watch for revocations at first failed nothing: on the loaded machine, every node left the evicted leader
 by chance, after one slow heartbeat. The test now also requires each node to have learned of the revocation.
 
+## Members that are down
+
+At first every remaining member had to report, so six coordinators with one liar and one crash could not go on. Now a majority suffices, and each absent member counts as a signer of every statement.
+Adopting a statement that only may be complete is safe, since an honest signer has checked it. Two conflicting ones cannot be told apart, and the eviction then waits. Ignoring that rule violates
+`one_committee` at seed 219 of the simulation.
+
+A member that froze and then crashed misses the settlement. It unfreezes once its state holds the operator's order of that eviction, and is then no different from one that never froze.
+
+## Crashes that a liar causes
+
+A coordinator must be up to be frozen, and a liar may find an entry that trips an assertion of openraft at every start. Suspending automatically after a panic was rejected: an ordinary bug would then turn
+one restart into an outage that only an eviction ends. `coordinator --suspend` replays the log without Raft instead.
+
+## Banks
+
+A bank keeps to the coordinator that answers, and its broadcast of every 16th poll does not cover long polls, whose length the liar chooses through the deadline. Rotating the preferred coordinator would
+cost a hedge delay whenever one is down. The bank instead asks a second one for committee changes, in the background.
+
 ## Limits that remain
 
-- Every remaining member must report. With 5 to 7, a quorum of reports would often decide the round too, but the rule would have to count each absent signer for every candidate.
 - The remaining members are trusted. If the operator evicts an honest site and the liar hides a signature, one round can get two certificates.
-- A liar may still find a message that trips an assertion of openraft. That costs a restart and no data, but a coordinator must be up to be frozen.
+- A liar can grow the state with padded statements, beyond what an eviction can transfer.

@@ -93,8 +93,8 @@ A test makes the signers ignore one rule at a time. The lowest seed that failed,
 | `ExtendsHead` | 3 | `receipts_survive` | `KeepsConsent` | 8 | `liveness` |
 | `BatchContent` | 19 | `only_proven` | `OneSuccessor` | 21 | `one_successor` |
 | `AcceptanceEvidence` | 5 | `only_proven` | `SuccessorBetweenRounds` | 3 | `one_committee` |
-| `OneAcceptancePerBank` | 14 | `exactly_once` | `Frozen` | 19 | `one_committee` |
-| `NoBatchAfterSeal` | 3 | `receipts_survive` | `CompleteReports` | 29 | `one_model` |
+| `OneAcceptancePerBank` | 14 | `exactly_once` | `Frozen` | 11 | `receipts_survive` |
+| `NoBatchAfterSeal` | 3 | `receipts_survive` | `MajorityOfReports` | 3 | `one_model` |
 | `MinParticipants` | 70 | `min_participants` | No sync of the record | 3 | `one_committee` |
 
 A rule that is checked in several functions is ignored in all of them at once. The simulated liar does not forge the operator's orders; the check of snapshots has its own tests.

@@ -272,7 +272,8 @@ fn build_router(node: &Arc<Node>) -> Router {
             let body = service.entries[&(request.round, request.submission.bank)]
                 .body
                 .as_ref();
-            let proof_end = Body::get_proof_end(&service.get_context().parameters);
+            let announcement = &service.announcements[request.round as usize - 1].statement;
+            let proof_end = Body::get_proof_end(&announcement.to_context().unwrap().parameters);
             body.map(|body| body.slice(..proof_end))
                 .ok_or(Status::not_found("no such proof"))
         })

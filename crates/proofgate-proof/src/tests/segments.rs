@@ -322,6 +322,25 @@ fn equal_segments_repeat_no_bytes() {
     assert!(bytes.windows(16).all(|window| seen.insert(window)));
 }
 
+/// A coordinator projects in the process that holds its keys, so that must parse no point and no scalar.
+#[test]
+fn projector_interprets_only_the_version_bytes_of_a_proof() {
+    let (round, updates) = prove_mixed(1);
+    let update = &updates[0];
+    let segments = round.context.parameters.get_segments();
+    for filler in [0, 0x80, 0xff] {
+        let mut commitment = vec![filler; update.commitment.len()];
+        let mut proof = vec![filler; update.proof.len()];
+        commitment[0] = update.commitment[0];
+        for start in segments.iter().map(|segment| segment.start.proof_byte) {
+            proof[start] = update.proof[start];
+        }
+        let mut projector = Projector::new(&round.context, 0, &commitment, &proof).unwrap();
+        projector.update(&update.masked_update);
+        projector.finish().unwrap();
+    }
+}
+
 #[test]
 fn projector_gives_one_result_for_any_chunk_length() {
     let (round, updates) = prove_mixed(1);
