@@ -19,7 +19,7 @@ use clap::{Parser, builder::PossibleValuesParser, value_parser};
 use crate::measurement::{Measurement, Report};
 use crate::system::{Statement, System};
 
-const MAX_DIMENSION: u32 = 1 << 23;
+const MAX_DIMENSION: u32 = 1 << 26;
 
 type Constructor = fn(Statement) -> Result<Box<dyn System>>;
 

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) const MAX_DIMENSION: usize = 1 << 23;
+pub(crate) const MAX_DIMENSION: usize = 1 << 26;
 const MAX_COORDINATE_BOUND: u32 = 32767;
 /// A sparse update has one nonzero coordinate in each block of this length.
 const SPARSE_BLOCK_LENGTH: usize = 64;
@@ -88,7 +88,7 @@ pub struct UpdateDescriptor {
     pub seed: u64,
     /// The distribution.
     pub kind: UpdateKind,
-    /// The number of coordinates, from 1 to 2^23.
+    /// The number of coordinates, from 1 to 2^26.
     pub dimension: usize,
     /// The limits, with a `coordinate_bound` from 1 to 32767.
     pub bounds: Bounds,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Metric, ModelError, ReportPlan, SettingsError};
 
 /// The largest number of trained coordinates.
-pub const MAX_DIMENSION: usize = 1 << 23;
+pub const MAX_DIMENSION: usize = 1 << 26;
 
 /// The largest integer coordinate bound.
 pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;

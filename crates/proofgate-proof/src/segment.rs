@@ -7,7 +7,9 @@ use crate::error::ParameterError;
 use crate::messages::Proof;
 use crate::modulus::{BLOCK_LEN, Modulus};
 
-const MAX_DIMENSION: u64 = 1 << 23;
+/// `docs/protocol.md` derives the soundness errors and the integer ranges from these two limits.
+const MAX_DIMENSION: u64 = 1 << 26;
+const MAX_COLUMN_COUNT: usize = 1 << 17;
 
 /// What a bank proves about one segment of its update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +74,8 @@ impl SegmentParameters {
         // Wider rows mean fewer points to verify and a longer opening to prove and send. The width is
         // about a quarter of the leaf count to the power 3/4; see `journal/lookup-argument.md`.
         let leaf_count = digits.count * dimension + digits.get_table_start(digits.count);
-        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2).max(BLOCK_LEN);
+        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2)
+            .clamp(BLOCK_LEN, MAX_COLUMN_COUNT);
         let start = previous.map(|previous| previous.end).unwrap_or_default();
         let segment = Self {
             index: previous.map_or(0, |previous| previous.index + 1),
