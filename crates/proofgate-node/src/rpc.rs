@@ -24,7 +24,7 @@ pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
 pub use crate::view::{IngestView, View};
 use crate::{schema, sums::MAX_RANGE_BYTES};
 
-/// The limit of a message that holds a sum or a batch of log entries.
+/// The limit of a message that holds a batch of log entries.
 const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
 
 define_rpcs! {
@@ -49,7 +49,7 @@ define_rpcs! {
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
-    EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, LARGE_MESSAGE_BYTES;
+    EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
     ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<proofgate_core::state::Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
@@ -278,13 +278,15 @@ pub struct AwaitSealSignature(pub u64);
 #[derive(Clone, Copy, Debug)]
 pub struct AwaitCertificateSignature(pub u64);
 
-/// Asks a holder of subset keys for the encrypted total of their masks.
+/// Asks a holder of subset keys for one shard of the encrypted total of their masks.
 #[derive(Clone, Debug)]
 pub struct EncryptMaskSum {
     /// Names the accepted set of a closed round, which may still grow.
     pub seal: Seal,
     /// The subsets, in ascending order.
     pub subsets: Vec<u32>,
+    /// The index of the shard.
+    pub shard: u32,
 }
 
 /// Asks for the key of an [`EncryptMaskSum`] over the sealed set.

@@ -8,7 +8,7 @@ use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
 use crate::error::{AuditError, SumError};
 use crate::field::{Scalar, compute_inner_product};
 use crate::generators::{Generators, sum_multiples};
-use crate::modulus::{BLOCK_LEN, Modulus, find_maximum, pack_block, unpack_block};
+use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
 use crate::parallel::Executor;
 use crate::parameters::Parameters;
 use crate::stream::draw_weights;
@@ -115,42 +115,64 @@ pub fn unmask(
             actual: mask_sums.len(),
         });
     }
-    unmask_merged(parameters, masked_sum, mask_sums)
+    let mask_sums = Vec::from_iter(mask_sums);
+    unmask_shards(parameters, masked_sum.clone(), &mask_sums, |_| {
+        Ok(Vec::new())
+    })
 }
 
-/// Removes the masks, given sums that together cover each subset once.
-pub fn unmask_merged<'a>(
+/// Removes the masks in the memory of `masked_sum`. The whole `mask_sums` and the sums that
+/// `read_shards` returns for the index of a shard must together cover each subset once.
+pub fn unmask_shards(
     parameters: &Parameters,
-    masked_sum: &MaskedSum,
-    mask_sums: impl IntoIterator<Item = &'a MaskSum>,
+    mut masked_sum: MaskedSum,
+    mask_sums: &[&MaskSum],
+    read_shards: impl Fn(usize) -> Result<Vec<MaskSum>, SumError> + Sync,
 ) -> Result<Aggregate, SumError> {
-    if masked_sum.parameters != *parameters || masked_sum.get_blocks() != parameters.list_blocks() {
+    let all_blocks = parameters.list_blocks();
+    let is_whole = |sum: &&MaskSum| sum.parameters == *parameters && sum.blocks == all_blocks;
+    if masked_sum.parameters != *parameters
+        || masked_sum.get_blocks() != all_blocks
+        || !mask_sums.iter().all(is_whole)
+    {
         return Err(SumError::ParameterMismatch);
     }
-    let mut residues = masked_sum.residues.clone();
-    let mut row_blinders = vec![Scalar::default(); parameters.get_end().row];
-    for mask_sum in mask_sums {
-        if mask_sum.parameters != *parameters {
-            return Err(SumError::ParameterMismatch);
+    let mut remainder = &mut masked_sum.residues[..];
+    let shards = (0..parameters.get_shard_count()).map(|shard| {
+        let len = parameters.count_residues(parameters.get_shard_blocks(shard));
+        let residues = remainder.split_off_mut(..len);
+        (shard, residues.expect("the shards partition the residues"))
+    });
+    let unmask_shard = |(shard, residues): (usize, &mut [u32])| {
+        let mut total = MaskSum::new_shard(parameters, shard);
+        for released in read_shards(shard)? {
+            if released.parameters != *parameters || released.blocks != total.blocks {
+                return Err(SumError::ParameterMismatch);
+            }
+            total.merge(&released);
         }
-        parameters.combine_blocks(
-            parameters.list_blocks(),
-            Modulus::subtract_vector,
-            &mut residues,
-            &mask_sum.residues,
-        );
-        add_elements(&mut row_blinders, &mask_sum.row_blinders);
-    }
-    for segment in parameters.get_segments() {
-        for residue in &mut residues[segment.get_coordinates()] {
-            *residue = segment.modulus.decode_signed(*residue).cast_unsigned();
+        mask_sums.iter().for_each(|sum| total.merge(sum));
+        for part in parameters.list_parts(total.blocks.clone()) {
+            let (modulus, residues) = (part.modulus, &mut residues[part.residues.clone()]);
+            modulus.subtract_vector(residues, &total.residues[part.residues]);
+            for residue in residues {
+                *residue = modulus.decode_signed(*residue).cast_unsigned();
+            }
         }
-    }
-    let values = residues.into_iter().map(u32::cast_signed).collect();
+        Ok(total.row_blinders.to_vec())
+    };
+    let row_blinders = Executor::new(parameters.get_widest_segment()).map(shards, unmask_shard);
     Ok(Aggregate {
         parameters: *parameters,
-        values,
-        row_blinders,
+        row_blinders: row_blinders
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?
+            .concat(),
+        values: masked_sum
+            .residues
+            .into_iter()
+            .map(u32::cast_signed)
+            .collect(),
     })
 }
 
@@ -183,7 +205,7 @@ pub(crate) fn compute_residual(
             &weights[segment.get_rows()],
             &aggregate.values[segment.get_coordinates()],
             segment.column_count,
-            Executor::SEQUENTIAL,
+            Executor::new(segment),
         );
         add_elements(&mut columns, &combined);
     }

@@ -9,6 +9,9 @@ use crate::error::VerifyError;
 use crate::modulus::{BLOCK_LEN, Modulus};
 use crate::parameters::Parameters;
 
+/// The number of blocks of a shard, which then packs into 1 MiB at most.
+const SHARD_BLOCK_COUNT: usize = 1024;
+
 /// `Modulus::add_vector` or `Modulus::subtract_vector`.
 pub type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
 
@@ -30,6 +33,25 @@ impl Parameters {
         assert_within(&blocks, &self.list_blocks());
         let count_bytes = |end| self.list_parts(0..end).map(|part| part.bytes.len()).sum();
         count_bytes(blocks.start)..count_bytes(blocks.end)
+    }
+
+    /// The number of shards. A mask sum is released shard by shard, so that no message grows with
+    /// the dimension.
+    pub fn get_shard_count(&self) -> usize {
+        self.get_block_count().div_ceil(SHARD_BLOCK_COUNT)
+    }
+
+    /// Panics unless `shard` is below the shard count.
+    pub(crate) fn get_shard_blocks(&self, shard: usize) -> Range<usize> {
+        assert!(shard < self.get_shard_count(), "there is no shard {shard}");
+        shard * SHARD_BLOCK_COUNT..self.get_block_count().min((shard + 1) * SHARD_BLOCK_COUNT)
+    }
+
+    /// Returns the indices of `blocks` in an unpacked vector of the blocks `outer`.
+    pub(crate) fn locate_blocks(&self, blocks: Range<usize>, outer: &Range<usize>) -> Range<usize> {
+        assert_within(&blocks, outer);
+        let count_residues = |end| self.count_residues(outer.start..end);
+        count_residues(blocks.start)..count_residues(blocks.end)
     }
 
     pub(crate) fn list_blocks(&self) -> Range<usize> {
@@ -77,8 +99,10 @@ impl Parameters {
 
     /// Appends the packed form of `residues`, which holds `blocks`, to `output`.
     pub(crate) fn pack_blocks(&self, blocks: Range<usize>, residues: &[u32], output: &mut Vec<u8>) {
+        let start = output.len();
+        output.resize(start + self.get_packed_range(blocks.clone()).len(), 0);
         for part in self.list_parts(blocks) {
-            output.extend(part.modulus.pack(&residues[part.residues]));
+            (part.modulus).pack(&residues[part.residues], &mut output[start..][part.bytes]);
         }
     }
 

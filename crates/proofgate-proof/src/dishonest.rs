@@ -112,7 +112,7 @@ pub(crate) fn add_to_masked_update(prover: &mut Prover, errors: &[(usize, i32)])
         residues[index] =
             (i64::from(residues[index]) + i64::from(error)).rem_euclid(modulus.value.into()) as u32;
     }
-    prover.masked_update = modulus.pack(&residues);
+    modulus.pack(&residues, &mut prover.masked_update);
 }
 
 /// Attributes each `(index, error)` to the committed update.

@@ -52,7 +52,7 @@ mod transcript;
 mod unreduced;
 mod verifier;
 
-pub use aggregate::{Aggregate, audit, unmask, unmask_merged};
+pub use aggregate::{Aggregate, audit, unmask, unmask_shards};
 pub use claim::MaskClaim;
 pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
 pub use keys::SecretKey;

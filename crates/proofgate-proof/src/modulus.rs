@@ -94,13 +94,12 @@ impl Modulus {
         BLOCK_LEN / 8 * self.get_bit_len() as usize
     }
 
-    pub fn pack(self, residues: &[u32]) -> Vec<u8> {
-        let mut packed = vec![0; self.get_packed_len(residues.len())];
+    /// Writes `residues` to `packed`, which has their packed length.
+    pub fn pack(self, residues: &[u32], packed: &mut [u8]) {
         let outputs = packed.chunks_mut(self.get_block_byte_len());
         for (block, output) in residues.chunks(BLOCK_LEN).zip(outputs) {
             pack_block(block, self.get_bit_len() as u8, output);
         }
-        packed
     }
 
     /// Unpacks `residues.len()` values from index `start`, a multiple of `BLOCK_LEN`, and checks

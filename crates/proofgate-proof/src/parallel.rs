@@ -16,8 +16,6 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub const SEQUENTIAL: Self = Self { thread_count: 1 };
-
     pub fn new(parameters: &SegmentParameters) -> Self {
         let is_large = parameters.get_dimension() >= MIN_PARALLEL_DIMENSION;
         Self {

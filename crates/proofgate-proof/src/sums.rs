@@ -63,7 +63,9 @@ impl MaskedSum {
             self.parameters, other.parameters,
             "merged sums must have equal parameters"
         );
-        let indices = self.locate_blocks(other.get_blocks());
+        let indices = self
+            .parameters
+            .locate_blocks(other.get_blocks(), &self.blocks);
         self.parameters.combine_blocks(
             other.get_blocks(),
             Modulus::add_vector,
@@ -72,21 +74,28 @@ impl MaskedSum {
         );
     }
 
-    /// Returns a copy of `blocks`. Panics if this sum lacks one of them.
-    pub fn extract_range(&self, blocks: Range<usize>) -> Self {
-        Self {
-            parameters: self.parameters,
-            residues: self.residues[self.locate_blocks(blocks.clone())].to_vec(),
-            blocks,
-        }
+    /// Adds this sum's blocks of `encoded`, the encoding of a sum of whole masked updates. On error
+    /// the sum is unchanged.
+    pub fn merge_encoded(&mut self, encoded: &[u8]) -> Result<(), SumError> {
+        let packed_len = self.parameters.get_masked_update_len();
+        let packed = Reader::new("masked sum", encoded, 1 + packed_len)?.read_bytes(packed_len);
+        self.add(&packed[self.parameters.get_packed_range(self.get_blocks())])
     }
 
     /// Returns the versioned, canonical encoding. It does not name the blocks.
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = vec![FORMAT_VERSION];
-        self.parameters
-            .pack_blocks(self.get_blocks(), &self.residues, &mut output);
+        let mut output = Vec::new();
+        self.extend_encoding(&mut output);
         output
+    }
+
+    /// Extends `encoded`, which is empty or the encoding of the preceding blocks, by this sum's blocks.
+    pub fn extend_encoding(&self, encoded: &mut Vec<u8>) {
+        if encoded.is_empty() {
+            encoded.push(FORMAT_VERSION);
+        }
+        self.parameters
+            .pack_blocks(self.get_blocks(), &self.residues, encoded);
     }
 
     /// The inverse of [`Self::encode`], for a sum of whole masked updates.
@@ -105,13 +114,6 @@ impl MaskedSum {
         let mut sum = Self::new_range(parameters, blocks.clone());
         parameters.unpack_blocks(blocks, packed, &mut sum.residues)?;
         Ok(sum)
-    }
-
-    /// Returns the indices of `blocks` in `residues`.
-    fn locate_blocks(&self, blocks: Range<usize>) -> Range<usize> {
-        assert_within(&blocks, &self.blocks);
-        let count_residues = |end| self.parameters.count_residues(self.blocks.start..end);
-        count_residues(blocks.start)..count_residues(blocks.end)
     }
 
     /// Applies `operation` in one pass. If a chunk is malformed, reverts the chunks before it.
@@ -141,10 +143,12 @@ impl MaskedSum {
     }
 }
 
-/// The sum of one subset's masks and row blinders over a set of banks. Erased on drop.
+/// The sum of one subset's masks and row blinders over a set of banks, whole or in one shard. The
+/// row blinders belong to the first shard. Erased on drop.
 #[derive(Clone)]
 pub struct MaskSum {
     pub(crate) parameters: Parameters,
+    pub(crate) blocks: Range<usize>,
     pub(crate) residues: Zeroizing<Vec<u32>>,
     pub(crate) row_blinders: SecretScalars,
 }
@@ -152,10 +156,21 @@ pub struct MaskSum {
 impl MaskSum {
     /// Returns the empty sum.
     pub fn new(parameters: &Parameters) -> Self {
+        Self::new_range(parameters, parameters.list_blocks())
+    }
+
+    /// Returns the empty sum of one shard. Panics unless `shard` is below the shard count.
+    pub fn new_shard(parameters: &Parameters, shard: usize) -> Self {
+        Self::new_range(parameters, parameters.get_shard_blocks(shard))
+    }
+
+    fn new_range(parameters: &Parameters, blocks: Range<usize>) -> Self {
+        let row_count = usize::from(blocks.start == 0) * parameters.get_end().row;
         Self {
             parameters: *parameters,
-            residues: vec![0; parameters.get_dimension()].into(),
-            row_blinders: vec![Scalar::default(); parameters.get_end().row].into(),
+            residues: vec![0; parameters.count_residues(blocks.clone())].into(),
+            row_blinders: vec![Scalar::default(); row_count].into(),
+            blocks,
         }
     }
 
@@ -169,7 +184,7 @@ impl MaskSum {
         key: &SecretKey,
     ) -> Result<(), SumError> {
         let parameters = &context.parameters;
-        if self.parameters != *parameters {
+        if self.parameters != *parameters || self.blocks != parameters.list_blocks() {
             return Err(SumError::ParameterMismatch);
         }
         if subset >= parameters.get_subset_count()
@@ -197,17 +212,20 @@ impl MaskSum {
         Ok(())
     }
 
-    /// Adds another sum. Panics if it was created with other parameters.
+    /// Adds this sum's blocks of another sum. Panics if that has other parameters, or lacks a block.
     pub fn merge(&mut self, other: &Self) {
         assert_eq!(
             self.parameters, other.parameters,
             "merged sums must have equal parameters"
         );
+        let indices = self
+            .parameters
+            .locate_blocks(self.blocks.clone(), &other.blocks);
         self.parameters.combine_blocks(
-            self.parameters.list_blocks(),
+            self.blocks.clone(),
             Modulus::add_vector,
             &mut self.residues,
-            &other.residues,
+            &other.residues[indices],
         );
         add_elements(&mut self.row_blinders, &other.row_blinders);
     }
@@ -217,25 +235,19 @@ impl MaskSum {
         let mut output = vec![FORMAT_VERSION];
         write_scalars(&mut output, self.row_blinders.iter());
         self.parameters
-            .pack_blocks(self.parameters.list_blocks(), &self.residues, &mut output);
+            .pack_blocks(self.blocks.clone(), &self.residues, &mut output);
         output
     }
 
-    /// The inverse of [`Self::encode`].
-    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
-        let packed_len = parameters.get_masked_update_len();
-        let mut reader = Reader::new(
-            "mask sum",
-            bytes,
-            1 + 32 * parameters.get_end().row + packed_len,
-        )?;
-        let mut sum = Self::new(parameters);
-        sum.row_blinders = reader.read_scalars(parameters.get_end().row)?.into();
-        parameters.unpack_blocks(
-            parameters.list_blocks(),
-            reader.read_bytes(packed_len),
-            &mut sum.residues,
-        )?;
+    /// The inverse of [`Self::encode`], for one shard. Panics unless `shard` is below the shard count.
+    pub fn decode(parameters: &Parameters, shard: usize, bytes: &[u8]) -> Result<Self, SumError> {
+        let mut sum = Self::new_shard(parameters, shard);
+        let row_count = sum.row_blinders.len();
+        let packed_len = parameters.get_packed_range(sum.blocks.clone()).len();
+        let mut reader = Reader::new("mask sum", bytes, 1 + 32 * row_count + packed_len)?;
+        sum.row_blinders = reader.read_scalars(row_count)?.into();
+        let packed = reader.read_bytes(packed_len);
+        parameters.unpack_blocks(sum.blocks.clone(), packed, &mut sum.residues)?;
         Ok(sum)
     }
 }

@@ -27,9 +27,11 @@ impl ReleaseKey {
         Some(Self(hasher.finalize().into()))
     }
 
-    /// Encrypts or decrypts `bytes`.
-    pub fn apply_keystream(&self, mut bytes: Vec<u8>) -> Vec<u8> {
-        ChaCha20::new(&self.0.into(), &[0; 12].into()).apply_keystream(&mut bytes);
+    /// Encrypts or decrypts `bytes`, the encoding of the shard with the index `shard`.
+    pub fn apply_keystream(&self, shard: usize, mut bytes: Vec<u8>) -> Vec<u8> {
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&(shard as u64).to_le_bytes());
+        ChaCha20::new(&self.0.into(), &nonce.into()).apply_keystream(&mut bytes);
         bytes
     }
 }

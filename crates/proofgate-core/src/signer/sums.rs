@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use proofgate_proof::{
-    Aggregate, AuditError, CommitmentSum, MaskSum, MaskedSum, SumError, audit, unmask_merged,
+    Aggregate, AuditError, CommitmentSum, MaskSum, MaskedSum, SumError, audit, unmask_shards,
 };
 use rayon::prelude::*;
 
@@ -89,18 +89,20 @@ impl RunningSums {
             .collect()
     }
 
-    /// Returns the encrypted total of the mask sums of `subsets`, if they ascend and this coordinator has each.
-    pub fn encrypt_release(&self, subsets: &[u32]) -> Option<Vec<u8>> {
-        let (first, others) = subsets
-            .split_first()
-            .filter(|_| subsets.is_sorted_by(|a, b| a < b))?;
-        let key = ReleaseKey::derive(&self.keys, self.to_seal(), subsets)?;
-        let get_sum = |&subset: &u32| self.masks.get(subset as usize)?.as_ref();
-        let mut total = std::borrow::Cow::Borrowed(get_sum(first)?);
-        for subset in others {
-            total.to_mut().merge(get_sum(subset)?);
+    /// Returns one shard of the encrypted total of the mask sums of `subsets`, if the shard exists,
+    /// `subsets` ascend and this coordinator has each.
+    pub fn encrypt_release(&self, subsets: &[u32], shard: usize) -> Option<Vec<u8>> {
+        let parameters = &self.keys.context.parameters;
+        let is_ascending = !subsets.is_empty() && subsets.is_sorted_by(|a, b| a < b);
+        if !is_ascending || shard >= parameters.get_shard_count() {
+            return None;
         }
-        Some(key.apply_keystream(total.encode()))
+        let key = ReleaseKey::derive(&self.keys, self.to_seal(), subsets)?;
+        let mut total = MaskSum::new_shard(parameters, shard);
+        for &subset in subsets {
+            total.merge(self.masks.get(subset as usize)?.as_ref()?);
+        }
+        Some(key.apply_keystream(shard, total.encode()))
     }
 
     pub(super) fn count_participants(&self) -> usize {
@@ -164,14 +166,16 @@ impl SealedSums {
         self.0.list_foreign_subsets()
     }
 
-    /// Removes the masks from `masked_sum`. `releases` must cover each foreign subset once.
+    /// Removes the masks from `masked_sum`. For the index of a shard, `read_releases` must return
+    /// sums that cover each foreign subset once.
     pub fn unmask(
         &self,
-        masked_sum: &MaskedSum,
-        releases: &[MaskSum],
+        masked_sum: MaskedSum,
+        read_releases: impl Fn(usize) -> Result<Vec<MaskSum>, SumError> + Sync,
     ) -> Result<Unmasked, SumError> {
-        let masks = self.0.masks.iter().flatten().chain(releases);
-        let aggregate = unmask_merged(&self.0.keys.context.parameters, masked_sum, masks)?;
+        let parameters = &self.0.keys.context.parameters;
+        let masks = Vec::from_iter(self.0.masks.iter().flatten());
+        let aggregate = unmask_shards(parameters, masked_sum, &masks, read_releases)?;
         Ok(Unmasked {
             sums: self.0.clone(),
             aggregate,

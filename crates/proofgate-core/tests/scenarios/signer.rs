@@ -179,11 +179,12 @@ fn released_key_decrypts_only_the_sum_of_the_sealed_set() {
         );
         let additions = signer.list_additions(&cluster.state, &sums).unwrap();
         sums = sums.add_participants(additions).unwrap();
-        releases.push((mask.encode(), sums.encrypt_release(&[1]).unwrap()));
+        releases.push((mask.encode(), sums.encrypt_release(&[1], 0).unwrap()));
     }
     for subsets in [&[][..], &[0], &[1, 1], &[2, 1], &[3]] {
-        assert_eq!(sums.encrypt_release(subsets), None);
+        assert_eq!(sums.encrypt_release(subsets, 0), None);
     }
+    assert_eq!(sums.encrypt_release(&[1], 1), None);
     let mut seal = Endorsed::new(sums.to_seal());
     for id in [1, 2].map(CoordinatorId) {
         seal.signatures
@@ -196,9 +197,11 @@ fn released_key_decrypts_only_the_sum_of_the_sealed_set() {
     );
     let key = sealed.release_key(&[1]).unwrap();
     assert_ne!(Some(&key), sealed.release_key(&[2]).as_ref());
+    let [first, second] = [0, 1].map(|shard| key.apply_keystream(shard, vec![0; 32]));
+    assert_ne!(first, second);
     let is_decrypted = |(plaintext, ciphertext): (Vec<u8>, Vec<u8>)| {
         assert_ne!(plaintext, ciphertext);
-        key.apply_keystream(ciphertext) == plaintext
+        key.apply_keystream(0, ciphertext) == plaintext
     };
     assert_eq!(
         Vec::from_iter(releases.into_iter().map(is_decrypted)),

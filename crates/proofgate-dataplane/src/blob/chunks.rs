@@ -6,7 +6,11 @@
 //! from the initial value, so a complete download is exactly one SHA-256 computation, and only the
 //! early detection of a wrong chunk relies on the compression function's resistance to second preimages.
 
-use std::ops::Range;
+use std::{
+    fs::File,
+    io::{self, Read},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use proofgate_core::{BlobRef, Digest};
@@ -95,6 +99,19 @@ impl ChunkedBlob {
                 std::iter::once(value).chain(std::iter::from_fn(split_piece))
             })
     }
+}
+
+/// Returns the hash and the length of `file`, holding one chunk at a time.
+pub fn hash_file(mut file: File) -> io::Result<BlobRef> {
+    let length = file.metadata()?.len();
+    let (mut value, mut buffer) = (encode_state(INITIAL_STATE), vec![0; BLOB_CHUNK_BYTES]);
+    for index in 0..count_chunks(length) {
+        let chunk = &mut buffer[..get_byte_range(length, index).len()];
+        file.read_exact(chunk)?;
+        value = hash_chunk(&value, chunk, length, index);
+    }
+    let hash = Digest(value);
+    Ok(BlobRef { hash, length })
 }
 
 /// Returns the number of chunks of a blob of `length` bytes. An empty blob has one.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest, Role};
-use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
+use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob, hash_file};
 use proofgate_proto::{blob::ReadBlob, call_hedged};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::time::{sleep, timeout};
@@ -74,20 +74,34 @@ impl BlobStore {
 
     async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<ChunkedBlob> {
         run_blocking(move || {
-            let path = self.get_path(blob.hash);
-            let stored = ChunkedBlob::compute(fs::read(&path).ok()?.into());
-            let found = stored.get_reference();
-            if found.hash != blob.hash {
-                self.monitor.raise_alarm(
-                    "corrupt_blob",
-                    format!("{} has the hash {}", path.display(), found.hash),
-                );
-                // Maintenance copies a blob whose file is missing.
-                _ = fs::rename(&path, path.with_extension("corrupt"));
-            }
-            (found == blob).then_some(stored)
+            let stored = ChunkedBlob::compute(fs::read(self.get_path(blob.hash)).ok()?.into());
+            self.check_contents(blob, stored.get_reference())
+                .then_some(stored)
         })
         .await
+    }
+
+    /// Returns whether the file of `blob` is intact, without holding it in memory.
+    async fn verify_file(self: Arc<Self>, blob: BlobRef) -> bool {
+        run_blocking(move || {
+            let found = fs::File::open(self.get_path(blob.hash)).and_then(hash_file);
+            found.is_ok_and(|found| self.check_contents(blob, found))
+        })
+        .await
+    }
+
+    /// Returns whether `found`, the contents of the file of `blob`, are that blob.
+    fn check_contents(&self, blob: BlobRef, found: BlobRef) -> bool {
+        if found.hash != blob.hash {
+            let path = self.get_path(blob.hash);
+            self.monitor.raise_alarm(
+                "corrupt_blob",
+                format!("{} has the hash {}", path.display(), found.hash),
+            );
+            // Maintenance copies a blob whose file is missing.
+            _ = fs::rename(&path, path.with_extension("corrupt"));
+        }
+        found == blob
     }
 
     /// Deletes a blob that nothing refers to. If that fails, a later collection deletes it.
@@ -292,7 +306,7 @@ impl Coordinator {
             (essential, state.list_public_blobs().collect::<Vec<_>>())
         };
         for blob in essential {
-            if self.blobs.clone().read_file(blob).await.is_none() {
+            if !self.blobs.clone().verify_file(blob).await {
                 self.write_blob(blob, self.get_blob(blob).await?).await?;
             }
         }

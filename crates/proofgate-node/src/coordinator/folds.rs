@@ -9,15 +9,15 @@ use proofgate_core::{
     closing::FoldError,
     state::{ClusterState, Round},
 };
-use proofgate_proof::{MaskedSum, Parameters};
+use proofgate_proof::Parameters;
 use proofgate_transport::{Peer, Status};
 use tokio::sync::watch;
 
 use super::Coordinator;
 use crate::{
     failpoint,
-    node::{run_computation, to_retry},
-    sums::{StoreFold, fetch_increment},
+    node::to_retry,
+    sums::{StoreFold, compute_fold},
 };
 
 pub(super) struct FoldStore {
@@ -64,31 +64,21 @@ impl FoldStore {
             participant_count,
         }: StoreFold,
     ) -> Result<BlobRef, FoldError> {
-        let (coordinator, length) = (&self.coordinator, parameters.get_masked_update_len());
+        let coordinator = &self.coordinator;
         let load_base = async {
             let bytes = OptionFuture::from(base.map(|base| coordinator.get_blob(base))).await;
-            let bytes = bytes.transpose().map_err(|_| FoldError::BaseMissing)?;
-            let decode = move || match bytes {
-                Some(bytes) => MaskedSum::decode(&parameters, &bytes),
-                None => Ok(MaskedSum::new(&parameters)),
-            };
-            let sum = run_computation(length, decode).await;
-            sum.map_err(|_| FoldError::BaseMissing)
+            bytes.transpose().map_err(|_| FoldError::BaseMissing)
         };
-        let increment = fetch_increment(&coordinator.node.client, parameters, &job);
+        let fold = compute_fold(&coordinator.node.client, parameters, &job, load_base);
         let position = (job.round, participant_count);
         self.requested.send_replace(position);
         let mut requests = self.requested.subscribe();
         // Otherwise the folds that a slow coordinator has not finished would pile up on its link.
-        let (mut sum, parts) = tokio::select! {
-            fetched = async { tokio::try_join!(load_base, increment) } => fetched?,
+        let encoded = tokio::select! {
+            encoded = fold => encoded?,
             _ = requests.wait_for(|&latest| latest > position) => return Err(FoldError::NoMajority),
         };
-        let encoded = run_computation(length, move || {
-            parts.iter().for_each(|part| sum.merge(part));
-            sum.encode()
-        });
-        let stored = coordinator.store_blob(encoded.await.into()).await;
+        let stored = coordinator.store_blob(encoded.into()).await;
         let blob = stored.map_err(|_| FoldError::NoMajority)?;
         self.stored.lock().push((position, blob));
         coordinator.results.stored_sum.send_modify(|latest| {

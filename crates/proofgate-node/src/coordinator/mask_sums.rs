@@ -108,15 +108,20 @@ impl MaskSums {
     pub async fn encrypt_sum(
         self: Arc<Self>,
         _: Peer,
-        EncryptMaskSum { seal, subsets }: EncryptMaskSum,
+        EncryptMaskSum {
+            seal,
+            subsets,
+            shard,
+        }: EncryptMaskSum,
     ) -> Result<Bytes, Status> {
         let has_caught_up =
             |closed: &ClosedSums| closed.sums.to_seal().head.batch_count >= seal.head.batch_count;
         let sums = timeout(SUMS_TIMEOUT, self.wait_for_sums(seal.round, has_caught_up)).await;
         let sums = (sums.ok().filter(|sums| sums.to_seal() == seal))
             .ok_or_else(|| to_retry("this coordinator has no sums of that set"))?;
-        let ciphertext = run_blocking(move || sums.encrypt_release(&subsets)).await;
-        let ciphertext = ciphertext.ok_or_else(|| to_retry(MISSING_KEY))?;
+        let ciphertext = run_blocking(move || sums.encrypt_release(&subsets, shard as usize)).await;
+        let ciphertext =
+            ciphertext.ok_or_else(|| to_retry(format!("{MISSING_KEY}, or shard {shard}")))?;
         Ok(failpoint::flip_bit("wrong_release", ciphertext).into())
     }
 

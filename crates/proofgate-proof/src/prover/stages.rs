@@ -169,7 +169,7 @@ impl<'a> Prover<'a> {
                 seed.open_mask_stream(modulus).fill(range.start, &mut mask);
                 modulus.add_vector(&mut residues, &mask);
             }
-            packed.copy_from_slice(&modulus.pack(&residues));
+            modulus.pack(&residues, packed);
         });
     }
 

@@ -91,9 +91,9 @@ impl<'a> Witness<'a> {
     }
 }
 
-/// The sum has at most 15 + 31 + 17 bits.
+/// The sum has at most 15 + 31 + 17 bits, since a row has at most 2^17 columns.
 #[multiversion(targets = "simd")]
-fn multiply_row(row: &[i16], factors: &[u32]) -> i64 {
+pub fn multiply_row(row: &[i16], factors: &[u32]) -> i64 {
     let products = row
         .iter()
         .zip(factors)

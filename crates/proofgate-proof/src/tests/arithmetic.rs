@@ -3,6 +3,7 @@
 use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use super::support::create_stream_key;
+use crate::Parameters;
 use crate::combine::combine_rows;
 use crate::digits::Digits;
 use crate::field::*;
@@ -58,7 +59,12 @@ fn delayed_reductions_match_field_arithmetic() {
         let row = [i32::MIN, -1, 0, i32::MAX].repeat(64);
         let expected: Vec<_> = row.iter().map(|&value| sum * Scalar::from(value)).collect();
         assert_eq!(
-            *combine_rows(&values, &row.repeat(5000), 256, Executor::SEQUENTIAL),
+            *combine_rows(
+                &values,
+                &row.repeat(5000),
+                256,
+                Executor::new(&Parameters::new(1, 1, 1, 1, 1).unwrap())
+            ),
             expected
         );
     }

@@ -57,10 +57,39 @@ fn run_round(update: &[i16], bound: u16, max_participants: u32, subset_count: us
     assert_eq!(audit(&parameters, &commitments, &aggregate), Ok(()));
 }
 
+#[test]
+fn large_update_at_every_bound_is_accepted() {
+    run_round(&vec![32767; 1 << 23], 32767, 32769, 3);
+}
+
 /// It has the widest rows, the deepest tree, the largest multiplicity and the largest modulus.
 #[test]
+#[ignore = "takes 6 GB and a minute of CPU time"]
 fn largest_update_is_accepted() {
-    run_round(&vec![32767; 1 << 23], 32767, 32769, 3);
+    run_round(&vec![32767; 1 << 26], 32767, 32769, 3);
+}
+
+/// Bounds the same integer sums as `largest_update_is_accepted`, without a proof.
+#[test]
+fn integer_sums_are_exact_in_the_largest_layout() {
+    let largest = Parameters::new(1 << 26, 32767, 1 << 56, 32769, 3).unwrap();
+    let (modulus, column_count) = (largest.modulus, largest.column_count);
+    let factors = vec![modulus.value - 1; column_count];
+    for value in [-32767, 32767] {
+        let expected = i128::from(value) * i128::from(factors[0]) * column_count as i128;
+        let product = prover::witness::multiply_row(&vec![value; column_count], &factors);
+        assert_eq!(i128::from(product), expected);
+    }
+    let mut link_tests = link::LinkTests::new(&largest, &[0; 32]);
+    link_tests.tests = vec![link::LinkTest {
+        rows: vec![modulus.value - 1; largest.get_row_count()],
+        columns: factors,
+    }];
+    let projection = link_tests.project_range::<()>(0..1 << 26, |_, chunk| {
+        chunk.fill(modulus.value - 1);
+        Ok(())
+    });
+    assert_eq!(projection, Ok(vec![modulus.value - (1 << 26)]));
 }
 
 #[test]

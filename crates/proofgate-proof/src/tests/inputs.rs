@@ -215,11 +215,11 @@ fn altered_claims_and_projections_are_rejected() {
 
 #[test]
 fn parameters_are_checked_at_their_limits() {
-    assert!(Parameters::new(1 << 23, 32767, i64::MAX as u64, 32769, 128).is_ok());
+    assert!(Parameters::new(1 << 26, 32767, i64::MAX as u64, 32769, 128).is_ok());
     assert!(Parameters::new(1, 1, 0, 1, 1).is_ok());
     for (result, name) in [
         (Parameters::new(0, 1, 1, 1, 1), "dimension"),
-        (Parameters::new((1 << 23) + 1, 1, 1, 1, 1), "dimension"),
+        (Parameters::new((1 << 26) + 1, 1, 1, 1, 1), "dimension"),
         (Parameters::new(1, 0, 1, 1, 1), "coordinate_bound"),
         (Parameters::new(1, 32768, 1, 1, 1), "coordinate_bound"),
         (Parameters::new(1, 1, 1 << 63, 1, 1), "squared_norm_bound"),
@@ -238,10 +238,10 @@ fn parameters_are_checked_at_their_limits() {
 #[test]
 fn every_layout_fits_the_generators_and_the_integer_sums() {
     let dimensions =
-        (0..=23).flat_map(|bit| (0..32).map(move |step| (1usize << bit) + (step << bit) / 32));
+        (0..=26).flat_map(|bit| (0..32).map(move |step| (1usize << bit) + (step << bit) / 32));
     for dimension in dimensions
         .flat_map(|dimension| [dimension - 1, dimension])
-        .filter(|dimension| (1..=1 << 23).contains(dimension))
+        .filter(|dimension| (1..=1 << 26).contains(dimension))
     {
         for bound in (0..15).flat_map(|bit| [1 << bit, (2 << bit) - 1]) {
             let parameters = Parameters::new(dimension, bound, i64::MAX as u64, 1, 3).unwrap();
@@ -250,9 +250,9 @@ fn every_layout_fits_the_generators_and_the_integer_sums() {
                 auxiliary_len.max(2 * parameters.get_layer_round_count())
                     <= parameters.column_count
             );
-            assert!(
-                parameters.column_count < 1 << 17 && parameters.get_leaf_row_count() <= 1 << 15
-            );
+            assert!(parameters.column_count <= 1 << 17);
+            assert!(parameters.get_leaf_row_count() <= 1 << 15);
+            assert!(parameters.get_layer_count() <= 27);
         }
     }
 }

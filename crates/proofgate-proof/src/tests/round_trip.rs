@@ -42,7 +42,7 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
     let masked_sum = MaskedSum::decode(&parameters, &masked_sum.encode()).unwrap();
     let mask_sums: Vec<_> = mask_sums
         .iter()
-        .map(|sum| MaskSum::decode(&parameters, &sum.encode()).unwrap())
+        .map(|sum| MaskSum::decode(&parameters, 0, &sum.encode()).unwrap())
         .collect();
     let aggregate = unmask(&parameters, &masked_sum, &mask_sums).unwrap();
     let expected: Vec<i32> = (0..parameters.get_dimension())

@@ -87,7 +87,7 @@ fn segments_are_accepted_summed_and_audited() {
     let mask_sums = Vec::from_iter(
         mask_sums
             .iter()
-            .map(|sum| MaskSum::decode(parameters, &sum.encode()).unwrap()),
+            .map(|sum| MaskSum::decode(parameters, 0, &sum.encode()).unwrap()),
     );
     let aggregate = unmask(parameters, &masked_sum, &mask_sums).unwrap();
     let values = [0, 1, 2].map(|seed| generate_values(&MIXED, seed));
@@ -392,7 +392,7 @@ fn sums_of_ranges_merge_into_the_whole_sum() {
     let (whole, mask_sums, _) = round.sum_updates(&updates);
     let block_count = parameters.get_block_count();
     for range_len in [1, 2, 3, 7, block_count] {
-        let mut merged = MaskedSum::new(parameters);
+        let (mut merged, mut encoded) = (MaskedSum::new(parameters), Vec::new());
         for start in (0..block_count).step_by(range_len) {
             let blocks: Range<_> = start..block_count.min(start + range_len);
             let mut sum = MaskedSum::new_range(parameters, blocks.clone());
@@ -400,8 +400,10 @@ fn sums_of_ranges_merge_into_the_whole_sum() {
                 sum.add(&update.masked_update[parameters.get_packed_range(blocks.clone())])
                     .unwrap();
             }
-            assert_eq!(sum.encode(), whole.extract_range(blocks.clone()).encode());
-            assert_eq!(sum.encode(), sum.extract_range(blocks.clone()).encode());
+            let mut extracted = MaskedSum::new_range(parameters, blocks.clone());
+            extracted.merge_encoded(&whole.encode()).unwrap();
+            assert_eq!(sum.encode(), extracted.encode());
+            sum.extend_encoding(&mut encoded);
             assert_eq!(
                 unmask(parameters, &sum, &mask_sums).is_ok(),
                 range_len == block_count
@@ -409,12 +411,49 @@ fn sums_of_ranges_merge_into_the_whole_sum() {
             merged.merge(&MaskedSum::decode_range(parameters, blocks, &sum.encode()).unwrap());
         }
         assert_eq!(merged.encode(), whole.encode());
+        assert_eq!(encoded, whole.encode());
     }
     // An error in the last segment reverts the segments before it.
     let (mut sum, mut malformed) = (whole.clone(), updates[0].masked_update.clone());
     *malformed.last_mut().unwrap() = 1;
     assert_eq!(sum.add(&malformed), Err(NonZeroPadding.into()));
     assert_eq!(sum.encode(), whole.encode());
+}
+
+#[test]
+fn released_shards_unmask_as_whole_sums_do() {
+    // The second shard starts in the first segment and ends in the second.
+    let bounds =
+        [(270_000, 100), (260_000, 32767)].map(|(dimension, coordinate_bound)| SegmentBounds {
+            dimension,
+            coordinate_bound,
+            squared_norm_bound: 1 << 40,
+        });
+    let round = Round::new(Parameters::from_segments(&bounds, 100, 3).unwrap());
+    let parameters = &round.context.parameters;
+    assert_eq!(parameters.get_shard_count(), 3);
+    let update = Vec::from_iter((0..530_000).map(|index| (index % 199 - 99) as i16));
+    let proven = prove(&round.context, 0, &update).unwrap();
+    let (masked_sum, mask_sums, commitments) = round.sum_updates(&[proven]);
+    let release = |shard| {
+        let mut total = MaskSum::new_shard(parameters, shard);
+        mask_sums[1..].iter().for_each(|sum| total.merge(sum));
+        Ok(vec![MaskSum::decode(parameters, shard, &total.encode())?])
+    };
+    let aggregate =
+        unmask_shards(parameters, masked_sum.clone(), &[&mask_sums[0]], release).unwrap();
+    assert!(
+        aggregate
+            .get_values()
+            .iter()
+            .copied()
+            .eq(update.into_iter().map(i32::from))
+    );
+    assert_eq!(audit(parameters, &commitments, &aggregate), Ok(()));
+    assert_eq!(
+        unmask_shards(parameters, masked_sum, &[&mask_sums[0]], |_| release(0)),
+        Err(SumError::ParameterMismatch)
+    );
 }
 
 #[test]

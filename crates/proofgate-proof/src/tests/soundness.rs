@@ -394,7 +394,7 @@ fn unreduced_residues_and_padding_are_rejected() {
                 .unpack(&prover.masked_update, 0, &mut residues)
                 .unwrap();
             residues[index] = residue;
-            prover.masked_update = modulus.pack(&residues);
+            modulus.pack(&residues, &mut prover.masked_update);
         });
         assert_eq!(check_altered(&[], alter), Outcome::Rejected(expected));
     }

@@ -136,7 +136,8 @@ fn rejected_terms_leave_the_sums_unchanged() {
     let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&updates);
     let mut residues = vec![1; DIMENSION];
     residues[DIMENSION - 1] = parameters.modulus.value;
-    let unreduced = parameters.modulus.pack(&residues);
+    let mut unreduced = vec![0; parameters.get_masked_update_len()];
+    parameters.modulus.pack(&residues, &mut unreduced);
     assert_eq!(
         masked_sum.add(&unreduced),
         Err(VerifyError::NonCanonicalResidue.into())
@@ -195,7 +196,7 @@ fn rejected_terms_leave_the_sums_unchanged() {
     }
     for len in [0, 1, 40] {
         assert!(MaskedSum::decode(parameters, &masked_sum.encode()[..len]).is_err());
-        assert!(MaskSum::decode(parameters, &mask_sums[0].encode()[..len]).is_err());
+        assert!(MaskSum::decode(parameters, 0, &mask_sums[0].encode()[..len]).is_err());
         assert!(Aggregate::decode(parameters, &aggregate.encode()[..len]).is_err());
     }
 }

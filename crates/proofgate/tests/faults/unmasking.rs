@@ -33,10 +33,11 @@ async fn request_releases(cluster: &Cluster) -> Vec<Option<Bytes>> {
         let encrypt = EncryptMaskSum {
             seal: seal.statement,
             subsets: vec![subset],
+            shard: 0,
         };
         let key = client.call(&holder, release, CALL_TIMEOUT).await.ok()?;
         let ciphertext = client.call(&holder, encrypt, CALL_TIMEOUT).await.ok()?;
-        Some(key.apply_keystream(ciphertext.into()).into())
+        Some(key.apply_keystream(0, ciphertext.into()).into())
     }))
     .await
 }

@@ -127,7 +127,7 @@ impl Node {
         oracle: &mut Oracle,
     ) -> Option<Vec<u8>> {
         let key = self.open_sums(state, seal, oracle)?.release_key(subsets)?;
-        let release = key.apply_keystream(self.sums.as_ref()?.encrypt_release(subsets)?);
+        let release = key.apply_keystream(0, self.sums.as_ref()?.encrypt_release(subsets, 0)?);
         oracle.record_release(seal.statement.round, subsets, &release);
         Some(release)
     }
@@ -157,7 +157,7 @@ impl Node {
     ) -> Option<()> {
         let unmasked = self
             .open_sums(state, seal, oracle)?
-            .unmask(masked_sum, releases)
+            .unmask(masked_sum.clone(), |_| Ok(releases.to_vec()))
             .ok()?;
         let Ok(audit) = unmasked.audit() else {
             oracle.count_event("audit failed");

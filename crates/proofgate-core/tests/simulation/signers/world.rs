@@ -145,7 +145,7 @@ impl World {
                     let request = (seal, &assigned[..]);
                     let bytes =
                         self.nodes[holder].release_sum(get_state(holder), request, oracle)?;
-                    MaskSum::decode(&parameters, &bytes).unwrap()
+                    MaskSum::decode(&parameters, 0, &bytes).unwrap()
                 }
                 None if self.rng.random_bool(0.1) => MaskSum::new(&parameters),
                 None => oracle.compute_release(round, &assigned)?,

@@ -4,11 +4,12 @@
 use std::{collections::BTreeMap, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use proofgate_core::{
     Committee, CoordinatorId, Endorsed,
     signer::{ReleaseKey, Seal, assign_releases},
+    state::Round,
 };
 use proofgate_proof::Parameters;
 use proofgate_proto::{call_hedged, get_endpoint};
@@ -27,6 +28,9 @@ use crate::{
 
 /// While submissions are pending, a set is fetched once it has not grown for this long.
 const STABLE_DURATION: Duration = Duration::from_millis(100);
+/// The shards in flight from one holder. They fill 1 Gbit/s at a round trip of 250 ms.
+const MAX_CONCURRENT_SHARDS: usize = 32;
+/// The timeout of one shard, or of a key.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A ciphertext that arrives at fewer bytes per second than this is hedged to other holders.
@@ -34,8 +38,10 @@ const MIN_RELEASE_RATE: f64 = 15e6;
 /// A holder that was too slow to be a signer of the seal gets two round trips and this long for its key.
 const KEY_MARGIN: Duration = Duration::from_millis(10);
 
+/// The encrypted shards of one release.
+pub(super) type Ciphertext = Arc<[Bytes]>;
 /// The ciphertexts of one set, by holder and subsets.
-type Ciphertexts = BTreeMap<(CoordinatorId, Vec<u32>), Arc<OnceCell<Bytes>>>;
+type Ciphertexts = BTreeMap<(CoordinatorId, Vec<u32>), Arc<OnceCell<Ciphertext>>>;
 
 pub(super) struct Releases<'a> {
     coordinator: &'a Coordinator,
@@ -50,7 +56,7 @@ impl<'a> Releases<'a> {
         }
     }
 
-    /// Drops the ciphertexts, after a failed audit or a round.
+    /// Drops the ciphertexts, once they are used.
     pub fn clear_cache(&self) {
         self.cache.lock().take();
     }
@@ -72,13 +78,17 @@ impl<'a> Releases<'a> {
                 if !is_complete {
                     sleep(STABLE_DURATION).await;
                 }
-                let committee = (self.coordinator.applied)
-                    .inspect_round(seal.round, |round| round.committee.clone())?;
+                let describe =
+                    |round: &Round| (round.committee.clone(), round.to_context().parameters);
+                let (committee, parameters) = self
+                    .coordinator
+                    .applied
+                    .inspect_round(seal.round, describe)?;
                 let assignment =
                     assign_releases(&committee, &subsets, &self.order_holders(&committee, seal))?;
                 let fetches = (assignment.into_iter())
-                    .map(|group| self.fetch_ciphertext(&committee, seal, group));
-                try_join_all(fetches).await.ok()
+                    .map(|group| self.fetch_ciphertext((&committee, &parameters), seal, group));
+                try_join_all(fetches).await.ok().map(drop)
             };
             // A transfer goes on when the same set turns out to be complete.
             let is_replaced = |closed: &Option<ClosedSums>| {
@@ -97,7 +107,7 @@ impl<'a> Releases<'a> {
         (committee, parameters): (&Committee, &Parameters),
         seal: &Endorsed<Seal>,
         subsets: &[u32],
-    ) -> Result<Vec<(Bytes, ReleaseKey)>, Status> {
+    ) -> Result<Vec<(Ciphertext, ReleaseKey)>, Status> {
         let assign = |subsets: &[u32], holders: &[CoordinatorId]| {
             let assignment = assign_releases(committee, subsets, holders);
             assignment.ok_or_else(|| to_retry("no other coordinator holds the key of a subset"))
@@ -112,7 +122,7 @@ impl<'a> Releases<'a> {
                 key.map_err(|_| to_retry(format!("coordinator {holder} is slow")))?
             };
             tokio::try_join!(
-                self.fetch_ciphertext(committee, seal.statement, (holder, subsets)),
+                self.fetch_ciphertext((committee, parameters), seal.statement, (holder, subsets)),
                 fetch_key
             )
         };
@@ -153,10 +163,10 @@ impl<'a> Releases<'a> {
 
     async fn fetch_ciphertext(
         &self,
-        committee: &Committee,
+        (committee, parameters): (&Committee, &Parameters),
         seal: Seal,
         (holder, subsets): (CoordinatorId, Vec<u32>),
-    ) -> Result<Bytes, Status> {
+    ) -> Result<Ciphertext, Status> {
         let cell = {
             let mut cache = self.cache.lock();
             cache.take_if(|(known, _)| *known != seal);
@@ -166,7 +176,25 @@ impl<'a> Releases<'a> {
                 .or_default()
                 .clone()
         };
-        let fetch = || self.call_holder(committee, holder, EncryptMaskSum { seal, subsets });
+        let fetch_shard = |shard| {
+            let subsets = subsets.clone();
+            self.call_holder(
+                committee,
+                holder,
+                EncryptMaskSum {
+                    seal,
+                    subsets,
+                    shard,
+                },
+            )
+        };
+        let fetch = || {
+            let calls = stream::iter(0..parameters.get_shard_count() as u32).map(fetch_shard);
+            let shards = calls
+                .buffered(MAX_CONCURRENT_SHARDS)
+                .try_collect::<Vec<_>>();
+            shards.map(|shards| shards.map(Ciphertext::from))
+        };
         cell.get_or_try_init(fetch).await.cloned()
     }
 

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
-use futures::future::try_join_all;
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, Publication, RoundResult,
     signer::{Audit, ReleaseKey, Seal, Unmasked},
@@ -16,7 +14,7 @@ use proofgate_model::{
 use proofgate_proof::{MaskSum, MaskedSum};
 use proofgate_transport::Status;
 
-use super::{Failure, Finalizer};
+use super::{Failure, Finalizer, releases::Ciphertext};
 use crate::{coordinator::delivery::store_aggregate, failpoint, node::run_blocking};
 
 type Weights = (Model, OptimizerState);
@@ -172,16 +170,19 @@ impl Finalizer<'_> {
             let releases = (self.releases)
                 .fetch_releases((&self.committee, &parameters), &seal, &subsets)
                 .await?;
-            let decode = |(ciphertext, key): (Bytes, ReleaseKey)| {
-                run_blocking(move || {
-                    MaskSum::decode(&parameters, &key.apply_keystream(ciphertext.into()))
-                })
-            };
-            Ok::<_, Failure>((sums, try_join_all(releases.into_iter().map(decode)).await))
+            Ok::<_, Failure>((sums, releases))
         };
         let ((blob, masked_sum), (sums, releases)) = tokio::try_join!(load_masked_sum, load_masks)?;
         tracing::debug!(round = number, "unmasking");
-        let unmasked = run_blocking(move || sums.unmask(&masked_sum?, &releases?)).await;
+        self.releases.clear_cache();
+        let read_releases = move |shard: usize| {
+            let decode = |(ciphertext, key): &(Ciphertext, ReleaseKey)| {
+                let encoded = key.apply_keystream(shard, ciphertext[shard].to_vec());
+                MaskSum::decode(&parameters, shard, &encoded)
+            };
+            releases.iter().map(decode).collect()
+        };
+        let unmasked = run_blocking(move || sums.unmask(masked_sum?, read_releases)).await;
         failpoint::trigger("unmasked");
         let unmasked = unmasked.map_err(|error| Failure::Audit(blob, error.into()))?;
         Ok((blob, Arc::new(unmasked)))

@@ -95,7 +95,7 @@ pub fn check_proof_value(input: &[u8]) -> bool {
         }),
         1 => check_edited(mask_sums[0].encode(), &|bytes| {
             let mut sums = mask_sums.clone();
-            sums[0] = MaskSum::decode(parameters, bytes).ok()?;
+            sums[0] = MaskSum::decode(parameters, 0, bytes).ok()?;
             Some((
                 sums[0].encode(),
                 passes_audit(unmask(parameters, &masked_sum, &sums)),
