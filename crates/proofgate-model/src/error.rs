@@ -10,6 +10,8 @@ pub enum ModelError {
     InvalidSafetensors(String),
     #[error("not a canonical proofgate model: {0}")]
     NotCanonical(String),
+    #[error("the model has {0} bytes; the limit of a model is {max} bytes", max = crate::MAX_MODEL_BYTES)]
+    TooLarge(u64),
     #[error("invalid optimizer state: {0}")]
     InvalidOptimizerState(String),
     #[error("invalid compact step: {0}")]

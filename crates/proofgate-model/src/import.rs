@@ -8,9 +8,9 @@ use wildmatch::WildMatch;
 
 use crate::annotations::{Annotations, Framework, Version};
 use crate::layout::{Layout, Treatment};
-use crate::normalization::{find_normalizations, is_running};
+use crate::normalization::{find_normalizations, is_running, list_paired_names};
 use crate::tensor::parse_safetensors;
-use crate::{Dtype, Model, ModelError, Normalization, TensorView};
+use crate::{Dtype, MAX_DIMENSION, Model, ModelError, Normalization, SettingsError, TensorView};
 
 /// What the caller knows about an initial model beyond the names and values of its tensors.
 #[derive(Clone, Debug, Default)]
@@ -38,33 +38,40 @@ impl Model {
     /// `excluded_patterns` also its hash.
     pub fn import(safetensors: &[u8], excluded_patterns: &[String]) -> Result<Self, ModelError> {
         let (header, mut tensors) = parse_safetensors(safetensors)?;
-        let mut options = ImportOptions {
-            excluded_patterns: excluded_patterns.to_vec(),
-            ..ImportOptions::default()
-        };
-        let mut annotations = Annotations::default();
-        match Annotations::read(&header)? {
-            None => options.tied = restore_shared_tensors(&header, &mut tensors),
-            Some(_)
-                if excluded_patterns.is_empty()
-                    && let Ok(model) = Self::decode(Bytes::copy_from_slice(safetensors)) =>
-            {
-                return Ok(model);
-            }
-            Some(recorded) => {
-                options.excluded_names = recorded.excluded;
-                match recorded.version {
-                    Version::One => options.excluded_names.retain(|name| !is_running(name)),
-                    Version::Two => options.parameter_names.extend(header.offset_keys()),
-                }
-                options.statistics = recorded.statistics;
-                options.tied = recorded.tied;
-                annotations.dtypes = recorded.dtypes;
-                annotations.order = recorded.order;
-            }
+        if excluded_patterns.is_empty()
+            && Annotations::read(&header)?.is_some()
+            && let Ok(model) = Self::decode(Bytes::copy_from_slice(safetensors))
+        {
+            return Ok(model);
         }
-        annotations.framework = Framework::read(&header);
+        let (options, annotations) = read_options(&header, &mut tensors, excluded_patterns)?;
         encode_model(&tensors, &options, annotations)
+    }
+
+    /// Fails if the header of `safetensors` shows that [`Self::import`] would exceed
+    /// [`MAX_DIMENSION`] or [`crate::MAX_MODEL_BYTES`]. The bytes after the header are not accessed, so the
+    /// caller need not have read them yet.
+    pub fn check_limits(
+        safetensors: &[u8],
+        excluded_patterns: &[String],
+    ) -> Result<(), ModelError> {
+        let (header, mut tensors) = parse_safetensors(safetensors)?;
+        let (mut options, mut annotations) =
+            read_options(&header, &mut tensors, excluded_patterns)?;
+        // Only their values tell whether these are statistics, which do not count as trained.
+        let undecided_names =
+            list_paired_names(&tensors).filter(|name| !options.parameter_names.contains(name));
+        options.excluded_names.extend(undecided_names);
+        assign_treatments(&tensors, &options, &mut annotations)?;
+        match Layout::new(&tensors, annotations) {
+            Err(ModelError::Settings(SettingsError::InvalidDimension(dimension)))
+                if dimension > MAX_DIMENSION =>
+            {
+                Err(SettingsError::InvalidDimension(dimension).into())
+            }
+            Err(error @ ModelError::TooLarge(_)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Creates an initial model from tensors in any order.
@@ -108,6 +115,35 @@ impl Model {
         let tensor = TensorView::new("weights", Dtype::F32, vec![values.len()], &data);
         Self::from_tensors(&[tensor], &[])
     }
+}
+
+/// Returns the treatments and the annotations that the header of a file records.
+fn read_options(
+    header: &Metadata,
+    tensors: &mut Vec<TensorView>,
+    excluded_patterns: &[String],
+) -> Result<(ImportOptions, Annotations), ModelError> {
+    let mut options = ImportOptions {
+        excluded_patterns: excluded_patterns.to_vec(),
+        ..ImportOptions::default()
+    };
+    let mut annotations = Annotations::default();
+    match Annotations::read(header)? {
+        None => options.tied = restore_shared_tensors(header, tensors),
+        Some(recorded) => {
+            options.excluded_names = recorded.excluded;
+            match recorded.version {
+                Version::One => options.excluded_names.retain(|name| !is_running(name)),
+                Version::Two => options.parameter_names.extend(header.offset_keys()),
+            }
+            options.statistics = recorded.statistics;
+            options.tied = recorded.tied;
+            annotations.dtypes = recorded.dtypes;
+            annotations.order = recorded.order;
+        }
+    }
+    annotations.framework = Framework::read(header);
+    Ok((options, annotations))
 }
 
 /// Adds the tensors that `safetensors.torch.save_model` dropped because they share memory, and

@@ -11,6 +11,9 @@ use crate::annotations::{Annotations, Version};
 use crate::plan::check_dimension;
 use crate::{Dtype, ModelError, TensorView};
 
+/// The length limit of a model file: 4 GiB of frozen tensors, and the trained ones.
+pub const MAX_MODEL_BYTES: usize = (4_096 + 512) << 20;
+
 const METADATA_KEY: &str = "__metadata__";
 
 /// What a round does to a tensor.
@@ -82,10 +85,14 @@ impl Layout {
         check_dimension(weights_length / size_of::<f32>())?;
 
         let header = encode_header(&entries, &annotations);
+        let file_length = header.len() + data_length;
+        if file_length > MAX_MODEL_BYTES {
+            return Err(ModelError::TooLarge(file_length as u64));
+        }
         let weights_start = header.len() + weights_offset;
         Ok(Self {
             weights: weights_start..weights_start + weights_length,
-            file_length: header.len() + data_length,
+            file_length,
             entries,
             annotations,
             header,

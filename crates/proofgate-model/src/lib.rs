@@ -36,6 +36,7 @@ pub use error::{ModelError, SettingsError};
 pub use float_environment::with_default_float_environment;
 pub use histogram::NormBin;
 pub use import::ImportOptions;
+pub use layout::MAX_MODEL_BYTES;
 pub use metric::{MAX_METRIC_COUNT, Metric, MetricMean};
 pub use model::{Model, TensorRole};
 pub use model_update::ModelUpdate;

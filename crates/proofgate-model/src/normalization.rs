@@ -113,6 +113,18 @@ pub(crate) fn find_normalizations<'a>(
     layers
 }
 
+/// Lists the tensors whose names pair them as a mean and a spread. `tensors` are sorted by name.
+pub(crate) fn list_paired_names(tensors: &[TensorView]) -> impl Iterator<Item = String> {
+    let has_tensor =
+        |name: &str| (tensors.binary_search_by(|tensor| (*tensor.name).cmp(name))).is_ok();
+    tensors.iter().flat_map(move |mean| {
+        let spreads = list_partners(&mean.name).into_iter();
+        spreads
+            .filter(move |spread| has_tensor(spread.get_name()))
+            .flat_map(|spread| [mean.name.to_string(), spread.get_name().to_owned()])
+    })
+}
+
 /// Returns true if the name alone marks a running statistic, as in PyTorch, Keras and Flax Linen.
 pub(crate) fn is_running(name: &str) -> bool {
     let (scope, variable, _) = split_name(name);

@@ -29,7 +29,7 @@ pub const MIB: usize = 1 << 20;
 pub const SMALL_MESSAGE_BYTES: usize = 4_096;
 /// The limit on the size of a model, an optimizer state or any other blob: 4 GiB of frozen tensors,
 /// and 512 MiB for the rest.
-pub const MAX_BLOB_BYTES: usize = (4_096 + 512) * MIB;
+pub const MAX_BLOB_BYTES: usize = proofgate_model::MAX_MODEL_BYTES;
 
 /// Implements [`Rpc`](proofgate_transport::Rpc) for request types, one row each:
 /// request, response, permitted roles, and the size limits of request and response.

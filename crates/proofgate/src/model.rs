@@ -9,7 +9,7 @@ use proofgate_model::Model;
 
 use crate::{
     client_options::ClientOptions,
-    files::{read_bytes, write_file},
+    files::{read_model_file, write_file},
     output::print_line,
 };
 
@@ -55,7 +55,7 @@ impl ModelCommand {
 
 /// Reads the file of a `--base` option.
 pub fn read_base_model(path: &Path) -> anyhow::Result<Model> {
-    Model::decode(read_bytes(path)?.into()).with_context(|| {
+    Model::decode(read_model_file(path, &[])?.into()).with_context(|| {
         format!(
             "--base {} is not a file from `proofgate model get`",
             path.display()

@@ -13,7 +13,7 @@ use proofgate_core::{
     BankId, CoordinatorId, Digest, Principal, PublicKey, Registration, Role, RoundSettings, SiteId,
     state::{Operation, OperationRecord, Roster},
 };
-use proofgate_model::{Model, OptimizerState, TensorRole};
+use proofgate_model::{OptimizerState, TensorRole};
 use proofgate_proto::read_toml;
 use proofgate_transport::Peer;
 
@@ -21,7 +21,7 @@ use crate::{
     client_options::ClientOptions,
     consortium::{FloorOption, read_operator_key},
     export::export_cluster,
-    files::read_bytes,
+    files::{import_model, read_bytes},
     identity::{read_subject, read_subjects},
     output::{print_json, print_line},
     report::format_comments,
@@ -253,15 +253,7 @@ impl OperatorOptions {
 
 impl LoadModelOptions {
     async fn load_model(&self, operator: &Operator) -> anyhow::Result<()> {
-        let length = std::fs::metadata(&self.model).map_or(0, |metadata| metadata.len());
-        anyhow::ensure!(
-            length <= proofgate_proto::MAX_BLOB_BYTES as u64,
-            "{} has {length} bytes; the limit of a model is {} bytes",
-            self.model.display(),
-            proofgate_proto::MAX_BLOB_BYTES
-        );
-        let model = Model::import(&read_bytes(&self.model)?, &self.excluded_patterns)
-            .with_context(|| self.model.display().to_string())?;
+        let model = import_model(&self.model, &self.excluded_patterns)?;
         let optimizer_state = match &self.optimizer_state {
             Some(path) => OptimizerState::decode(read_bytes(path)?.into())
                 .with_context(|| path.display().to_string())?,

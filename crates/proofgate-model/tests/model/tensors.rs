@@ -1,6 +1,6 @@
 //! Tensor rules: exclusions, shapes, dtypes and the computation of an update.
 
-use proofgate_model::{Dtype, MAX_DIMENSION, Model, TensorView, quantize};
+use proofgate_model::{Dtype, MAX_DIMENSION, MAX_MODEL_BYTES, Model, TensorView, quantize};
 
 use crate::support::*;
 
@@ -190,9 +190,49 @@ fn invalid_initial_models_are_refused() {
         Model::from_tensors(&tensors, &["*".into()]),
         "0 trained coordinates",
     );
+}
+
+/// Returns a safetensors file of one-dimensional tensors, whose zeroed data occupies no memory.
+fn create_sparse_file(tensors: &[(&str, Dtype, usize)]) -> Vec<u8> {
+    let mut end = 0;
+    let entries = tensors.iter().map(|&(name, dtype, length)| {
+        let start = end;
+        end += length * dtype.bitsize() / 8;
+        format!(
+            r#""{name}":{{"dtype":"{dtype}","shape":[{length}],"data_offsets":[{start},{end}]}}"#
+        )
+    });
+    let header = format!("{{{}}}", Vec::from_iter(entries).join(","));
+    let prefix = [&(header.len() as u64).to_le_bytes(), header.as_bytes()].concat();
+    let mut file = vec![0; prefix.len() + end];
+    file[..prefix.len()].copy_from_slice(&prefix);
+    file
+}
+
+#[test]
+fn the_header_shows_whether_a_model_exceeds_a_limit() {
+    let check = |tensors: &[_]| Model::check_limits(&create_sparse_file(tensors), &["base".into()]);
+    let (weights, base) = (
+        ("weights", Dtype::BF16, MAX_DIMENSION),
+        ("base", Dtype::F32, 1 << 30),
+    );
+    assert_eq!(check(&[weights, base]), Ok(()));
+    let pair = ["norm.mean", "norm.var"].map(|name| (name, Dtype::F32, 8));
+    assert_eq!(check(&[weights, base, pair[0], pair[1]]), Ok(()));
     assert_error_contains(
-        Model::from_flat(&vec![0.0; MAX_DIMENSION + 1]),
-        "8388609 trained coordinates",
+        check(&[weights, base, pair[0]]),
+        "67108872 trained coordinates",
+    );
+    let too_many = create_sparse_file(&[("weights", Dtype::F32, MAX_DIMENSION + 1)]);
+    assert_error_contains(
+        Model::import(&too_many, &[]),
+        "67108865 trained coordinates",
+    );
+    // This file is within the limit only until its trained tensor is converted to F32.
+    let base = ("base", Dtype::U8, MAX_MODEL_BYTES - 3 * MAX_DIMENSION);
+    assert_error_contains(
+        check(&[weights, base]),
+        "the limit of a model is 4831838208 bytes",
     );
 }
 

@@ -41,6 +41,8 @@ use crate::{
 
 /// The caller decides when to stop waiting, so a client's own timeouts must not end a call.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
+/// Limits the memory of the proofs that a process makes at once to about 7 GB.
+const MAX_PROVING_COORDINATES: usize = 2 * proofgate_model::MAX_DIMENSION;
 const CONCURRENT_READ_COUNT: usize = 4;
 
 /// How a [`Shard`] runs its banks.
@@ -132,7 +134,8 @@ impl Shard {
             RoundFollower::new(Session::open(&config)?, recorder.clone(), workload.rounds).await?;
         let parameters = workload.to_parameters()?;
         proofgate_proof::prepare_prover(&parameters);
-        let proving_permits = Semaphore::new(options.proving_threads.get());
+        let proof_count = MAX_PROVING_COORDINATES / workload.round.dimension;
+        let proving_permits = Semaphore::new(options.proving_threads.get().min(proof_count));
         let turns = Mutex::new((1, workload.schedule_round(&roles, 1)));
         let state = Arc::new(ShardState {
             workload,

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use proofgate_core::{BankId, Role, RoundSettings, state::Operation};
-use proofgate_model::Model;
 use proofgate_proto::read_toml;
 use proofgate_sim::{
     ClusterDirectory, ClusterSpecification, LocalCluster,
@@ -107,10 +106,7 @@ impl ContentOptions {
             )?;
         }
         if let Some(path) = &self.model {
-            let bytes =
-                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            specification.model =
-                Model::import(&bytes, &self.exclude).with_context(|| path.display().to_string())?;
+            specification.model = crate::files::import_model(path, &self.exclude)?;
         }
         Ok(ClusterSpecification {
             coordinator_addresses: self.coordinator_addresses,
