@@ -40,11 +40,15 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
     }
     let (masked_sum, mask_sums, commitments) = round.sum_updates(&proven);
     let masked_sum = MaskedSum::decode(&parameters, &masked_sum.encode()).unwrap();
-    let mask_sums: Vec<_> = mask_sums
-        .iter()
-        .map(|sum| MaskSum::decode(&parameters, 0, &sum.encode()).unwrap())
-        .collect();
-    let aggregate = unmask(&parameters, &masked_sum, &mask_sums).unwrap();
+    let release_shards = |shard| {
+        let release = |sum| {
+            let mut released = MaskSum::new_shard(&parameters, shard);
+            released.merge(sum);
+            MaskSum::decode(&parameters, shard, &released.encode())
+        };
+        mask_sums.iter().map(release).collect()
+    };
+    let aggregate = unmask_shards(&parameters, masked_sum, &[], release_shards).unwrap();
     let expected: Vec<i32> = (0..parameters.get_dimension())
         .map(|index| updates.iter().map(|update| i32::from(update[index])).sum())
         .collect();

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::{Args, Subcommand};
 use proofgate_core::{BankId, Role, RoundSettings, state::Operation};
 use proofgate_proto::read_toml;
