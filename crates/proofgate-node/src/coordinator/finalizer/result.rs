@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Digest, Endorsed, ModelState, Publication, RoundResult,
     signer::{Audit, ReleaseKey, Seal, Unmasked},
