@@ -14,8 +14,8 @@ options=()
 opt_level=1
 case $scope in
   proof)
-    files=('verifier/*' aggregate claim digits encoding link lookup opening parameters projection relation seed transcript)
-    tests='not test(/largest_update|parallel_prover|every_coordinate_value/)'
+    files=('verifier/*' aggregation/aggregate layout/{digits,parameters} protocol/{claim,encoding,link,lookup,opening,relation,seed,transcript})
+    tests='not test(/large_update|released_shards|parallel_prover|every_coordinate_value/)'
     ;;
   core)
     files=(charter committee receipt refusal signed statements submission state/round_orders)

@@ -4,13 +4,13 @@
 
 use std::iter::{repeat, repeat_n};
 
-use crate::field::Scalar;
-use crate::generators::{Generators, decompress_point};
-use crate::parameters::RoundContext;
+use crate::arithmetic::field::Scalar;
+use crate::layout::parameters::RoundContext;
+use crate::primitives::generators::{Generators, decompress_point};
+use crate::primitives::stream::StreamKey;
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
 use crate::prover::{ProvenUpdate, prove_segments};
-use crate::stream::StreamKey;
 
 /// Proves `update` without checking its bounds. The result is valid if both bounds hold.
 ///
@@ -96,7 +96,8 @@ pub(crate) fn prove_altered(
 /// Adds 1 to the blinder of the first row commitment.
 pub(crate) fn increment_row_blinder(prover: &mut Prover) {
     let row = decompress_point(&prover.commitment.rows[0]).expect("the prover made the point");
-    prover.commitment.rows[0] = (row + Generators::get(prover.witness.parameters).blinding)
+    prover.commitment.rows[0] = (row
+        + Generators::get(prover.witness.parameters.column_count).blinding)
         .compress()
         .0;
 }
@@ -135,7 +136,7 @@ pub(crate) fn add_to_mask_projections(prover: &mut Prover, subset: usize, errors
 /// Returns the integer `<r_m, errors>` for every link test.
 pub(crate) fn project_errors(prover: &Prover, errors: &[(usize, i32)]) -> Vec<i128> {
     let column_count = prover.witness.parameters.column_count;
-    let project = |test: &crate::link::LinkTest| {
+    let project = |test: &crate::protocol::link::LinkTest| {
         let compute_term = |&(index, error): &(usize, i32)| {
             i128::from(test.rows[index / column_count])
                 * i128::from(test.columns[index % column_count])

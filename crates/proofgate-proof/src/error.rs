@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use thiserror::Error;
 
-use crate::modulus::MAX_SUM;
+/// The largest absolute sum that the largest masking modulus holds.
+const MAX_SUM: u64 = (1 << 30) - 1;
 
 /// Round parameters outside the supported limits.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]

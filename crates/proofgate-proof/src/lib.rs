@@ -15,51 +15,35 @@
 //! them, so they are accepted or refused together.
 //!
 //! An update is valid only if its proof **and all its mask claims** hold.
+//!
+//! Each module imports only from those before it: `error`, `arithmetic`, `primitives`, `layout`,
+//! `protocol`, and then `prover`, `verifier` and `aggregation`, which are independent.
 
-mod aggregate;
+mod aggregation;
+mod arithmetic;
 #[cfg(any(test, feature = "bench"))]
 pub mod bench;
-mod blocks;
-mod claim;
-mod combine;
-mod digits;
 #[cfg(any(test, feature = "dishonest"))]
 pub mod dishonest;
-mod encapsulation;
-mod encoding;
 mod error;
-mod field;
-mod generators;
-mod keys;
-mod link;
-mod lookup;
-mod messages;
-mod modulus;
-mod multilinear;
-mod opening;
-mod parallel;
-mod parameters;
-mod projection;
+mod layout;
+mod primitives;
+mod protocol;
 mod prover;
-mod relation;
-mod seed;
-mod segment;
-mod stream;
-mod sums;
 #[cfg(test)]
 mod tests;
-mod transcript;
-mod unreduced;
 mod verifier;
 
-pub use aggregate::{Aggregate, audit, unmask, unmask_shards};
-pub use claim::MaskClaim;
+pub use aggregation::aggregate::{Aggregate, audit, unmask, unmask_shards};
+pub use aggregation::commitment_sum::CommitmentSum;
+pub use aggregation::mask_sum::MaskSum;
+pub use aggregation::masked_sum::MaskedSum;
 pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
-pub use keys::SecretKey;
-pub use messages::read_masked_update_digest;
-pub use parameters::{Parameters, RoundContext};
-pub use projection::{Projection, Projector, project};
+pub use layout::parameters::{Parameters, RoundContext};
+pub use layout::segment::SegmentBounds;
+pub use primitives::keys::SecretKey;
+pub use protocol::claim::MaskClaim;
+pub use protocol::messages::read_masked_update_digest;
 pub use prover::{ProvenUpdate, prepare_prover, prove};
-pub use segment::SegmentBounds;
-pub use sums::{CommitmentSum, MaskSum, MaskedSum};
+pub use verifier::projection::{Projection, Projector, project};
 pub use verifier::{ProofInput, VerifiedProof, prepare_verifier, verify_batch, verify_bounds};

@@ -13,8 +13,8 @@ use zeroize::Zeroizing;
 use super::prefetch::prefetch;
 use super::subset_sums::SubsetSums;
 use super::witness::Witness;
-use crate::generators::{COLUMN_LABEL, Cache, derive_generator_bytes};
-use crate::segment::SegmentParameters;
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::generators::{COLUMN_LABEL, Cache, derive_generator_bytes};
 
 /// Up to this width, a row has too few columns to amortize buckets, and its subset sums are stored.
 const MAX_TABULATED_COLUMN_COUNT: usize = 512;

@@ -8,10 +8,10 @@ use zeroize::Zeroizing;
 use super::bit_sums::{ColumnTables, derive_half_generators};
 use super::subset_sums::SubsetSums;
 use super::witness::Witness;
-use crate::field::{Scalar, encode_scalar};
-use crate::generators::BLINDING_LABEL;
-use crate::messages::PointBytes;
-use crate::segment::SegmentParameters;
+use crate::arithmetic::field::{Scalar, encode_scalar};
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::generators::BLINDING_LABEL;
+use crate::protocol::messages::PointBytes;
 
 /// The subset sums of `2^bit * H`, with one table per byte of a blinder.
 static BLINDING_TABLES: LazyLock<SubsetSums> = LazyLock::new(|| {

@@ -5,8 +5,8 @@ use multiversion::multiversion;
 use zeroize::Zeroizing;
 
 use super::witness::Witness;
-use crate::field::{Scalar, SecretScalars};
-use crate::multilinear::{bind_variable, get_pair};
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::multilinear::{bind_variable, get_pair};
 
 /// The inner products of all pairs of rows.
 pub struct Gram(Vec<SecretScalars>);

@@ -13,8 +13,8 @@ use super::packed::{
     subtract,
 };
 use super::prefetch::prefetch;
-use crate::field::Scalar;
-use crate::messages::Children;
+use crate::arithmetic::field::Scalar;
+use crate::protocol::messages::Children;
 
 /// A numerator and a denominator per lane.
 pub type Fraction = [Packed; 2];

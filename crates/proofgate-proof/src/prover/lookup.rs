@@ -13,11 +13,11 @@ use super::packed::{Multiplier, Packed};
 use super::subtrees::{Subtrees, list_row_groups};
 use super::sumcheck::Sender;
 use super::witness::Witness;
-use crate::field::Scalar;
-use crate::messages::Children;
-use crate::multilinear::build_equality_table;
-use crate::parallel::Executor;
-use crate::unreduced::WideSum;
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::multilinear::build_equality_table;
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::WideSum;
+use crate::protocol::messages::Children;
 
 /// The children of the nodes after the last row.
 const ZERO_CHILDREN: Children = [Scalar::ZERO, Scalar::ONE, Scalar::ZERO, Scalar::ONE];

@@ -16,11 +16,11 @@ pub mod witness;
 use std::iter::once;
 
 use crate::error::ProveError;
-use crate::generators::Generators;
-use crate::messages::Commitment;
-use crate::parameters::{Parameters, RoundContext};
-use crate::seed::MaskSeed;
-use crate::stream::{Stream, StreamKey};
+use crate::layout::parameters::{Parameters, RoundContext};
+use crate::primitives::generators::Generators;
+use crate::primitives::stream::{Stream, StreamKey};
+use crate::protocol::messages::Commitment;
+use crate::protocol::seed::MaskSeed;
 use stages::{Prover, STAGES, Stage};
 use witness::Witness;
 
@@ -38,7 +38,7 @@ pub struct ProvenUpdate {
 /// Builds the generators and tables now, so that the first proof does not.
 pub fn prepare_prover(parameters: &Parameters) {
     for segment in parameters.get_segments() {
-        Generators::get(segment);
+        Generators::get(segment.column_count);
         commit::prepare_tables(segment);
     }
 }

@@ -11,8 +11,8 @@ use std::sync::LazyLock;
 use ark_ff::{Field, MontConfig, PrimeField};
 use multiversion::multiversion;
 
-use crate::field::{Integer, Scalar, ScalarConfig};
-use crate::unreduced::NarrowSum;
+use crate::arithmetic::field::{Integer, Scalar, ScalarConfig};
+use crate::arithmetic::unreduced::NarrowSum;
 
 pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 9;

@@ -13,20 +13,21 @@ use super::gram::multiply_coordinates;
 use super::lookup::prove_lookup;
 use super::sumcheck::{Sender, prove_columns, prove_rows};
 use super::witness::Witness;
-use crate::claim::{MaskClaim, SegmentClaim};
-use crate::field::{Scalar, SecretScalars, compute_inner_product, compute_word_product};
-use crate::generators::{Generators, sum_multiples};
-use crate::link::LinkTests;
-use crate::messages::{Announcement, Commitment, PointBytes, Proof};
-use crate::multilinear::build_equality_table;
-use crate::opening::{OpeningWeights, list_opening_challenges};
-use crate::parallel::Executor;
-use crate::parameters::RoundContext;
-use crate::relation::{AuxiliaryLayout, Relation, combine_evaluations};
-use crate::seed::MaskSeed;
-use crate::stream::Stream;
-use crate::sums::add_elements;
-use crate::transcript::Transcript;
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::multilinear::{add_elements, build_equality_table};
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::{compute_inner_product, compute_word_product};
+use crate::layout::parameters::RoundContext;
+use crate::layout::segment::AuxiliaryLayout;
+use crate::primitives::generators::{Generators, sum_multiples};
+use crate::primitives::stream::Stream;
+use crate::protocol::claim::{MaskClaim, SegmentClaim};
+use crate::protocol::link::LinkTests;
+use crate::protocol::messages::{Announcement, Commitment, PointBytes, Proof};
+use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
+use crate::protocol::relation::{Relation, combine_evaluations};
+use crate::protocol::seed::MaskSeed;
+use crate::protocol::transcript::Transcript;
 
 /// `curve25519-dalek` switches from Straus's method to Pippenger's at the end of this range, but
 /// Pippenger's is faster from its start. Zero terms pad a multiplication up to the switch.
@@ -130,7 +131,7 @@ impl<'a> Prover<'a> {
             row_blinders: Default::default(),
             proof_blinders: Default::default(),
             randomness,
-            executor: Executor::new(parameters),
+            executor: Executor::new(parameters.get_dimension()),
         }
     }
 
@@ -245,7 +246,7 @@ impl<'a> Prover<'a> {
 
     /// Returns `<values, G> + blinder * H`.
     pub fn commit_vector(&self, values: &[Scalar], blinder: &Scalar) -> PointBytes {
-        let generators = Generators::get(self.witness.parameters);
+        let generators = Generators::get(self.witness.parameters.column_count);
         let partial_sums = self.executor.map_ranges(values.len(), |range| {
             let blinding_term = (range.start == 0).then_some((blinder, &generators.blinding));
             let term_count = range.len() + blinding_term.iter().len();

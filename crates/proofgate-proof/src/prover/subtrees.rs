@@ -12,9 +12,9 @@ use zeroize::Zeroizing;
 use super::layer_block::{Block, Fraction, Lambda, NodeSource, prefetch_node, read_column};
 use super::packed::{LANE_COUNT, LinearMap, Packed, Words, multiply, multiply_crosswise};
 use super::witness::Witness;
-use crate::field::Scalar;
-use crate::messages::Children;
-use crate::segment::SegmentParameters;
+use crate::arithmetic::field::Scalar;
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::messages::Children;
 
 /// Shorter rows fill the lanes and balance the threads, but leave more nodes to scalar arithmetic.
 const MAX_ROW_LEN: usize = 4096;

@@ -8,16 +8,16 @@ use zeroize::Zeroizing;
 
 use super::gram::Gram;
 use super::witness::Witness;
-use crate::combine::combine_rows;
-use crate::field::{Scalar, SecretScalars, compute_word_product};
-use crate::link::LinkTests;
-use crate::lookup::LookupConstraint;
-use crate::messages::{Children, Proof, Round};
-use crate::multilinear::{bind_variable, build_equality_table, get_pair};
-use crate::parallel::Executor;
-use crate::segment::SegmentParameters;
-use crate::transcript::Transcript;
-use crate::unreduced::WideSum;
+use crate::arithmetic::combine::combine_rows;
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::multilinear::{bind_variable, build_equality_table, get_pair};
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::{WideSum, compute_word_product};
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::link::LinkTests;
+use crate::protocol::lookup::LookupConstraint;
+use crate::protocol::messages::{Children, Proof, Round};
+use crate::protocol::transcript::Transcript;
 
 /// Pads the messages of the sumchecks, and appends them to the proof and the transcript.
 pub struct Sender<'a> {
@@ -148,7 +148,7 @@ pub fn prove_columns(
         &test_weights,
         &test_columns.concat(),
         parameters.column_count,
-        Executor::new(parameters),
+        Executor::new(parameters.get_dimension()),
     );
     for (cofactor, value) in update_cofactors.iter_mut().zip(update.iter()) {
         *cofactor += challenges.alpha * value;

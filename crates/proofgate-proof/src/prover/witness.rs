@@ -3,13 +3,13 @@
 use multiversion::multiversion;
 use zeroize::Zeroizing;
 
-use crate::combine::combine_rows;
-use crate::field::{Scalar, SecretScalars};
-use crate::lookup::compute_leaf_row_weights;
-use crate::parallel::Executor;
-use crate::parameters::Parameters;
-use crate::segment::SegmentParameters;
-use crate::transcript::Query;
+use crate::arithmetic::combine::combine_rows;
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::parallel::Executor;
+use crate::layout::parameters::Parameters;
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::lookup::compute_leaf_row_weights;
+use crate::protocol::transcript::Query;
 
 /// One segment of an update, within its coordinate bound.
 pub struct Witness<'a> {
@@ -52,7 +52,7 @@ impl<'a> Witness<'a> {
             parameters,
             update,
             leaves: leaves.into(),
-            executor: Executor::new(parameters),
+            executor: Executor::new(parameters.get_dimension()),
         }
     }
 

@@ -3,16 +3,15 @@
 use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use super::support::create_stream_key;
-use crate::Parameters;
-use crate::combine::combine_rows;
-use crate::digits::Digits;
-use crate::field::*;
-use crate::generators::decompress_point;
-use crate::modulus::{CHUNK_LEN, Modulus, multiply_residues};
-use crate::multilinear::{build_equality_table, sum_equality_prefix};
-use crate::parallel::Executor;
+use crate::arithmetic::combine::combine_rows;
+use crate::arithmetic::field::*;
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, multiply_residues};
+use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::*;
+use crate::layout::digits::Digits;
+use crate::primitives::generators::decompress_point;
 use crate::prover::packed::*;
-use crate::unreduced::NarrowSum;
 
 /// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
 fn list_test_scalars() -> Vec<Scalar> {
@@ -59,12 +58,7 @@ fn delayed_reductions_match_field_arithmetic() {
         let row = [i32::MIN, -1, 0, i32::MAX].repeat(64);
         let expected: Vec<_> = row.iter().map(|&value| sum * Scalar::from(value)).collect();
         assert_eq!(
-            *combine_rows(
-                &values,
-                &row.repeat(5000),
-                256,
-                Executor::new(&Parameters::new(1, 1, 1, 1, 1).unwrap())
-            ),
+            *combine_rows(&values, &row.repeat(5000), 256, Executor::new(1)),
             expected
         );
     }

@@ -12,16 +12,17 @@ use super::support::{
     Outcome, Round, compute_squared_norm, create_stream_key, prove_single, run_after,
 };
 use crate::VerifyError::*;
-use crate::encapsulation::{EXPORT_CONTEXT, decapsulate_secret, encapsulate_secret};
-use crate::field::{Scalar, compute_integer_product, convert_integer, encode_scalar};
-use crate::generators::{Generators, decompress_point};
-use crate::messages::{Commitment, PointBytes, Proof};
-use crate::multilinear::build_equality_table;
-use crate::opening::{OpeningWeights, list_opening_challenges};
+use crate::arithmetic::field::{Scalar, convert_integer, encode_scalar};
+use crate::arithmetic::multilinear::build_equality_table;
+use crate::arithmetic::unreduced::compute_integer_product;
+use crate::layout::segment::AuxiliaryLayout;
+use crate::primitives::encapsulation::{EXPORT_CONTEXT, decapsulate_secret, encapsulate_secret};
+use crate::primitives::generators::{Generators, decompress_point};
+use crate::protocol::messages::{Commitment, PointBytes, Proof};
+use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
+use crate::protocol::transcript::Transcript;
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::relation::AuxiliaryLayout;
-use crate::transcript::Transcript;
 use crate::*;
 
 const DIMENSION: usize = 700;
@@ -80,8 +81,8 @@ fn integer_sums_are_exact_in_the_largest_layout() {
         let product = prover::witness::multiply_row(&vec![value; column_count], &factors);
         assert_eq!(i128::from(product), expected);
     }
-    let mut link_tests = link::LinkTests::new(&largest, &[0; 32]);
-    link_tests.tests = vec![link::LinkTest {
+    let mut link_tests = protocol::link::LinkTests::new(&largest, &[0; 32]);
+    link_tests.tests = vec![protocol::link::LinkTest {
         rows: vec![modulus.value - 1; largest.get_row_count()],
         columns: factors,
     }];
@@ -122,7 +123,10 @@ fn private_blinder_in_any_row_fails_the_mask_claim() {
             Stage::CommitAuxiliary => {
                 let mut rows =
                     (prover.commitment.rows.iter_mut()).chain(&mut prover.proof.header.rows);
-                add_point(rows.nth(row).unwrap(), Generators::get(parameters).blinding);
+                add_point(
+                    rows.nth(row).unwrap(),
+                    Generators::get(parameters.column_count).blinding,
+                );
             }
             Stage::Respond => {
                 let challenges = list_opening_challenges(parameters, &prover.transcript.challenges);
@@ -172,7 +176,7 @@ fn every_auxiliary_entry_has_exactly_one_purpose() {
 fn value_moved_between_the_group_equations_is_rejected() {
     let parameters = &create_round().context.parameters;
     for column in [0, AuxiliaryLayout::new(parameters).len] {
-        let generator = Generators::get(parameters).columns[column];
+        let generator = Generators::get(parameters.column_count).columns[column];
         let alter = run_after(Stage::Announce, |prover| {
             add_point(&mut prover.proof.announcement.auxiliary_mask, generator);
             add_point(&mut prover.proof.announcement.opening_mask, -generator);

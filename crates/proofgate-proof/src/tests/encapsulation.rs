@@ -6,8 +6,8 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 
 use crate::SecretKey;
-use crate::encapsulation::{EXPORT_CONTEXT, decapsulate_secret, encapsulate_secret};
-use crate::stream::StreamKey;
+use crate::primitives::encapsulation::{EXPORT_CONTEXT, decapsulate_secret, encapsulate_secret};
+use crate::primitives::stream::StreamKey;
 
 #[test]
 fn encapsulation_equals_that_of_the_hpke_crate() {

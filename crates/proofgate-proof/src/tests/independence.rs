@@ -6,15 +6,15 @@ use std::hash::Hash;
 use ark_ff::{AdditiveGroup, PrimeField};
 
 use super::support::{Round, create_stream_key, prove_single};
-use crate::field::Scalar;
-use crate::generators::Generators;
-use crate::link::LinkTests;
+use crate::arithmetic::field::Scalar;
+use crate::layout::segment::AuxiliaryLayout;
+use crate::primitives::generators::Generators;
+use crate::primitives::stream::draw_weights;
+use crate::protocol::link::LinkTests;
+use crate::protocol::seed::{MaskSeed, Purpose};
+use crate::protocol::transcript::Transcript;
 use crate::prover::stages::Stage;
 use crate::prover::witness::Witness;
-use crate::relation::AuxiliaryLayout;
-use crate::seed::{MaskSeed, Purpose};
-use crate::stream::draw_weights;
-use crate::transcript::Transcript;
 use crate::*;
 
 const DIMENSION: usize = 1000;
@@ -47,7 +47,7 @@ fn assert_distinct<T: Eq + Hash>(values: impl IntoIterator<Item = T>) {
 
 #[test]
 fn generators_are_distinct() {
-    let generators = Generators::get(&create_round().context.parameters);
+    let generators = Generators::get(create_round().context.parameters.column_count);
     let points = generators.columns.iter().chain([&generators.blinding]);
     assert_distinct(points.map(|point| point.compress().0).chain([[0; 32]]));
 }

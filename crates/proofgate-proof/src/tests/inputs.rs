@@ -4,9 +4,9 @@ use ark_ff::{BigInteger, Field, PrimeField};
 use rayon::prelude::*;
 
 use super::support::{Outcome, Round, create_input, update_tag};
-use crate::field::{Scalar, decode_integer, encode_integer};
-use crate::messages::{Commitment, Proof};
-use crate::transcript::{Challenges, Transcript};
+use crate::arithmetic::field::{Scalar, decode_integer, encode_integer};
+use crate::protocol::messages::{Commitment, Proof};
+use crate::protocol::transcript::{Challenges, Transcript};
 use crate::*;
 
 fn create_submission() -> (Round, ProvenUpdate) {
@@ -196,9 +196,14 @@ fn altered_claims_and_projections_are_rejected() {
         }
     }
     // A bank can compute the tag of any claim.
-    let seed =
-        seed::MaskSeed::decapsulate(&round.context, 0, 1, &claim.encapsulation, &round.keys[1])
-            .unwrap();
+    let seed = protocol::seed::MaskSeed::decapsulate(
+        &round.context,
+        0,
+        1,
+        &claim.encapsulation,
+        &round.keys[1],
+    )
+    .unwrap();
     for challenges in [vec![], vec![[255; 32]; claim.segments[0].challenges.len()]] {
         let mut altered = claim.clone();
         altered.segments[0].challenges = challenges;
@@ -245,7 +250,7 @@ fn every_layout_fits_the_generators_and_the_integer_sums() {
     {
         for bound in (0..15).flat_map(|bit| [1 << bit, (2 << bit) - 1]) {
             let parameters = Parameters::new(dimension, bound, i64::MAX as u64, 1, 3).unwrap();
-            let auxiliary_len = relation::AuxiliaryLayout::new(&parameters).len;
+            let auxiliary_len = layout::segment::AuxiliaryLayout::new(&parameters).len;
             assert!(
                 auxiliary_len.max(2 * parameters.get_layer_round_count())
                     <= parameters.column_count

@@ -4,11 +4,10 @@ use ark_ff::{AdditiveGroup, Field};
 
 use super::support::{Outcome, Round, create_stream_key, prove_single, run_after};
 use crate::VerifyError::*;
-use crate::field::Scalar;
+use crate::arithmetic::field::Scalar;
+use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::relation::AuxiliaryLayout;
-use crate::segment::SegmentParameters;
 use crate::*;
 
 const DIMENSION: usize = 700;

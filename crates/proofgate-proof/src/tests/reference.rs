@@ -9,12 +9,11 @@ use rayon::prelude::*;
 
 use super::support::{Outcome, Round, create_stream_key, prove_single};
 use crate::VerifyError::*;
-use crate::field::Scalar;
-use crate::multilinear::{bind_variable, build_equality_table};
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::multilinear::{bind_variable, build_equality_table};
+use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::relation::AuxiliaryLayout;
-use crate::segment::SegmentParameters;
 use crate::*;
 
 const DIMENSION: usize = 700;

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use super::support::{Outcome, Round, create_input, create_stream_key, generate_update};
 use crate::VerifyError::*;
 use crate::dishonest::*;
-use crate::messages::{Commitment, split_proof};
+use crate::protocol::messages::{Commitment, split_proof};
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
 use crate::*;

@@ -6,17 +6,18 @@ use super::support::{
     Outcome, Round, create_input, create_stream_key, prove_single, run_after, update_tag,
 };
 use crate::VerifyError::*;
-use crate::claim::SegmentClaim;
+use crate::arithmetic::field::{Scalar, encode_scalar};
 use crate::dishonest::*;
-use crate::field::{Scalar, encode_scalar};
-use crate::generators::{Generators, decompress_point, sum_multiples};
-use crate::link::{LinkTests, RESPONSE_BITS};
+use crate::primitives::generators::{Generators, decompress_point, sum_multiples};
+use crate::protocol::claim::SegmentClaim;
+use crate::protocol::link::{LinkTests, RESPONSE_BITS};
 
-use crate::opening::{OpeningWeights, list_opening_challenges};
+use crate::layout::segment::AuxiliaryLayout;
+use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
+use crate::protocol::relation::Relation;
+use crate::protocol::seed::MaskSeed;
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::relation::{AuxiliaryLayout, Relation};
-use crate::seed::MaskSeed;
 use crate::*;
 
 const DIMENSION: usize = 700;
@@ -239,7 +240,7 @@ fn commitment_to_another_update_is_rejected() {
         let error = sum_multiples(
             errors
                 .iter()
-                .zip(&Generators::get(&prover.context.parameters).columns),
+                .zip(&Generators::get(prover.context.parameters.column_count).columns),
         );
         prover.commitment.rows[0] = (decompress_point(&prover.commitment.rows[0]).unwrap() + error)
             .compress()

@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::support::{Round, generate_update};
-use crate::modulus::{BLOCK_LEN, pack_block};
+use crate::arithmetic::modulus::{BLOCK_LEN, pack_block};
 use crate::*;
 
 const DIMENSION: usize = 9000;
@@ -95,13 +95,14 @@ fn audit_draws_fresh_weights_for_every_row() {
             .modulus
             .add_vector(&mut altered.residues[row * parameters.column_count..], &[1]);
         let altered = unmask(parameters, &altered, &mask_sums).unwrap();
-        let [first, second] = [(); 2].map(|()| aggregate::compute_residual(&commitments, &altered));
+        let [first, second] =
+            [(); 2].map(|()| aggregation::aggregate::compute_residual(&commitments, &altered));
         assert_ne!(first, second, "row {row}");
     }
 }
 
 #[test]
-fn partial_sums_merge_and_subtract() {
+fn partial_sums_merge() {
     let (round, updates) = create_updates();
     let parameters = &round.context.parameters;
     let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&updates[..2]);
@@ -122,11 +123,6 @@ fn partial_sums_merge_and_subtract() {
         Ok(())
     );
     assert_eq!(masked_sum.encode(), round.sum_updates(&updates).0.encode());
-    masked_sum.subtract(&updates[2].masked_update).unwrap();
-    assert_eq!(
-        masked_sum.encode(),
-        round.sum_updates(&updates[..2]).0.encode()
-    );
 }
 
 #[test]
@@ -140,10 +136,6 @@ fn rejected_terms_leave_the_sums_unchanged() {
     parameters.modulus.pack(&residues, &mut unreduced);
     assert_eq!(
         masked_sum.add(&unreduced),
-        Err(VerifyError::NonCanonicalResidue.into())
-    );
-    assert_eq!(
-        masked_sum.subtract(&unreduced),
         Err(VerifyError::NonCanonicalResidue.into())
     );
     assert!(masked_sum.add(&updates[0].masked_update[1..]).is_err());

@@ -6,10 +6,10 @@ use std::slice;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::stream::StreamKey;
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::segment::SegmentParameters;
-use crate::stream::StreamKey;
 use crate::*;
 
 /// Most tests have one segment, and read its layout from the parameters of the round.
@@ -180,7 +180,7 @@ pub fn prove_single(
 }
 
 /// Sets the tag of the first segment of `claim`, as the bank that knows `seed` can.
-pub fn update_tag(claim: &mut MaskClaim, context: &RoundContext, seed: &seed::MaskSeed) {
+pub fn update_tag(claim: &mut MaskClaim, context: &RoundContext, seed: &protocol::seed::MaskSeed) {
     claim.segments[0].tag =
         claim.compute_tag(context, &context.parameters, &claim.segments[0], seed);
 }

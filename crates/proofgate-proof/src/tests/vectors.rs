@@ -1,7 +1,7 @@
 //! Frozen vectors. A failure here means that a wire format changed and needs a new version.
 
 use super::support::{Outcome, Round, create_stream_key, prove_single};
-use crate::modulus::Modulus;
+use crate::arithmetic::modulus::Modulus;
 use crate::prover::witness::Witness;
 use crate::*;
 

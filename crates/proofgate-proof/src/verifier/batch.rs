@@ -4,17 +4,17 @@ use ark_ff::{AdditiveGroup, BigInt, PrimeField};
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::IsIdentity;
 
+use crate::arithmetic::field::{Integer, Scalar};
+use crate::arithmetic::multilinear::add_elements;
+use crate::arithmetic::unreduced::WideSum;
 use crate::error::VerifyError;
-use crate::field::{Integer, Scalar};
-use crate::generators::{Generators, decompress_point, sum_multiples};
-use crate::messages::{Commitment, Proof};
-use crate::opening::{OpeningWeights, list_opening_challenges};
-use crate::parameters::Parameters;
-use crate::segment::SegmentParameters;
-use crate::stream::draw_weights;
-use crate::sums::add_elements;
-use crate::transcript::Challenges;
-use crate::unreduced::WideSum;
+use crate::layout::parameters::Parameters;
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::generators::{Generators, decompress_point, sum_multiples};
+use crate::primitives::stream::draw_weights;
+use crate::protocol::messages::{Commitment, Proof};
+use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
+use crate::protocol::transcript::Challenges;
 
 /// A random combination of the two group equations of one segment, as terms that sum to the identity.
 pub struct GroupEquation {
@@ -106,7 +106,7 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 
 /// Sums the terms of all `equations`.
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
-    let generators = Generators::get(parameters.get_widest_segment());
+    let generators = Generators::get(parameters.get_widest_segment().column_count);
     let mut column_sums = vec![WideSum::default(); generators.columns.len()];
     for equation in equations {
         for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {

@@ -1,22 +1,23 @@
 //! Verification from public data.
 
 mod batch;
+pub mod projection;
 
 use ark_ff::{BigInteger, PrimeField};
 
-use crate::claim::{MaskClaim, SegmentClaim};
+use crate::arithmetic::modulus::Modulus;
+use crate::arithmetic::multilinear::Evaluator;
+use crate::arithmetic::unreduced::compute_integer_product;
 use crate::error::VerifyError;
-use crate::field::compute_integer_product;
-use crate::generators::Generators;
-use crate::link::{LinkTests, RESPONSE_BITS};
-use crate::messages::{Commitment, LinkMessage, Proof, split_proof};
-use crate::modulus::Modulus;
-use crate::multilinear::Evaluator;
-use crate::parameters::{Parameters, RoundContext};
-use crate::projection::Projection;
-use crate::relation::{AuxiliaryLayout, Relation, combine_evaluations};
-use crate::segment::SegmentParameters;
-use crate::transcript::{Challenges, Transcript};
+use crate::layout::parameters::{Parameters, RoundContext};
+use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
+use crate::primitives::generators::Generators;
+use crate::protocol::claim::{MaskClaim, SegmentClaim};
+use crate::protocol::link::{LinkTests, RESPONSE_BITS};
+use crate::protocol::messages::{Commitment, LinkMessage, Proof, split_proof};
+use crate::protocol::relation::{Relation, combine_evaluations};
+use crate::protocol::transcript::{Challenges, Transcript};
+use crate::verifier::projection::Projection;
 use batch::{GroupEquation, find_failures};
 
 /// One submission, with the projection of its masked update.
@@ -47,7 +48,7 @@ impl VerifiedProof {
 
 /// Builds the generators now, so that the first verification does not.
 pub fn prepare_verifier(parameters: &Parameters) {
-    Generators::get(parameters.get_widest_segment());
+    Generators::get(parameters.get_widest_segment().column_count);
 }
 
 /// Verifies proofs of one round on the calling thread, and returns one result per input.

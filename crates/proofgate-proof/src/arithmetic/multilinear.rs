@@ -4,7 +4,8 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, compute_inner_product};
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::unreduced::compute_inner_product;
 
 pub fn evaluate_equality(left: &[Scalar], right: &[Scalar]) -> Scalar {
     let coordinates = left.iter().zip(right);
@@ -87,5 +88,12 @@ impl Evaluator {
             .map(|chunk| multiply(&self.lower, chunk))
             .collect();
         compute_inner_product(&partial_sums, &self.upper)
+    }
+}
+
+/// Adds `terms` to `sums` element by element.
+pub fn add_elements<T: for<'a> std::ops::AddAssign<&'a T>>(sums: &mut [T], terms: &[T]) {
+    for (sum, term) in sums.iter_mut().zip(terms) {
+        *sum += term;
     }
 }

@@ -5,11 +5,12 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, compute_inner_product};
-use crate::messages::{Children, Round};
-use crate::multilinear::{build_equality_table, sum_equality_prefix};
-use crate::segment::SegmentParameters;
-use crate::transcript::{Challenges, Query};
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
+use crate::arithmetic::unreduced::compute_inner_product;
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::messages::{Children, Round};
+use crate::protocol::transcript::{Challenges, Query};
 
 impl Query {
     /// Splits the point of the query to the leaves into its column part and its row part.

@@ -6,10 +6,10 @@ use ark_ff::AdditiveGroup;
 use multiversion::multiversion;
 use zeroize::Zeroizing;
 
-use crate::field::{Scalar, SecretScalars};
-use crate::modulus::BLOCK_LEN;
-use crate::parallel::Executor;
-use crate::unreduced::NarrowSum;
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::modulus::BLOCK_LEN;
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::NarrowSum;
 
 /// A weight is split into limbs of 16 bits, so that 2^15 products of a limb and a value fit a `u64`.
 const LIMB_COUNT: usize = 16;

@@ -8,8 +8,9 @@ use rand::rngs::SysRng;
 use rand::{TryCryptoRng, TryRng};
 use zeroize::Zeroizing;
 
-use crate::field::{Scalar, SecretScalars, reduce_bytes};
-use crate::modulus::Modulus;
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::modulus::Modulus;
+use crate::arithmetic::unreduced::reduce_bytes;
 
 type Cipher = ctr::Ctr64LE<aes::Aes256>;
 

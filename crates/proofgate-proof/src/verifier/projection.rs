@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::check_length;
+use crate::arithmetic::modulus::BLOCK_LEN;
 use crate::error::VerifyError;
-use crate::link::LinkTests;
-use crate::messages::{Commitment, Header, read_masked_update_digest, split_proof};
-use crate::modulus::BLOCK_LEN;
-use crate::parameters::RoundContext;
-use crate::transcript::Transcript;
+use crate::layout::parameters::RoundContext;
+use crate::protocol::encoding::check_length;
+use crate::protocol::link::LinkTests;
+use crate::protocol::messages::{Commitment, Header, read_masked_update_digest, split_proof};
+use crate::protocol::transcript::Transcript;
 
 /// The number of bytes that are hashed and then projected, so that they are read from memory once.
 const STEP_LEN: usize = 1 << 18;

@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use crate::digits::Digits;
+use crate::arithmetic::modulus::{BLOCK_LEN, Modulus};
 use crate::error::ParameterError;
-use crate::messages::Proof;
-use crate::modulus::{BLOCK_LEN, Modulus};
+use crate::layout::digits::Digits;
 
 /// `docs/protocol.md` derives the soundness errors and the integer ranges from these two limits.
 const MAX_DIMENSION: u64 = 1 << 26;
@@ -97,7 +96,7 @@ impl SegmentParameters {
             block: start.block + dimension.div_ceil(BLOCK_LEN),
             masked_update_byte: start.masked_update_byte
                 + segment.modulus.get_packed_len(dimension),
-            proof_byte: start.proof_byte + Proof::get_encoded_len(&segment),
+            proof_byte: start.proof_byte + segment.get_proof_len(),
         };
         Ok(Self { end, ..segment })
     }
@@ -175,6 +174,67 @@ impl SegmentParameters {
 
     pub fn get_sumcheck_round_count(&self) -> usize {
         self.get_column_rounds().end
+    }
+
+    /// The byte length of the proof of this segment.
+    pub fn get_proof_len(&self) -> usize {
+        let test_count = self.modulus.get_link_test_count();
+        let header_len = 32 * (self.get_proof_row_count() + 2);
+        let link_len = test_count * (32 + 4 * self.get_subset_count());
+        let round_count = self.get_sumcheck_round_count() + self.get_layer_round_count();
+        let sumcheck_len = 32 * (2 * round_count + 4 * self.get_layer_count() + 3);
+        let announcement_len = 32 * 5;
+        let auxiliary_len = AuxiliaryLayout::new(self).len;
+        let response_len = 32 * (auxiliary_len + 1 + self.get_subset_count());
+        let opening_len = 32 * self.column_count;
+        let tags_len = 32 * self.get_subset_count();
+        1 + header_len
+            + link_len
+            + sumcheck_len
+            + announcement_len
+            + response_len
+            + opening_len
+            + tags_len
+    }
+}
+
+/// The indices of the parts of the auxiliary vector `a`.
+pub struct AuxiliaryLayout {
+    /// `s_t`: the bits of the norm bound minus the squared norm.
+    pub slack_bits: Range<usize>,
+    /// `pi_m`.
+    pub link_pads: Range<usize>,
+    /// Two pads per row round and column round.
+    pub round_pads: Range<usize>,
+    /// Four pads per layer.
+    pub children_pads: Range<usize>,
+    /// `a_f`, `a_x` and `a_o`.
+    pub evaluation_pads: Range<usize>,
+    /// `a_*`.
+    pub relation_pad: usize,
+    pub len: usize,
+}
+
+impl AuxiliaryLayout {
+    pub fn new(parameters: &SegmentParameters) -> Self {
+        let mut len = 0;
+        let mut allocate = |count: usize| {
+            len += count;
+            len - count..len
+        };
+        let slack_bit_count = u64::BITS - parameters.get_squared_norm_bound().leading_zeros();
+        let layout = Self {
+            slack_bits: allocate(slack_bit_count as usize),
+            link_pads: allocate(parameters.modulus.get_link_test_count()),
+            round_pads: allocate(2 * parameters.get_sumcheck_round_count()),
+            children_pads: allocate(4 * parameters.get_layer_count()),
+            evaluation_pads: allocate(3),
+            relation_pad: allocate(1).start,
+            len,
+        };
+        // An entry of `a` or of the pad row without a generator would not be bound by its commitment.
+        assert!(len.max(2 * parameters.get_layer_round_count()) <= parameters.column_count);
+        layout
     }
 }
 

@@ -1,17 +1,15 @@
-//! Sums of products of scalars that are reduced only once.
+//! Inner products, and other sums of products of scalars, that are reduced only once.
 
 use std::array;
 
 use ark_ff::{BigInt, MontConfig, PrimeField};
 
-use crate::field::{Integer, Scalar, ScalarConfig};
+use crate::arithmetic::field::{Integer, RADIX, Scalar, ScalarConfig};
 
 /// The modulus is `2^252` plus its two low limbs.
 const MODULUS: [u64; 4] = Scalar::MODULUS.0;
 const TOP_LIMB_BITS: u32 = 60;
 
-/// The radix `2^256` of the Montgomery form, and its square.
-pub const RADIX: Scalar = Scalar::new(ScalarConfig::R);
 const SQUARED_RADIX: Scalar = Scalar::new(ScalarConfig::R2);
 
 /// Adds `limbs * word` to the low limbs of `sum`, and returns the carry.
@@ -104,4 +102,38 @@ impl WideSum {
     pub fn reduce_integer(&self) -> Scalar {
         self.reduce_montgomery_product() * SQUARED_RADIX
     }
+}
+
+/// Reduces a 512-bit little-endian integer, which gives a uniform scalar for uniform `bytes`.
+pub fn reduce_bytes(bytes: &[u8; 64]) -> Scalar {
+    let (words, _) = bytes.as_chunks();
+    let limbs =
+        array::from_fn(|index| words.get(index).map_or(0, |word| u64::from_le_bytes(*word)));
+    WideSum(limbs).reduce_integer()
+}
+
+pub fn compute_inner_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
+    let mut sum = WideSum::default();
+    for (left, right) in left.iter().zip(right) {
+        sum.add_product(&left.0, &right.0);
+    }
+    sum.reduce_montgomery_product()
+}
+
+/// The inner product of scalars with integers below the field order.
+pub fn compute_integer_product(scalars: &[Scalar], integers: &[Integer]) -> Scalar {
+    let mut sum = WideSum::default();
+    for (scalar, integer) in scalars.iter().zip(integers) {
+        sum.add_product(&scalar.0, integer);
+    }
+    sum.reduce()
+}
+
+/// The inner product of scalars with 32-bit integers.
+pub fn compute_word_product(scalars: &[Scalar], words: &[u32]) -> Scalar {
+    let mut sum = NarrowSum::default();
+    for (scalar, &word) in scalars.iter().zip(words) {
+        sum.add_multiple(scalar, word.into());
+    }
+    sum.reduce()
 }

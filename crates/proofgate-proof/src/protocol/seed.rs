@@ -2,13 +2,13 @@
 
 use zeroize::Zeroizing;
 
-use crate::encapsulation::{decapsulate_secret, encapsulate_secret};
-use crate::field::SecretScalars;
-use crate::keys::SecretKey;
-use crate::modulus::Modulus;
-use crate::parameters::RoundContext;
-use crate::segment::SegmentParameters;
-use crate::stream::{ResidueStream, Stream, StreamKey};
+use crate::arithmetic::field::SecretScalars;
+use crate::arithmetic::modulus::Modulus;
+use crate::layout::parameters::RoundContext;
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::encapsulation::{decapsulate_secret, encapsulate_secret};
+use crate::primitives::keys::SecretKey;
+use crate::primitives::stream::{ResidueStream, Stream, StreamKey};
 
 /// Separates the keys derived from one seed.
 #[derive(Clone, Copy)]

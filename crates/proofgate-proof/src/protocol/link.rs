@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use zeroize::Zeroizing;
 
-use crate::field::{Scalar, compute_word_product};
-use crate::modulus::{CHUNK_LEN, multiply_residues};
-use crate::multilinear::Evaluator;
-use crate::seed::MaskSeed;
-use crate::segment::SegmentParameters;
-use crate::stream::StreamKey;
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::modulus::{CHUNK_LEN, multiply_residues};
+use crate::arithmetic::multilinear::Evaluator;
+use crate::arithmetic::unreduced::compute_word_product;
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::stream::StreamKey;
+use crate::protocol::seed::MaskSeed;
 
 /// A link response `z_m` is below `2^241`, so it determines an integer and not only a scalar.
 pub const RESPONSE_BITS: u32 = 241;

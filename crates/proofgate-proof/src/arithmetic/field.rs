@@ -1,16 +1,12 @@
-//! The scalar field of ristretto255, its encodings and its inner products.
+//! The scalar field of ristretto255, and its encodings.
 
 #![allow(
     unexpected_cfgs,
     reason = "the `MontConfig` derive tests for a feature named `asm`"
 )]
 
-use std::array;
-
 use ark_ff::{BigInt, BigInteger, Fp256, MontBackend, MontConfig, PrimeField};
 use zeroize::Zeroizing;
-
-use crate::unreduced::{NarrowSum, RADIX, WideSum};
 
 /// The parameters of the field of order `2^252 + 27742317777372353535851937790883648493`.
 #[derive(MontConfig)]
@@ -61,6 +57,9 @@ pub type Integer = BigInt<4>;
 /// Scalars that are erased on drop.
 pub type SecretScalars = Zeroizing<Vec<Scalar>>;
 
+/// The radix `2^256` of the Montgomery form.
+pub const RADIX: Scalar = Scalar::new(ScalarConfig::R);
+
 pub fn encode_integer(integer: &Integer) -> [u8; 32] {
     bytemuck::cast(integer.0.map(u64::to_le_bytes))
 }
@@ -82,38 +81,4 @@ pub fn convert_integer(integer: Integer) -> Scalar {
 
 pub fn decode_scalar(bytes: &[u8; 32]) -> Option<Scalar> {
     decode_integer(bytes).map(convert_integer)
-}
-
-/// Reduces a 512-bit little-endian integer, which gives a uniform scalar for uniform `bytes`.
-pub fn reduce_bytes(bytes: &[u8; 64]) -> Scalar {
-    let (words, _) = bytes.as_chunks();
-    let limbs =
-        array::from_fn(|index| words.get(index).map_or(0, |word| u64::from_le_bytes(*word)));
-    WideSum(limbs).reduce_integer()
-}
-
-pub fn compute_inner_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
-    let mut sum = WideSum::default();
-    for (left, right) in left.iter().zip(right) {
-        sum.add_product(&left.0, &right.0);
-    }
-    sum.reduce_montgomery_product()
-}
-
-/// The inner product of scalars with integers below the field order.
-pub fn compute_integer_product(scalars: &[Scalar], integers: &[Integer]) -> Scalar {
-    let mut sum = WideSum::default();
-    for (scalar, integer) in scalars.iter().zip(integers) {
-        sum.add_product(&scalar.0, integer);
-    }
-    sum.reduce()
-}
-
-/// The inner product of scalars with 32-bit integers.
-pub fn compute_word_product(scalars: &[Scalar], words: &[u32]) -> Scalar {
-    let mut sum = NarrowSum::default();
-    for (scalar, &word) in scalars.iter().zip(words) {
-        sum.add_multiple(scalar, word.into());
-    }
-    sum.reduce()
 }

@@ -1,8 +1,7 @@
 //! The public parameters of a round.
 
 use crate::error::ParameterError;
-use crate::messages::Commitment;
-use crate::segment::{Offsets, SegmentBounds, SegmentParameters};
+use crate::layout::segment::{Offsets, SegmentBounds, SegmentParameters};
 
 const MAX_SEGMENT_COUNT: usize = 3;
 const MAX_SUBSET_COUNT: u64 = 128;
@@ -83,7 +82,7 @@ impl Parameters {
 
     /// The exact byte length of a commitment.
     pub fn get_commitment_len(&self) -> usize {
-        Commitment::get_encoded_len(self)
+        1 + 32 * (self.get_end().row + self.get_subset_count() + 1)
     }
 
     /// The exact byte length of a proof.

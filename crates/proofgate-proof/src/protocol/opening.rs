@@ -2,12 +2,13 @@
 
 use ark_ff::Field;
 
-use crate::field::{Scalar, compute_inner_product};
-use crate::lookup::compute_leaf_row_weights;
-use crate::multilinear::build_equality_table;
-use crate::seed::MaskSeed;
-use crate::segment::SegmentParameters;
-use crate::transcript::Challenges;
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::multilinear::build_equality_table;
+use crate::arithmetic::unreduced::compute_inner_product;
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::lookup::compute_leaf_row_weights;
+use crate::protocol::seed::MaskSeed;
+use crate::protocol::transcript::Challenges;
 
 /// Lists the challenges that the weights depend on: `c`, `delta`, the `lambda` of the leaves,
 /// `u_row`, and the row point of the leaves.

@@ -7,8 +7,8 @@ use hkdf::{Hkdf, HkdfExtract};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::keys::SecretKey;
-use crate::stream::Stream;
+use crate::primitives::keys::SecretKey;
+use crate::primitives::stream::Stream;
 
 pub const EXPORT_CONTEXT: &[u8] = b"proofgate v1 mask seed";
 

@@ -4,8 +4,6 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use crate::segment::SegmentParameters;
-
 /// Below this dimension a proof takes a few milliseconds and never starts a thread pool.
 const MIN_PARALLEL_DIMENSION: usize = 1 << 16;
 
@@ -16,8 +14,8 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(parameters: &SegmentParameters) -> Self {
-        let is_large = parameters.get_dimension() >= MIN_PARALLEL_DIMENSION;
+    pub fn new(dimension: usize) -> Self {
+        let is_large = dimension >= MIN_PARALLEL_DIMENSION;
         Self {
             thread_count: if is_large {
                 rayon::current_num_threads()

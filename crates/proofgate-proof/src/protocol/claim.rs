@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use subtle::{Choice, ConstantTimeEq};
 
-use crate::field::{decode_scalar, encode_scalar};
-use crate::keys::SecretKey;
-use crate::link::LinkTests;
-use crate::messages::{Commitment, Proof};
-use crate::opening::{OpeningWeights, count_opening_challenges, list_opening_challenges};
-use crate::parameters::RoundContext;
-use crate::seed::MaskSeed;
-use crate::segment::SegmentParameters;
-use crate::transcript::Challenges;
+use crate::arithmetic::field::{decode_scalar, encode_scalar};
+use crate::layout::parameters::RoundContext;
+use crate::layout::segment::SegmentParameters;
+use crate::primitives::keys::SecretKey;
+use crate::protocol::link::LinkTests;
+use crate::protocol::messages::{Commitment, Proof};
+use crate::protocol::opening::{OpeningWeights, count_opening_challenges, list_opening_challenges};
+use crate::protocol::seed::MaskSeed;
+use crate::protocol::transcript::Challenges;
 
 /// The claim that a submission used the masks and the blinders of one subset's seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,9 +11,6 @@ pub const BLOCK_LEN: usize = BitPacker8x::BLOCK_LEN;
 /// The number of residues that a pass handles at once, so that they stay in the first-level cache.
 pub const CHUNK_LEN: usize = 1024;
 
-/// The largest absolute sum that the largest modulus holds.
-pub const MAX_SUM: u64 = (1 << 30) - 1;
-
 /// The link tests accept a wrong masked update with probability at most 2^-149.
 const LINK_SOUNDNESS_BITS: u32 = 149;
 

@@ -10,9 +10,8 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 
 use zeroize::Zeroizing;
 
+use crate::arithmetic::field::{Scalar, encode_scalar};
 use crate::error::VerifyError;
-use crate::field::{Scalar, encode_scalar};
-use crate::segment::SegmentParameters;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
@@ -27,10 +26,10 @@ pub struct Generators {
 }
 
 impl Generators {
-    pub fn get(parameters: &SegmentParameters) -> &'static Self {
+    pub fn get(column_count: usize) -> &'static Self {
         static CACHE: Cache<usize, Generators> = Cache::new();
-        CACHE.get_or_build(parameters.column_count, || Self {
-            columns: derive_points(COLUMN_LABEL, parameters.column_count),
+        CACHE.get_or_build(column_count, || Self {
+            columns: derive_points(COLUMN_LABEL, column_count),
             blinding: derive_points(BLINDING_LABEL, 1)[0],
         })
     }

@@ -1,11 +1,10 @@
 //! The commitment and the proof, and their canonical encodings.
 
-use crate::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
+use crate::arithmetic::field::{Integer, Scalar, encode_integer};
 use crate::error::VerifyError;
-use crate::field::{Integer, Scalar, encode_integer};
-use crate::parameters::Parameters;
-use crate::relation::AuxiliaryLayout;
-use crate::segment::SegmentParameters;
+use crate::layout::parameters::Parameters;
+use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
+use crate::protocol::encoding::{FORMAT_VERSION, Reader, check_length, write_scalars};
 
 /// A compressed ristretto255 point that has not been validated.
 pub type PointBytes = [u8; 32];
@@ -37,10 +36,6 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub fn get_encoded_len(parameters: &Parameters) -> usize {
-        1 + 32 * (parameters.get_end().row + parameters.get_subset_count() + 1)
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         [
             &[FORMAT_VERSION],
@@ -52,7 +47,7 @@ impl Commitment {
     }
 
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, VerifyError> {
-        let mut reader = Reader::new("commitment", bytes, Self::get_encoded_len(parameters))?;
+        let mut reader = Reader::new("commitment", bytes, parameters.get_commitment_len())?;
         Ok(Self {
             rows: reader.read_arrays(parameters.get_end().row).to_vec(),
             encapsulations: reader.read_arrays(parameters.get_subset_count()).to_vec(),
@@ -152,7 +147,7 @@ impl Header {
         parameters: &SegmentParameters,
         proof: &'a [u8],
     ) -> Result<(Self, Reader<'a>), VerifyError> {
-        let mut reader = Reader::new("proof", proof, Proof::get_encoded_len(parameters))?;
+        let mut reader = Reader::new("proof", proof, parameters.get_proof_len())?;
         let header = Self {
             nonce: reader.read_array(),
             rows: reader
@@ -229,27 +224,6 @@ impl Response {
 }
 
 impl Proof {
-    pub fn get_encoded_len(parameters: &SegmentParameters) -> usize {
-        let test_count = parameters.modulus.get_link_test_count();
-        let header_len = 32 * (parameters.get_proof_row_count() + 2);
-        let link_len = test_count * (32 + 4 * parameters.get_subset_count());
-        let round_count =
-            parameters.get_sumcheck_round_count() + parameters.get_layer_round_count();
-        let sumcheck_len = 32 * (2 * round_count + 4 * parameters.get_layer_count() + 3);
-        let announcement_len = 32 * 5;
-        let auxiliary_len = AuxiliaryLayout::new(parameters).len;
-        let response_len = 32 * (auxiliary_len + 1 + parameters.get_subset_count());
-        let opening_len = 32 * parameters.column_count;
-        let tags_len = 32 * parameters.get_subset_count();
-        1 + header_len
-            + link_len
-            + sumcheck_len
-            + announcement_len
-            + response_len
-            + opening_len
-            + tags_len
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         let mut output = vec![FORMAT_VERSION];
         self.header.write(&mut output);

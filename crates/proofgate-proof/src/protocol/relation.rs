@@ -1,57 +1,17 @@
-//! The auxiliary vector and the quadratic relation on it.
+//! The quadratic relation on the auxiliary vector.
 
 use std::array;
-use std::ops::Range;
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::field::{Scalar, compute_inner_product};
-use crate::link::LinkTests;
-use crate::lookup::LookupConstraint;
-use crate::messages::Proof;
-use crate::multilinear::{Evaluator, evaluate_equality};
-use crate::segment::SegmentParameters;
-use crate::transcript::Challenges;
-
-/// The indices of the parts of the auxiliary vector `a`.
-pub struct AuxiliaryLayout {
-    /// `s_t`: the bits of the norm bound minus the squared norm.
-    pub slack_bits: Range<usize>,
-    /// `pi_m`.
-    pub link_pads: Range<usize>,
-    /// Two pads per row round and column round.
-    pub round_pads: Range<usize>,
-    /// Four pads per layer.
-    pub children_pads: Range<usize>,
-    /// `a_f`, `a_x` and `a_o`.
-    pub evaluation_pads: Range<usize>,
-    /// `a_*`.
-    pub relation_pad: usize,
-    pub len: usize,
-}
-
-impl AuxiliaryLayout {
-    pub fn new(parameters: &SegmentParameters) -> Self {
-        let mut len = 0;
-        let mut allocate = |count: usize| {
-            len += count;
-            len - count..len
-        };
-        let slack_bit_count = u64::BITS - parameters.get_squared_norm_bound().leading_zeros();
-        let layout = Self {
-            slack_bits: allocate(slack_bit_count as usize),
-            link_pads: allocate(parameters.modulus.get_link_test_count()),
-            round_pads: allocate(2 * parameters.get_sumcheck_round_count()),
-            children_pads: allocate(4 * parameters.get_layer_count()),
-            evaluation_pads: allocate(3),
-            relation_pad: allocate(1).start,
-            len,
-        };
-        // An entry of `a` or of the pad row without a generator would not be bound by its commitment.
-        assert!(len.max(2 * parameters.get_layer_round_count()) <= parameters.column_count);
-        layout
-    }
-}
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::multilinear::{Evaluator, evaluate_equality};
+use crate::arithmetic::unreduced::compute_inner_product;
+use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
+use crate::protocol::link::LinkTests;
+use crate::protocol::lookup::LookupConstraint;
+use crate::protocol::messages::Proof;
+use crate::protocol::transcript::Challenges;
 
 /// Returns `values[0] + delta * values[1] + delta^2 * values[2]`.
 pub fn combine_evaluations(values: &[Scalar], delta: Scalar) -> Scalar {

@@ -3,16 +3,20 @@
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::traits::IsIdentity;
 
-use crate::combine::combine_rows;
-use crate::encoding::{FORMAT_VERSION, Reader, write_scalars};
+use crate::aggregation::commitment_sum::CommitmentSum;
+use crate::aggregation::mask_sum::MaskSum;
+use crate::aggregation::masked_sum::MaskedSum;
+use crate::arithmetic::combine::combine_rows;
+use crate::arithmetic::field::Scalar;
+use crate::arithmetic::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
+use crate::arithmetic::multilinear::add_elements;
+use crate::arithmetic::parallel::Executor;
+use crate::arithmetic::unreduced::compute_inner_product;
 use crate::error::{AuditError, SumError};
-use crate::field::{Scalar, compute_inner_product};
-use crate::generators::{Generators, sum_multiples};
-use crate::modulus::{BLOCK_LEN, find_maximum, pack_block, unpack_block};
-use crate::parallel::Executor;
-use crate::parameters::Parameters;
-use crate::stream::draw_weights;
-use crate::sums::{CommitmentSum, MaskSum, MaskedSum, add_elements};
+use crate::layout::parameters::Parameters;
+use crate::primitives::generators::{Generators, sum_multiples};
+use crate::primitives::stream::draw_weights;
+use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
 
 /// The sum of the accepted updates, with the blinders that open the sum of their commitments.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -161,7 +165,7 @@ pub fn unmask_shards(
         }
         Ok(total.row_blinders.to_vec())
     };
-    let row_blinders = Executor::new(parameters.get_widest_segment()).map(shards, unmask_shard);
+    let row_blinders = Executor::new(parameters.get_dimension()).map(shards, unmask_shard);
     Ok(Aggregate {
         parameters: *parameters,
         row_blinders: row_blinders
@@ -197,7 +201,7 @@ pub(crate) fn compute_residual(
     aggregate: &Aggregate,
 ) -> RistrettoPoint {
     let parameters = &aggregate.parameters;
-    let generators = Generators::get(parameters.get_widest_segment());
+    let generators = Generators::get(parameters.get_widest_segment().column_count);
     let weights = draw_weights(parameters.get_end().row);
     let mut columns = vec![Scalar::default(); generators.columns.len()];
     for segment in parameters.get_segments() {
@@ -205,7 +209,7 @@ pub(crate) fn compute_residual(
             &weights[segment.get_rows()],
             &aggregate.values[segment.get_coordinates()],
             segment.column_count,
-            Executor::new(segment),
+            Executor::new(segment.get_dimension()),
         );
         add_elements(&mut columns, &combined);
     }

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
+use crate::arithmetic::modulus::{BLOCK_LEN, Modulus};
 use crate::error::VerifyError;
-use crate::modulus::{BLOCK_LEN, Modulus};
-use crate::parameters::Parameters;
+use crate::layout::parameters::Parameters;
 
 /// The number of blocks of a shard, which then packs into 1 MiB at most.
 const SHARD_BLOCK_COUNT: usize = 1024;

@@ -1,7 +1,7 @@
 //! Fixed-length binary formats that start with a version byte.
 
+use crate::arithmetic::field::{Integer, Scalar, convert_integer, decode_integer, encode_scalar};
 use crate::error::VerifyError;
-use crate::field::{Integer, Scalar, convert_integer, decode_integer, encode_scalar};
 
 /// The version of every format in this crate.
 pub const FORMAT_VERSION: u8 = 1;

@@ -11,7 +11,7 @@ use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use zeroize::Zeroizing;
 
 use crate::error::KeyError;
-use crate::stream::StreamKey;
+use crate::primitives::stream::StreamKey;
 
 /// The format version of a wrapped key, authenticated as associated data.
 const WRAP_VERSION: [u8; 1] = [1];

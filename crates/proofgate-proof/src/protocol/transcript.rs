@@ -2,10 +2,12 @@
 
 use std::mem;
 
-use crate::field::{Scalar, decode_scalar, encode_scalar};
-use crate::messages::{Announcement, Children, Commitment, Header, LinkMessage, Proof, Round};
-use crate::parameters::RoundContext;
-use crate::segment::SegmentParameters;
+use crate::arithmetic::field::{Scalar, decode_scalar, encode_scalar};
+use crate::layout::parameters::RoundContext;
+use crate::layout::segment::SegmentParameters;
+use crate::protocol::messages::{
+    Announcement, Children, Commitment, Header, LinkMessage, Proof, Round,
+};
 
 /// The challenges derived so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,0 +1,124 @@
+//! The running sum of one subset's masks.
+
+use std::ops::Range;
+
+use zeroize::Zeroizing;
+
+use crate::arithmetic::field::{Scalar, SecretScalars};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
+use crate::arithmetic::multilinear::add_elements;
+use crate::error::SumError;
+use crate::layout::parameters::{Parameters, RoundContext};
+use crate::primitives::keys::SecretKey;
+use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
+use crate::protocol::messages::Commitment;
+use crate::protocol::seed::MaskSeed;
+
+/// The sum of one subset's masks and row blinders over a set of banks, whole or in one shard. The
+/// row blinders belong to the first shard. Erased on drop.
+#[derive(Clone)]
+pub struct MaskSum {
+    pub(crate) parameters: Parameters,
+    pub(crate) blocks: Range<usize>,
+    pub(crate) residues: Zeroizing<Vec<u32>>,
+    pub(crate) row_blinders: SecretScalars,
+}
+
+impl MaskSum {
+    /// Returns the empty sum.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self::new_range(parameters, parameters.list_blocks())
+    }
+
+    /// Returns the empty sum of one shard. Panics unless `shard` is below the shard count.
+    pub fn new_shard(parameters: &Parameters, shard: usize) -> Self {
+        Self::new_range(parameters, parameters.get_shard_blocks(shard))
+    }
+
+    fn new_range(parameters: &Parameters, blocks: Range<usize>) -> Self {
+        let row_count = usize::from(blocks.start == 0) * parameters.get_end().row;
+        Self {
+            parameters: *parameters,
+            residues: vec![0; parameters.count_residues(blocks.clone())].into(),
+            row_blinders: vec![Scalar::default(); row_count].into(),
+            blocks,
+        }
+    }
+
+    /// Adds the mask that `bank` shares with `subset`. On error the sum is unchanged.
+    pub fn add(
+        &mut self,
+        context: &RoundContext,
+        bank: u32,
+        subset: usize,
+        commitment: &[u8],
+        key: &SecretKey,
+    ) -> Result<(), SumError> {
+        let parameters = &context.parameters;
+        if self.parameters != *parameters || self.blocks != parameters.list_blocks() {
+            return Err(SumError::ParameterMismatch);
+        }
+        if subset >= parameters.get_subset_count()
+            || context.subset_keys.get(subset) != Some(&key.get_public_key())
+        {
+            return Err(SumError::SubsetKey { subset });
+        }
+        let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
+        let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key)
+            .ok_or(SumError::Decapsulation { subset })?;
+        let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
+        for segment in parameters.get_segments() {
+            let seed = seed.derive_segment_seed(segment);
+            let mut mask = seed.open_mask_stream(segment.modulus);
+            let chunks = self.residues[segment.get_coordinates()].chunks_mut(CHUNK_LEN);
+            for (index, sums) in chunks.enumerate() {
+                mask.fill(index * CHUNK_LEN, &mut buffer[..sums.len()]);
+                segment.modulus.add_vector(sums, &*buffer);
+            }
+            add_elements(
+                &mut self.row_blinders[segment.get_rows()],
+                &seed.derive_row_blinders(segment),
+            );
+        }
+        Ok(())
+    }
+
+    /// Adds this sum's blocks of another sum. Panics if that has other parameters, or lacks a block.
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(
+            self.parameters, other.parameters,
+            "merged sums must have equal parameters"
+        );
+        let indices = self
+            .parameters
+            .locate_blocks(self.blocks.clone(), &other.blocks);
+        self.parameters.combine_blocks(
+            self.blocks.clone(),
+            Modulus::add_vector,
+            &mut self.residues,
+            &other.residues[indices],
+        );
+        add_elements(&mut self.row_blinders, &other.row_blinders);
+    }
+
+    /// Returns the versioned, canonical encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = vec![FORMAT_VERSION];
+        write_scalars(&mut output, self.row_blinders.iter());
+        self.parameters
+            .pack_blocks(self.blocks.clone(), &self.residues, &mut output);
+        output
+    }
+
+    /// The inverse of [`Self::encode`], for one shard. Panics unless `shard` is below the shard count.
+    pub fn decode(parameters: &Parameters, shard: usize, bytes: &[u8]) -> Result<Self, SumError> {
+        let mut sum = Self::new_shard(parameters, shard);
+        let row_count = sum.row_blinders.len();
+        let packed_len = parameters.get_packed_range(sum.blocks.clone()).len();
+        let mut reader = Reader::new("mask sum", bytes, 1 + 32 * row_count + packed_len)?;
+        sum.row_blinders = reader.read_scalars(row_count)?.into();
+        let packed = reader.read_bytes(packed_len);
+        parameters.unpack_blocks(sum.blocks.clone(), packed, &mut sum.residues)?;
+        Ok(sum)
+    }
+}

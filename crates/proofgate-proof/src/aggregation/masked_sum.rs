@@ -1,0 +1,122 @@
+//! The running sum of masked updates.
+
+use std::ops::Range;
+
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
+use crate::error::SumError;
+use crate::layout::blocks::{VectorOperation, assert_within};
+use crate::layout::parameters::Parameters;
+use crate::protocol::encoding::{FORMAT_VERSION, Reader, check_length};
+
+/// The sum of masked updates modulo the masking moduli, in all of their blocks or in a range.
+#[derive(Clone)]
+pub struct MaskedSum {
+    pub(crate) parameters: Parameters,
+    blocks: Range<usize>,
+    pub(crate) residues: Vec<u32>,
+}
+
+impl MaskedSum {
+    /// Returns the empty sum of whole masked updates.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self::new_range(parameters, parameters.list_blocks())
+    }
+
+    /// Returns the empty sum of `blocks`. Its terms are the bytes of a masked update that
+    /// [`Parameters::get_packed_range`] selects. Panics if `blocks` exceeds the block count.
+    pub fn new_range(parameters: &Parameters, blocks: Range<usize>) -> Self {
+        assert_within(&blocks, &parameters.list_blocks());
+        Self {
+            parameters: *parameters,
+            residues: vec![0; parameters.count_residues(blocks.clone())],
+            blocks,
+        }
+    }
+
+    /// The blocks that this sum covers.
+    pub fn get_blocks(&self) -> Range<usize> {
+        self.blocks.clone()
+    }
+
+    /// Adds a masked update. On error the sum is unchanged.
+    pub fn add(&mut self, masked_update: &[u8]) -> Result<(), SumError> {
+        let packed_len = self.parameters.get_packed_range(self.get_blocks()).len();
+        check_length("masked update", masked_update, packed_len)?;
+        let mut apply_until_error = |operation: VectorOperation| {
+            let mut buffer = [0; CHUNK_LEN];
+            for part in self.parameters.list_parts(self.blocks.clone()) {
+                let (modulus, packed) = (part.modulus, &masked_update[part.bytes]);
+                for (index, sums) in self.residues[part.residues]
+                    .chunks_mut(CHUNK_LEN)
+                    .enumerate()
+                {
+                    modulus.unpack(packed, index * CHUNK_LEN, &mut buffer[..sums.len()])?;
+                    operation(modulus, sums, &buffer);
+                }
+            }
+            Ok(())
+        };
+        // The second pass reverts the chunks before the malformed one.
+        apply_until_error(Modulus::add_vector)
+            .or_else(|_| apply_until_error(Modulus::subtract_vector))
+    }
+
+    /// Adds another sum. Panics if it has other parameters, or a block that this sum lacks.
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(
+            self.parameters, other.parameters,
+            "merged sums must have equal parameters"
+        );
+        let indices = self
+            .parameters
+            .locate_blocks(other.get_blocks(), &self.blocks);
+        self.parameters.combine_blocks(
+            other.get_blocks(),
+            Modulus::add_vector,
+            &mut self.residues[indices],
+            &other.residues,
+        );
+    }
+
+    /// Adds this sum's blocks of `encoded`, the encoding of a sum of whole masked updates. On error
+    /// the sum is unchanged.
+    pub fn merge_encoded(&mut self, encoded: &[u8]) -> Result<(), SumError> {
+        let packed_len = self.parameters.get_masked_update_len();
+        let packed = Reader::new("masked sum", encoded, 1 + packed_len)?.read_bytes(packed_len);
+        self.add(&packed[self.parameters.get_packed_range(self.get_blocks())])
+    }
+
+    /// Returns the versioned, canonical encoding. It does not name the blocks.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        self.extend_encoding(&mut output);
+        output
+    }
+
+    /// Extends `encoded`, which is empty or the encoding of the preceding blocks, by this sum's blocks.
+    pub fn extend_encoding(&self, encoded: &mut Vec<u8>) {
+        if encoded.is_empty() {
+            encoded.push(FORMAT_VERSION);
+        }
+        self.parameters
+            .pack_blocks(self.get_blocks(), &self.residues, encoded);
+    }
+
+    /// The inverse of [`Self::encode`], for a sum of whole masked updates.
+    pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
+        Self::decode_range(parameters, parameters.list_blocks(), bytes)
+    }
+
+    /// The inverse of [`Self::encode`]. Panics if `blocks` exceeds the block count.
+    pub fn decode_range(
+        parameters: &Parameters,
+        blocks: Range<usize>,
+        bytes: &[u8],
+    ) -> Result<Self, SumError> {
+        let packed_len = parameters.get_packed_range(blocks.clone()).len();
+        let packed = Reader::new("masked sum", bytes, 1 + packed_len)?.read_bytes(packed_len);
+        let mut sum = Self::new_range(parameters, blocks.clone());
+        parameters.unpack_blocks(blocks, packed, &mut sum.residues)?;
+        Ok(sum)
+    }
+}

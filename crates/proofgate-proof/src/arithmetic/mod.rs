@@ -1,0 +1,8 @@
+//! Scalars, residues and polynomials. Nothing here knows a round.
+
+pub mod combine;
+pub mod field;
+pub mod modulus;
+pub mod multilinear;
+pub mod parallel;
+pub mod unreduced;
