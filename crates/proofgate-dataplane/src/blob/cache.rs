@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use proofgate_core::BlobRef;
+use proofgate_core::{BlobRef, Certificate};
 use proofgate_transport::Status;
 use tokio::sync::OnceCell;
 
@@ -13,6 +13,8 @@ use super::ChunkedBlob;
 const CAPACITY: usize = 8;
 const MIN_CAPACITY: usize = 4;
 const MAX_BYTES: u64 = 1 << 30;
+/// A smaller blob stays until the capacity evicts it.
+const MIN_LARGE_BYTES: u64 = 32 << 20;
 
 /// Concurrent readers of one blob share one load.
 #[derive(Default)]
@@ -52,6 +54,18 @@ impl BlobCache {
     /// Evicts `blob`.
     pub fn remove(&self, blob: BlobRef) {
         self.0.lock().retain(|(cached, _)| *cached != blob);
+    }
+
+    /// Evicts the large blobs among `public_blobs` that `certificate`, the latest one, does not name.
+    /// Only banks that have fallen behind still read them.
+    pub fn evict_superseded(&self, public_blobs: &[BlobRef], certificate: &Certificate) {
+        let derivation_inputs = (certificate.get_publication().into_iter())
+            .flat_map(|publication| [Some(publication.aggregate), publication.compact_step]);
+        let mut current = Vec::from_iter(derivation_inputs.flatten());
+        current.extend(certificate.state.list_blobs());
+        self.0.lock().retain(|(blob, _)| {
+            blob.length < MIN_LARGE_BYTES || current.contains(blob) || !public_blobs.contains(blob)
+        });
     }
 
     fn get_cell(&self, blob: BlobRef) -> Arc<OnceCell<ChunkedBlob>> {

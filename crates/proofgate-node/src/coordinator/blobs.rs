@@ -355,9 +355,15 @@ impl Coordinator {
         self.replica.catch_up().await?;
         let (certified, referenced) = {
             let state = self.applied.read();
+            let public_blobs = Vec::from_iter(state.list_public_blobs());
+            if let Some(latest) = state.certificates.last() {
+                self.blobs
+                    .cache
+                    .evict_superseded(&public_blobs, &latest.statement);
+            }
             (
                 state.certificates.len() as u64,
-                state.list_public_blobs().map(|blob| blob.hash).collect(),
+                public_blobs.iter().map(|blob| blob.hash).collect(),
             )
         };
         if certified > collected_at {

@@ -85,8 +85,15 @@ impl Relay {
             let mut certificates = self.certificate.subscribe();
             tokio::spawn(async move {
                 tokio::select! {
-                    () = sleep(MODEL_FETCH_DELAY) => drop(self.fetch_blob(state.model, &[]).await),
-                    _ = certificates.changed() => {}
+                    () = sleep(MODEL_FETCH_DELAY) => {}
+                    _ = certificates.changed() => return,
+                }
+                // The previous model supplies the frozen tensors, so it is evicted afterwards.
+                _ = self.clone().fetch_blob(state.model, &[]).await;
+                let view = &self.leader_connection.get_state().view;
+                if let Some(latest) = &*certificates.borrow() {
+                    self.blobs
+                        .evict_superseded(&view.public_blobs, &latest.statement);
                 }
             });
         }
