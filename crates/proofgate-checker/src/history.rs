@@ -43,9 +43,24 @@ pub(crate) struct Attempt<'a> {
     pub is_out_of_bounds: bool,
 }
 
+/// Why events are no history of a single run.
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("the history has no run event")]
+    NoRun,
+    #[error("the history has version {0}, expected {HISTORY_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the history has run events that differ")]
+    DifferentRuns,
+    #[error("round {round}: {attempt} is recorded with two updates")]
+    TwoUpdates { round: u64, attempt: String },
+    #[error("round {round}: the answer to bank {bank} names the unrecorded submission {id:?}")]
+    UnknownSubmission { round: u64, bank: u32, id: String },
+}
+
 impl<'a> History<'a> {
     /// Groups `events`. Fails if they are no history of a single run in a supported version.
-    pub fn new(events: &'a [Event]) -> Result<Self, String> {
+    pub fn new(events: &'a [Event]) -> Result<Self, HistoryError> {
         let mut events: Vec<&Event> = events.iter().collect();
         events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
         let run = find_run(&events)?;
@@ -127,19 +142,16 @@ impl<'a> History<'a> {
     }
 }
 
-fn find_run<'a>(events: &[&'a Event]) -> Result<&'a Run, String> {
+fn find_run<'a>(events: &[&'a Event]) -> Result<&'a Run, HistoryError> {
     let mut runs = events.iter().filter_map(|event| match &event.kind {
         EventKind::Run(run) => Some(&**run),
         _ => None,
     });
-    let run = runs.next().ok_or("the history has no run event")?;
+    let run = runs.next().ok_or(HistoryError::NoRun)?;
     if run.version != HISTORY_VERSION {
-        Err(format!(
-            "the history has version {}, expected {HISTORY_VERSION}",
-            run.version
-        ))
+        Err(HistoryError::UnsupportedVersion(run.version))
     } else if runs.any(|other| other != run) {
-        Err("the history has run events that differ".into())
+        Err(HistoryError::DifferentRuns)
     } else {
         Ok(run)
     }
@@ -153,7 +165,11 @@ fn get_round<'a, 'b>(rounds: &'b mut BTreeMap<u64, Round<'a>>, number: u64) -> &
 }
 
 impl<'a> Round<'a> {
-    fn add_submission(&mut self, sent_s: f64, submission: &'a Submission) -> Result<(), String> {
+    fn add_submission(
+        &mut self,
+        sent_s: f64,
+        submission: &'a Submission,
+    ) -> Result<(), HistoryError> {
         let attempts = self.banks.entry(submission.bank).or_default();
         match attempts
             .iter()
@@ -169,16 +185,16 @@ impl<'a> Round<'a> {
             }),
             Some(first) if first.submission.update == submission.update => {}
             Some(first) => {
-                return Err(format!(
-                    "round {}: {first} is recorded with two updates",
-                    self.number
-                ));
+                return Err(HistoryError::TwoUpdates {
+                    round: self.number,
+                    attempt: first.to_string(),
+                });
             }
         }
         Ok(())
     }
 
-    fn add_answer(&mut self, time_s: f64, answer: &'a Answer) -> Result<(), String> {
+    fn add_answer(&mut self, time_s: f64, answer: &'a Answer) -> Result<(), HistoryError> {
         let Answer {
             round,
             bank,
@@ -187,7 +203,11 @@ impl<'a> Round<'a> {
         } = answer;
         let attempt = (self.banks.get_mut(bank).into_iter().flatten())
             .find(|attempt| attempt.submission.id == *id)
-            .ok_or_else(|| format!("round {round}: the answer to bank {bank} names the unrecorded submission {id:?}"))?;
+            .ok_or_else(|| HistoryError::UnknownSubmission {
+                round: *round,
+                bank: *bank,
+                id: id.clone(),
+            })?;
         match outcome {
             Outcome::Accepted { signers } => attempt.receipts.push((time_s, signers)),
             Outcome::Refused { reason } => attempt.refusals.push((time_s, reason)),

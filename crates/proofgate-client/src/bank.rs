@@ -399,7 +399,7 @@ impl Bank {
         let certified = self.0.models.await_certificate(number, end).await?;
         let base = round.announcement.statement.base;
         crate::chain::check_abort(&certified.certificate.statement, base)
-            .map_err(Error::Inconsistent)?;
+            .map_err(|error| Error::Inconsistent(error.to_string()))?;
         Ok(certified)
     }
 

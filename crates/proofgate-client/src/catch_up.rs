@@ -53,7 +53,7 @@ impl Session {
         let cause = match Box::pin(derive).await {
             Ok(None) => return None,
             Ok(Some(Ok(model))) => return Some(model),
-            Ok(Some(Err(cause))) => cause,
+            Ok(Some(Err(error))) => error.to_string(),
             Err(error) => error.to_string(),
         };
         tracing::warn!(

@@ -8,6 +8,8 @@ use proofgate_core::{
 };
 use proofgate_proto::bank::RoundInfo;
 
+use crate::answer_error::AnswerError;
+
 /// The verified committees and the newest verified certificate. Neither ever goes backwards.
 pub(crate) struct Chain {
     pub committees: Arc<CommitteeChain>,
@@ -22,14 +24,17 @@ impl Chain {
         self.head.as_ref().map_or(0, |head| head.statement.round)
     }
 
-    pub fn extend_committees(&mut self, changes: &[Endorsed<Committee>]) -> Result<(), String> {
+    pub fn extend_committees(
+        &mut self,
+        changes: &[Endorsed<Committee>],
+    ) -> Result<(), AnswerError> {
         changes.iter().try_for_each(|change| {
             change
                 .statement
                 .validate()
-                .map_err(|error| format!("invalid committee change: {error}"))?;
+                .map_err(AnswerError::InvalidCommittee)?;
             let extended = Arc::make_mut(&mut self.committees).extend(change.clone());
-            extended.map_err(|error| format!("invalid committee change: {error}"))
+            extended.map_err(AnswerError::UnsignedCommittee)
         })
     }
 
@@ -37,22 +42,18 @@ impl Chain {
     pub fn check_certificate(
         &self,
         certificate: &Arc<Endorsed<Certificate>>,
-    ) -> Result<(), String> {
+    ) -> Result<(), AnswerError> {
         if self.head.as_ref() == Some(certificate) {
             return Ok(());
         }
         let received = &certificate.statement;
         let verified = self.committees.verify_certificate(certificate);
-        verified
-            .map_err(|error| format!("invalid certificate of round {}: {error}", received.round))?;
+        verified.map_err(|error| AnswerError::UnsignedCertificate(received.round, error))?;
         let Some(head) = self.head.as_ref().map(|head| &head.statement) else {
             return Ok(());
         };
         match received.round.abs_diff(head.round) {
-            0 if received != head => Err(format!(
-                "the certificate of round {} contradicts the verified one of that round",
-                received.round
-            )),
+            0 if received != head => Err(AnswerError::SecondCertificate(received.round)),
             1 if received.round == head.round + 1 => check_link(head, received),
             1 => check_link(received, head),
             _ => Ok(()),
@@ -60,7 +61,7 @@ impl Chain {
     }
 
     /// Verifies everything in `info` that is signed, and that it is not older than the head.
-    pub fn check_round_info(&mut self, info: &RoundInfo) -> Result<(), String> {
+    pub fn check_round_info(&mut self, info: &RoundInfo) -> Result<(), AnswerError> {
         self.extend_committees(&info.committee_changes)?;
         info.latest_certificate
             .iter()
@@ -71,23 +72,23 @@ impl Chain {
             .map(|certificate| &certificate.statement);
         let ended_round = latest.map_or(0, |latest| latest.round);
         if ended_round < self.get_ended_round() {
-            return Err(format!(
-                "stale answer: its latest certificate is of round {ended_round}, but round {} has ended",
-                self.get_ended_round()
-            ));
+            return Err(AnswerError::Stale {
+                received: ended_round,
+                ended: self.get_ended_round(),
+            });
         }
         let Some(current) = &info.current else {
             return Ok(());
         };
         self.committees
             .verify_announcement(&current.announcement)
-            .map_err(|error| format!("invalid announcement: {error}"))?;
+            .map_err(AnswerError::UnsignedAnnouncement)?;
         let announcement = &current.announcement.statement;
         if !announcement.follows(latest) {
-            return Err(format!(
-                "the announcement of round {} does not follow the certificate of round {ended_round}",
-                announcement.round
-            ));
+            return Err(AnswerError::UnlinkedAnnouncement {
+                round: announcement.round,
+                previous: ended_round,
+            });
         }
         Ok(())
     }
@@ -112,13 +113,13 @@ impl Chain {
     }
 
     /// Checks that a receipt in `outcome` is valid and names exactly `header`.
-    pub fn check_outcome(&self, header: &Header, outcome: &Outcome) -> Result<(), String> {
+    pub fn check_outcome(&self, header: &Header, outcome: &Outcome) -> Result<(), AnswerError> {
         let Outcome::Accepted(receipt) = outcome else {
             return Ok(());
         };
         receipt
             .verify(&self.committees)
-            .map_err(|error| format!("invalid receipt: {error}"))?;
+            .map_err(AnswerError::UnsignedReceipt)?;
         let acceptance = &receipt.acceptance;
         let received = (
             receipt.get_round(),
@@ -133,32 +134,27 @@ impl Chain {
             header.commitment,
         );
         if received != expected {
-            return Err(format!(
-                "invalid receipt: expected (round, bank, submission, commitment) = {expected:?}, received {received:?}"
-            ));
+            return Err(AnswerError::WrongReceipt([expected, received].into()));
         }
         Ok(())
     }
 }
 
 /// Checks that `next` directly follows `previous`, and keeps its model if it is an abort.
-pub(crate) fn check_link(previous: &Certificate, next: &Certificate) -> Result<(), String> {
+pub(crate) fn check_link(previous: &Certificate, next: &Certificate) -> Result<(), AnswerError> {
     if !is_successor(next.round, next.previous_certificate, Some(previous)) {
-        return Err(format!(
-            "the certificate of round {} contradicts that of round {}, which it must follow",
-            next.round, previous.round
-        ));
+        return Err(AnswerError::UnlinkedCertificate {
+            round: next.round,
+            previous: previous.round,
+        });
     }
     check_abort(next, previous.state)
 }
 
 /// Checks that `certificate` names `base`, the model from which its round started, if it is an abort.
-pub(crate) fn check_abort(certificate: &Certificate, base: ModelState) -> Result<(), String> {
+pub(crate) fn check_abort(certificate: &Certificate, base: ModelState) -> Result<(), AnswerError> {
     if certificate.get_publication().is_none() && certificate.state != base {
-        return Err(format!(
-            "round {} was aborted, but its certificate names another model than the round started from",
-            certificate.round
-        ));
+        return Err(AnswerError::AbortChangesModel(certificate.round));
     }
     Ok(())
 }

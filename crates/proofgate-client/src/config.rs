@@ -92,9 +92,7 @@ impl ClientConfig {
     /// Reads and checks the file at `path`, and makes its paths absolute.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        config
-            .validate()
-            .map_err(|cause| FileError::new(path, cause))?;
+        config.validate(path)?;
         let file = std::path::absolute(path).map_err(|error| FileError::new(path, error))?;
         let base_directory = file.parent().unwrap_or(&file);
         for relative in [
@@ -107,7 +105,7 @@ impl ClientConfig {
         Ok(config)
     }
 
-    fn validate(&self) -> Result<(), String> {
+    fn validate(&self, path: &Path) -> Result<(), FileError> {
         let Timeouts {
             request,
             submission,
@@ -119,8 +117,9 @@ impl ClientConfig {
             ("round", round),
         ] {
             if timeout == Some(Duration::ZERO) {
-                return Err(format!(
-                    "timeouts.{name} is 0; expected a positive duration"
+                return Err(FileError::new(
+                    path,
+                    format!("timeouts.{name} is 0; expected a positive duration"),
                 ));
             }
         }

@@ -298,12 +298,8 @@ impl ModelHolder {
                 Base::Exact(model, state) => (model, state),
             };
             let announcement = &announcement.statement;
-            let parameters = announcement
-                .to_context()
-                .map_err(|error| error.to_string())?
-                .parameters;
-            let aggregate =
-                Aggregate::decode(&parameters, &bytes).map_err(|error| error.to_string())?;
+            let parameters = announcement.to_context()?.parameters;
+            let aggregate = Aggregate::decode(&parameters, &bytes)?;
             derive_state(
                 announcement,
                 &model,
@@ -319,7 +315,7 @@ impl ModelHolder {
             Err(cause) => {
                 tracing::warn!(
                     round = certificate.round,
-                    cause,
+                    %cause,
                     "cannot derive the model; it is downloaded instead"
                 );
                 return Ok(None);
@@ -336,15 +332,39 @@ fn select_stream(stream: Option<(BlobRef, OpeningStream)>, blob: BlobRef) -> Opt
     stream.and_then(|(streamed, opening)| (streamed == blob).then_some(opening))
 }
 
+/// Why repeating a server step does not give the certified result.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DerivationError {
+    #[error(transparent)]
+    Parameters(#[from] proofgate_proof::ParameterError),
+    #[error(transparent)]
+    Aggregate(#[from] proofgate_proof::SumError),
+    #[error(transparent)]
+    Step(#[from] proofgate_model::ModelError),
+    #[error(
+        "the server step gives the {name} {}, but the certificate names {}",
+        format_hash(.derived),
+        format_hash(.certified)
+    )]
+    Mismatch {
+        name: &'static str,
+        derived: Option<Digest>,
+        certified: Option<Digest>,
+    },
+}
+
+fn format_hash(hash: &Option<Digest>) -> String {
+    hash.map_or("none".into(), |hash| hash.to_string())
+}
+
 /// Applies the encoded `steps` to `model` in order, and checks that they result in `expected`.
 pub(crate) fn apply_compact_steps(
     model: &Model,
     steps: impl IntoIterator<Item = Bytes>,
     expected: BlobRef,
-) -> Result<Model, String> {
+) -> Result<Model, DerivationError> {
     let model = (steps.into_iter().map(CompactStep::from_bytes))
-        .try_fold(model.clone(), |model, step| step.apply_to(&model))
-        .map_err(|error| error.to_string())?;
+        .try_fold(model.clone(), |model, step| step.apply_to(&model))?;
     check_derived("model", Some(Digest(model.get_hash())), Some(expected))?;
     Ok(model)
 }
@@ -358,15 +378,14 @@ pub(crate) fn derive_state(
     aggregate: &Aggregate,
     publication: &Publication,
     expected: ModelState,
-) -> Result<(Model, OptimizerState), String> {
+) -> Result<(Model, OptimizerState), DerivationError> {
     let next = take_server_step(
         model,
         state,
         &announcement.plan,
         aggregate.get_values(),
         publication.participant_count,
-    )
-    .map_err(|error| error.to_string())?;
+    )?;
     check_derived(
         "model",
         Some(Digest(next.model.get_hash())),
@@ -386,17 +405,17 @@ pub(crate) fn derive_state(
 }
 
 fn check_derived(
-    name: &str,
+    name: &'static str,
     derived: Option<Digest>,
     certified: Option<BlobRef>,
-) -> Result<(), String> {
-    let hashes = [derived, certified.map(|blob| blob.hash)];
-    if hashes[0] == hashes[1] {
-        return Ok(());
+) -> Result<(), DerivationError> {
+    let certified = certified.map(|blob| blob.hash);
+    if derived != certified {
+        return Err(DerivationError::Mismatch {
+            name,
+            derived,
+            certified,
+        });
     }
-    let [derived, certified] =
-        hashes.map(|hash| hash.map_or("none".into(), |hash| hash.to_string()));
-    Err(format!(
-        "the server step gives the {name} {derived}, but the certificate names {certified}"
-    ))
+    Ok(())
 }

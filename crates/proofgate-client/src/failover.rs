@@ -15,7 +15,7 @@ use proofgate_core::CoordinatorId;
 use proofgate_transport::{Code, Endpoint, Status, run_hedged, split_into_chunks};
 use tokio::time::{sleep, sleep_until};
 
-use crate::{Error, Session, observation::Request};
+use crate::{Error, Session, answer_error::AnswerError, observation::Request};
 
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
@@ -141,7 +141,7 @@ impl Session {
         &self,
         request: R,
         schedule: Schedule<'_>,
-        check: impl Fn(&R::Response) -> Result<(), String>,
+        check: impl Fn(&R::Response) -> Result<(), AnswerError>,
     ) -> Result<R::Response, Error> {
         self.cross_check_committee();
         let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
@@ -154,7 +154,7 @@ impl Session {
         &self,
         request: &R,
         schedule: Schedule<'_>,
-        check: &impl Fn(&R::Response) -> Result<(), String>,
+        check: &impl Fn(&R::Response) -> Result<(), AnswerError>,
     ) -> Result<R::Response, Error> {
         let coordinators = self.list_coordinators(schedule.first_coordinator);
         let (coordinator_count, rejection_count) = (coordinators.len(), &AtomicUsize::new(0));
@@ -205,7 +205,7 @@ impl Session {
         endpoint: &Endpoint,
         request: &R,
         schedule: Schedule<'_>,
-        check: &impl Fn(&R::Response) -> Result<(), String>,
+        check: &impl Fn(&R::Response) -> Result<(), AnswerError>,
     ) -> Result<R::Response, Status> {
         let started_at = Instant::now();
         let (client, timeout) = (&self.0.client, schedule.wait + schedule.attempt_timeout);
@@ -228,7 +228,7 @@ impl Session {
                 "the answer of {} was discarded: {cause}",
                 endpoint.principal
             ));
-            return Err(Status::data_loss(cause));
+            return Err(Status::data_loss(cause.to_string()));
         }
         if !schedule.wait.is_zero() && request.to_answer(&response).is_pending() {
             // A coordinator that withholds the event must not win a broadcast by answering early.

@@ -17,6 +17,7 @@
 //! [`Bank`] and [`Operator`] are built on [`Session`], which verifies answers and fails over
 //! between coordinators, but sends whatever it is given.
 
+mod answer_error;
 pub mod audit;
 mod bank;
 mod catch_up;

@@ -13,16 +13,18 @@ use proofgate_core::{
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
-    call_hedged,
     operator::{
         Administration, FindOrder, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
         OrderOutcome, SignCharter,
     },
     status::ClusterStatus,
 };
-use proofgate_transport::Status;
+use proofgate_transport::{Status, call_hedged};
 
-use crate::{Error, OperatorConfig, Session, failover::Schedule, observation::Request};
+use crate::{
+    Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule,
+    observation::Request,
+};
 
 /// The time that [`Operator::get_status`] waits for a coordinator that is in contact with a majority.
 const READY_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -155,7 +157,7 @@ impl Operator {
                     member.is_some_and(|member| signed.verify(member.signing_key).is_ok());
                 (is_valid && signed.statement == endorsed.statement)
                     .then_some(())
-                    .ok_or("it adds no signature to the charter".to_owned())
+                    .ok_or(AnswerError::NoNewSignature)
             };
             let schedule = Schedule {
                 first_coordinator: missing().next().map(|member| member.id),
@@ -254,7 +256,7 @@ impl Operator {
             if status.is_ready {
                 Ok(())
             } else {
-                Err("it is not ready".to_owned())
+                Err(AnswerError::NotReady)
             }
         };
         let ready_status = self

@@ -14,6 +14,7 @@ use proofgate_transport::Endpoint;
 
 use crate::{
     Error, Session,
+    answer_error::AnswerError,
     chain::check_link,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     submission::Outgoing,
@@ -158,7 +159,7 @@ impl Session {
             .await
     }
 
-    fn check_round_end(&self, round: u64, end: &RoundEnd) -> Result<(), String> {
+    fn check_round_end(&self, round: u64, end: &RoundEnd) -> Result<(), AnswerError> {
         let RoundEnd::Certified {
             committee_changes,
             certificate,
@@ -175,10 +176,7 @@ impl Session {
             .as_ref()
             .is_some_and(|model| BlobRef::compute(model) != certificate.state.model)
         {
-            return Err(format!(
-                "the inline model does not have the certified hash {}",
-                certificate.state.model.hash
-            ));
+            return Err(AnswerError::WrongModel(certificate.state.model.hash));
         }
         Ok(())
     }
@@ -187,13 +185,14 @@ impl Session {
         &self,
         round: u64,
         certificate: &Arc<Endorsed<Certificate>>,
-    ) -> Result<(), String> {
+    ) -> Result<(), AnswerError> {
         self.0.chain.lock().check_certificate(certificate)?;
         match certificate.statement.round {
             received if received == round => Ok(()),
-            received => Err(format!(
-                "expected the certificate of round {round}, received that of round {received}"
-            )),
+            received => Err(AnswerError::WrongCertificate {
+                expected: round,
+                received,
+            }),
         }
     }
 
@@ -246,7 +245,7 @@ impl Session {
                 .saturating_add(1);
             let check = |page: &Vec<Arc<Endorsed<Certificate>>>| {
                 if page.is_empty() {
-                    return Err(format!("it has no certificate of round {next_round}"));
+                    return Err(AnswerError::MissingCertificate(next_round));
                 }
                 let mut previous = certificates
                     .last()
@@ -277,12 +276,12 @@ impl Session {
     pub async fn get_announcement(&self, round: u64) -> Result<Arc<Endorsed<Announcement>>, Error> {
         let check = |answer: &Result<Arc<Endorsed<Announcement>>, _>| match answer {
             Ok(announcement) if announcement.statement.round != round => {
-                Err(format!("the announcement is not of round {round}"))
+                Err(AnswerError::WrongAnnouncement(round))
             }
             Ok(announcement) => self
                 .get_committees()
                 .verify_announcement(announcement)
-                .map_err(|error| format!("invalid announcement: {error}")),
+                .map_err(AnswerError::UnsignedAnnouncement),
             Err(_) => Ok(()),
         };
         Ok(self

@@ -11,8 +11,8 @@ use proofgate_core::{
     BankSigned, Commitment, CommitteeChain, Header, Refusal, RefusalNotice, Signed, Statement,
     Violation,
 };
-use proofgate_proto::{FileError, bank::SignRefusal, call_hedged};
-use proofgate_transport::{Code, Endpoint, Status};
+use proofgate_proto::{FileError, bank::SignRefusal};
+use proofgate_transport::{Code, Endpoint, Status, call_hedged};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Session, run_blocking, storage};

@@ -16,6 +16,7 @@ use proofgate_transport::{Code, Endpoint};
 
 use crate::{
     Error, Session,
+    answer_error::AnswerError,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_blocking, storage,
     upload::UploadHistory,
@@ -128,16 +129,21 @@ impl Session {
                 .flatten()
                 .try_for_each(|(digest, outcome)| match outcome {
                     Some(Outcome::Accepted(receipt))
-                        if (receipt.get_round(), receipt.acceptance.bank, receipt.acceptance.submission)
-                            != (round, bank, *digest) =>
+                        if (
+                            receipt.get_round(),
+                            receipt.acceptance.bank,
+                            receipt.acceptance.submission,
+                        ) != (round, bank, *digest) =>
                     {
-                        Err(format!(
-                            "invalid receipt: it is not for submission {digest} of bank {bank} in round {round}"
-                        ))
+                        Err(AnswerError::UnrelatedReceipt {
+                            round,
+                            bank,
+                            submission: *digest,
+                        })
                     }
                     Some(Outcome::Accepted(receipt)) => receipt
                         .verify(&self.get_committees())
-                        .map_err(|error| format!("invalid receipt: {error}")),
+                        .map_err(AnswerError::UnsignedReceipt),
                     _ => Ok(()),
                 })
         };
@@ -323,7 +329,7 @@ impl Session {
         self.call_coordinators(request, schedule, check).await
     }
 
-    fn check_progress(&self, outgoing: &Outgoing, progress: &Progress) -> Result<(), String> {
+    fn check_progress(&self, outgoing: &Outgoing, progress: &Progress) -> Result<(), AnswerError> {
         match progress {
             Progress::Decided(outcome) => self
                 .0

@@ -54,12 +54,11 @@ impl Session {
                     continue;
                 }
             };
-            let checked = answer
-                .map_err(|status| status.message().to_owned())
-                .and_then(|answer| {
-                    self.check_certificate(request.round, &answer.0)
-                        .map(|()| answer)
-                });
+            let checked = answer.and_then(|answer| {
+                let checked = self.check_certificate(request.round, &answer.0);
+                checked.map_err(|error| Status::data_loss(error.to_string()))?;
+                Ok(answer)
+            });
             match checked {
                 Ok((certificate, stream)) => {
                     self.advance_head(&certificate).await?;
@@ -70,7 +69,9 @@ impl Session {
                     };
                     return Ok((certified, Some((source, async { Ok(stream) }.boxed()))));
                 }
-                Err(cause) => tracing::debug!(%source, cause, "the subscription has failed"),
+                Err(status) => {
+                    tracing::debug!(%source, cause = status.message(), "the subscription has failed")
+                }
             }
             sources.rotate_left(1);
             failure_count += 1;

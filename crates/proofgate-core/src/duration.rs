@@ -10,16 +10,27 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 const MAX_TEXT_BYTES: usize = 100;
 const MAX_NUMBER_DIGITS: usize = 10;
 
+/// Text that is no duration.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum DurationError {
+    /// The text or one of its numbers exceeds its limit.
+    #[error(
+        "expected a duration of at most {MAX_TEXT_BYTES} bytes, with at most {MAX_NUMBER_DIGITS} digits per number"
+    )]
+    TooLong,
+    /// This text has another syntax.
+    #[error("invalid duration {0:?}: {1}")]
+    Invalid(String, humantime::DurationError),
+}
+
 /// Parses text such as `1h 30m`.
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
+pub fn parse_duration(text: &str) -> Result<Duration, DurationError> {
     let compact_text: String = text.split_whitespace().collect();
     let mut numbers = compact_text.split(|character: char| !character.is_ascii_digit());
     if text.len() > MAX_TEXT_BYTES || numbers.any(|number| number.len() > MAX_NUMBER_DIGITS) {
-        return Err(format!(
-            "expected a duration of at most {MAX_TEXT_BYTES} bytes, with at most {MAX_NUMBER_DIGITS} digits per number"
-        ));
+        return Err(DurationError::TooLong);
     }
-    humantime::parse_duration(text).map_err(|error| format!("invalid duration {text:?}: {error}"))
+    humantime::parse_duration(text).map_err(|error| DurationError::Invalid(text.to_owned(), error))
 }
 
 /// Serializes `value`.
@@ -90,7 +101,7 @@ mod tests {
             "1844674407 3709551615s 1000000000ns",
             &"9999999999y".repeat(60),
         ] {
-            assert!(parse_duration(text).unwrap_err().contains("at most"));
+            assert_eq!(parse_duration(text), Err(DurationError::TooLong));
         }
     }
 }

@@ -32,7 +32,7 @@ pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey,
 pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
 pub use refusal::{Outcome, Refusal, RefusalNotice};
 pub use registry::{NodeRegistry, Registration};
-pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RoundSettings};
+pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RangeError, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
     AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,

@@ -1,6 +1,6 @@
 //! The operator's settings for rounds.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use proofgate_model::TrainingSettings;
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,20 @@ use serde::{Deserialize, Serialize};
 pub const MAX_BANK_COUNT: u32 = 1_000_000;
 /// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
 pub const MIN_VERDICT_SITES: usize = 2;
+
+/// The setting `name` is outside its range.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RangeError {
+    #[error("{name} is {value:?}; expected 100ms to 7 days")]
+    Duration { name: &'static str, value: Duration },
+    #[error("{name} is {value}; expected {} to {}", range.start(), range.end())]
+    Number {
+        name: &'static str,
+        value: u32,
+        range: RangeInclusive<u32>,
+    },
+}
 
 /// Settings that apply from the next round on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,15 +78,15 @@ impl RoundSettings {
     }
 
     /// Checks the ranges of all settings but `training`, which depends on the model.
-    pub fn validate(&self) -> Result<(), String> {
-        const DURATIONS: std::ops::RangeInclusive<Duration> =
+    pub fn validate(&self) -> Result<(), RangeError> {
+        const DURATIONS: RangeInclusive<Duration> =
             Duration::from_millis(100)..=Duration::from_secs(7 * 86_400);
         for (name, value) in [
             ("duration", self.duration),
             ("recovery_window", self.recovery_window),
         ] {
             if !DURATIONS.contains(&value) {
-                return Err(format!("{name} is {value:?}; expected 100ms to 7 days"));
+                return Err(RangeError::Duration { name, value });
             }
         }
         for (name, value, range) in [
@@ -90,11 +104,7 @@ impl RoundSettings {
             ("retained_rounds", self.retained_rounds, 1..=1_000),
         ] {
             if !range.contains(&value) {
-                return Err(format!(
-                    "{name} is {value}; expected {} to {}",
-                    range.start(),
-                    range.end()
-                ));
+                return Err(RangeError::Number { name, value, range });
             }
         }
         Ok(())

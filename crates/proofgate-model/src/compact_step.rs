@@ -89,8 +89,7 @@ impl CompactStep {
 
     /// Returns `model` after this step, with the same bytes on every machine.
     pub fn apply_to(&self, model: &Model) -> Result<Model, ModelError> {
-        let (bits, statistics, blocks) =
-            self.parse(model).map_err(ModelError::InvalidCompactStep)?;
+        let (bits, statistics, blocks) = self.parse(model)?;
         Ok(model.modify_values(|weights, stored_statistics| {
             let blocks = blocks.chunks_exact(count_block_bytes(bits));
             for (weights, block) in weights.chunks_mut(BLOCK_LENGTH).zip(blocks) {
@@ -104,17 +103,18 @@ impl CompactStep {
     }
 
     /// Returns the bits per code, the new statistics and the blocks.
-    fn parse(&self, model: &Model) -> Result<(u8, Vec<Moments>, &[u8]), String> {
+    fn parse(&self, model: &Model) -> Result<(u8, Vec<Moments>, &[u8]), ModelError> {
+        let refuse = |cause| Err(ModelError::InvalidCompactStep(cause));
         let Some(&[bits, ref data @ ..]) = self.0.strip_prefix(PREFIX) else {
-            return Err("expected a header with magic PGSTEP and version 1".into());
+            return refuse("expected a header with magic PGSTEP and version 1".into());
         };
         if !STEP_BITS.contains(&bits) {
-            return Err(format!("the codes have {bits} bits, expected 2 to 8"));
+            return refuse(format!("the codes have {bits} bits, expected 2 to 8"));
         }
         let (dimension, statistic_count) = (model.get_dimension(), model.get_statistic_count());
         let expected = Self::compute_length(bits, dimension, statistic_count);
         if self.0.len() != expected {
-            return Err(format!(
+            return refuse(format!(
                 "the length is {}, expected {expected} for {dimension} coordinates and {statistic_count} statistics",
                 self.0.len()
             ));
@@ -126,13 +126,13 @@ impl CompactStep {
             variance: f32::from_le_bytes(variance),
         }));
         if let Some(index) = statistics.iter().position(|new| !new.is_valid()) {
-            return Err(format!(
+            return refuse(format!(
                 "statistic {index} is not finite or has a negative variance"
             ));
         }
         let mut scales = blocks.chunks_exact(count_block_bytes(bits)).map(read_scale);
         if let Some(index) = scales.position(|scale| !scale.is_finite()) {
-            return Err(format!("the scale of block {index} is not finite"));
+            return refuse(format!("the scale of block {index} is not finite"));
         }
         Ok((bits, statistics, blocks))
     }

@@ -27,7 +27,7 @@ impl Default for OptimizerState {
 impl OptimizerState {
     /// Decodes the output of [`Self::as_bytes`] without copying it.
     pub fn decode(canonical: Bytes) -> Result<Self, ModelError> {
-        validate_encoding(&canonical).map_err(ModelError::InvalidOptimizerState)?;
+        validate_encoding(&canonical)?;
         Ok(Self(HashedBytes::new(canonical)))
     }
 
@@ -124,13 +124,14 @@ fn encode_zeros(moment_count: u8, has_remainders: bool, dimension: usize) -> Vec
     encoding
 }
 
-fn validate_encoding(encoding: &[u8]) -> Result<(), String> {
+fn validate_encoding(encoding: &[u8]) -> Result<(), ModelError> {
+    let refuse = |cause| Err(ModelError::InvalidOptimizerState(cause));
     let Some(&[version @ (1 | 2), moment_count, ref data @ ..]) = encoding.strip_prefix(MAGIC)
     else {
-        return Err("expected a header with magic PGOPTS and version 1 or 2".into());
+        return refuse("expected a header with magic PGOPTS and version 1 or 2".into());
     };
     if moment_count > 2 {
-        return Err(format!(
+        return refuse(format!(
             "the vector count is {moment_count}, expected 0, 1 or 2"
         ));
     }
@@ -140,19 +141,19 @@ fn validate_encoding(encoding: &[u8]) -> Result<(), String> {
         || !vector_bytes.is_multiple_of(size_of::<f32>())
         || (vector_count > 0 && data.is_empty())
     {
-        return Err(format!(
+        return refuse(format!(
             "{} data bytes do not match the vector count {vector_count}",
             data.len()
         ));
     }
     if let Some(index) = read_f32_values(data).position(|value| !value.is_finite()) {
-        return Err(format!("the value at index {index} is not finite"));
+        return refuse(format!("the value at index {index} is not finite"));
     }
     if moment_count == 2
         && let Some(index) =
             read_f32_values(&data[vector_bytes..2 * vector_bytes]).position(f32::is_sign_negative)
     {
-        return Err(format!("the second moment at index {index} is negative"));
+        return refuse(format!("the second moment at index {index} is negative"));
     }
     Ok(())
 }

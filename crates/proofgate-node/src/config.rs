@@ -66,9 +66,7 @@ impl NodeConfig {
     /// Reads and checks the file at `path`, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        config
-            .validate()
-            .map_err(|cause| FileError::new(path, cause))?;
+        config.validate(path)?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         for relative in [
             &mut config.consortium,
@@ -80,15 +78,16 @@ impl NodeConfig {
         Ok(config)
     }
 
-    fn validate(&self) -> Result<(), String> {
+    fn validate(&self, path: &Path) -> Result<(), FileError> {
+        let refuse = |cause: String| Err(FileError::new(path, cause));
         let (timeout, memory_mib) = (self.election_timeout, self.upload_memory_mib);
         if !(Duration::from_millis(100)..=Duration::from_secs(60)).contains(&timeout) {
-            return Err(format!(
+            return refuse(format!(
                 "election_timeout is {timeout:?}; expected 100ms to 60s"
             ));
         }
         if !(64..=65_536).contains(&memory_mib) {
-            return Err(format!(
+            return refuse(format!(
                 "upload_memory_mib is {memory_mib}; expected 64 to 65536"
             ));
         }
@@ -99,7 +98,7 @@ impl NodeConfig {
             ("requests_per_second", limits.requests_per_second),
         ] {
             if limit == 0 {
-                return Err(format!(
+                return refuse(format!(
                     "bank_limits.{name} is 0, which locks out every bank"
                 ));
             }

@@ -13,7 +13,6 @@ pub mod upload;
 pub use files::{FileError, load_consortium, read_toml};
 use proofgate_core::Member;
 use proofgate_transport::Endpoint;
-pub use proofgate_transport::call_hedged;
 
 /// The messages of `proto/`.
 #[allow(missing_docs, clippy::all)]

@@ -26,7 +26,16 @@ use crate::{
 };
 
 /// A connection or the attempt to open it. The error is the root cause of the failure.
-type SharedConnection = Shared<BoxFuture<'static, Result<Arc<Connection>, String>>>;
+type SharedConnection = Shared<BoxFuture<'static, Result<Arc<Connection>, ConnectError>>>;
+
+/// Why there is no connection. Every caller that waits for it gets a copy.
+#[derive(Clone, Debug, thiserror::Error)]
+enum ConnectError {
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    #[error("{}", find_root_cause(&**.0))]
+    Failed(Arc<dyn std::error::Error + Send + Sync>),
+}
 
 /// A client with one connection for each endpoint, opened on demand. Clones share connections.
 ///
@@ -201,7 +210,7 @@ impl Client {
     ) -> Result<Arc<Connection>, Status> {
         tokio::time::timeout(timeout, self.get_or_open_connection(endpoint))
             .await
-            .unwrap_or_else(|_| Err(format!("no response within {timeout:?}")))
+            .unwrap_or_else(|_| Err(ConnectError::Timeout(timeout)))
             .map_err(|cause| Status::unavailable(format!("cannot connect to {endpoint}: {cause}")))
     }
 
@@ -222,14 +231,14 @@ impl Client {
         let traffic = self.traffic.clone();
         let attempt = async move {
             let connection = open_connection(&identity, &options, &target, &traffic);
-            let describe = |error: BoxError| find_root_cause(&*error).to_string();
+            let describe = |error: BoxError| ConnectError::Failed(error.into());
             connection.map_ok(Arc::new).await.map_err(describe)
         };
         // The attempt completes even if every caller times out first.
         let runtime = self.node_runtime.clone().unwrap_or_else(Handle::current);
         let task = runtime.spawn(attempt);
         let shared = task
-            .unwrap_or_else(|error| Err(error.to_string()))
+            .unwrap_or_else(|error| Err(ConnectError::Failed(Arc::new(error))))
             .boxed()
             .shared();
         // `peek` sees a result only after a poll.

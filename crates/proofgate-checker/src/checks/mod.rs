@@ -21,7 +21,7 @@ pub fn check(events: &[Event]) -> Report {
     };
     match History::new(events) {
         Ok(history) => check_history(history, &mut report),
-        Err(reason) => report.invalidate(reason),
+        Err(error) => report.invalidate(error.to_string()),
     }
     report
 }

@@ -6,11 +6,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofgate_core::{Announcement, Header, Participants, RoundResult, Signed, state::Order};
 use proofgate_proof::Parameters;
-use proofgate_proto::{
-    bank::{ListOrders, ReadProof},
-    call_hedged,
-};
-use proofgate_transport::{Code, Endpoint, Status};
+use proofgate_proto::bank::{ListOrders, ReadProof};
+use proofgate_transport::{Code, Endpoint, Status, call_hedged};
 
 use super::{AuditBundle, PublishedData};
 use crate::{

@@ -241,7 +241,7 @@ fn verify_publication(
         publication,
         certificate.state,
     )
-    .map_err(AuditError::ModelMismatch)?;
+    .map_err(|error| AuditError::ModelMismatch(error.to_string()))?;
     let evaluation = evaluate_aggregate(
         &announcement.plan,
         &announcement.base.profile,

@@ -231,9 +231,7 @@ impl ClusterState {
         model: Option<(ModelState, u64)>,
         roster: &Roster,
     ) -> Result<(), OperationError> {
-        settings
-            .validate()
-            .map_err(OperationError::InvalidSettings)?;
+        settings.validate()?;
         let (profile, dimension) = model.map_or((UpdateProfile::EMPTY, 1), |(state, dimension)| {
             (state.profile, dimension)
         });

@@ -3,7 +3,7 @@
 use proofgate_model::SettingsError;
 use proofgate_proof::ParameterError;
 
-use crate::{BankId, ConsortiumError, CoordinatorId, Principal, PublicKey, SiteId};
+use crate::{BankId, ConsortiumError, CoordinatorId, Principal, PublicKey, RangeError, SiteId};
 
 /// Why an operation changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -17,8 +17,8 @@ pub enum OperationError {
     NoModel,
     #[error("no bank is enrolled")]
     NoBank,
-    #[error("{0}")]
-    InvalidSettings(String),
+    #[error(transparent)]
+    InvalidSettings(#[from] RangeError),
     #[error(transparent)]
     InvalidTraining(#[from] SettingsError),
     #[error(transparent)]

@@ -16,8 +16,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest, Role};
 use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob, hash_file};
-use proofgate_proto::{blob::ReadBlob, call_hedged};
-use proofgate_transport::{Endpoint, Peer, Status};
+use proofgate_proto::blob::ReadBlob;
+use proofgate_transport::{Endpoint, Peer, Status, call_hedged};
 use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, delivery::Supply};

@@ -115,7 +115,7 @@ async fn operate(
         .find_operation(order.statement.id)
         .is_none();
     if is_new && let Err(error) = coordinator.check_availability(&order.statement.operation) {
-        return Ok(OrderOutcome::Refused(error));
+        return Ok(OrderOutcome::Refused(error.to_string()));
     }
     match (
         log_order(&coordinator, order.clone()).await?,
@@ -249,9 +249,25 @@ async fn get_administration(
     })
 }
 
+/// Why an action would stop the cluster.
+#[derive(Debug, thiserror::Error)]
+enum AvailabilityError {
+    #[error("a model is loaded with the LoadModel RPC, which stores its bytes")]
+    ModelWithoutBytes,
+    #[error(
+        "cannot {action}: {remaining_count} {kind} would be up, and {required_count} are needed"
+    )]
+    TooFewNodes {
+        action: String,
+        kind: &'static str,
+        remaining_count: usize,
+        required_count: usize,
+    },
+}
+
 impl Coordinator {
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
-    fn check_availability(&self, operation: &Operation) -> Result<(), String> {
+    fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
         let received = self.leader_connection.get_state();
         let view = &received.view;
         let is_up_without = |node: Principal, leaver: Principal| {
@@ -267,9 +283,7 @@ impl Coordinator {
         let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());
         let (remaining_count, required_count, kind) = match *operation {
             Operation::LoadModel { .. } => {
-                return Err(
-                    "a model is loaded with the LoadModel RPC, which stores its bytes".into(),
-                );
+                return Err(AvailabilityError::ModelWithoutBytes);
             }
             Operation::ReplaceCoordinator { old, .. } => (
                 count_voters_without(old.into()),
@@ -297,9 +311,12 @@ impl Coordinator {
             _ => return Ok(()),
         };
         if remaining_count < required_count {
-            return Err(format!(
-                "cannot {operation}: {remaining_count} {kind} would be up, and {required_count} are needed"
-            ));
+            return Err(AvailabilityError::TooFewNodes {
+                action: operation.to_string(),
+                kind,
+                remaining_count,
+                required_count,
+            });
         }
         Ok(())
     }

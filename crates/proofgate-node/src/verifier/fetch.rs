@@ -6,8 +6,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::join_all};
 use proofgate_core::{Body, Principal};
 use proofgate_proof::RoundContext;
-use proofgate_proto::call_hedged;
-use proofgate_transport::{Endpoint, Status};
+use proofgate_transport::{Endpoint, Status, call_hedged};
 
 use super::{CALL_TIMEOUT, check::Proof};
 use crate::{

@@ -60,7 +60,7 @@ impl ClusterSpecification {
             "the number of banks is {}; expected 1 to 1000000",
             self.bank_count
         );
-        self.settings.validate().map_err(anyhow::Error::msg)?;
+        self.settings.validate()?;
         self.settings.training.resolve(self.model.get_dimension())?;
         let Topology {
             coordinators,

@@ -113,7 +113,7 @@ impl Workload {
             self.validate_fault(fault)
                 .with_context(|| format!("fault {}", index + 1))?;
         }
-        self.to_settings().validate().map_err(anyhow::Error::msg)
+        Ok(self.to_settings().validate()?)
     }
 
     fn validate_links(&self) -> anyhow::Result<()> {

@@ -12,8 +12,8 @@ use proofgate_core::{
     state::Round,
 };
 use proofgate_proof::Parameters;
-use proofgate_proto::{call_hedged, get_endpoint};
-use proofgate_transport::{Rpc, Status};
+use proofgate_proto::get_endpoint;
+use proofgate_transport::{Rpc, Status, call_hedged};
 use tokio::{
     sync::OnceCell,
     time::{sleep, timeout},
