@@ -76,5 +76,6 @@ macro_rules! implement_request {
 
 implement_request!(
     observed: GetRound, Commit, Submit, Upload, GetOutcomes, AwaitCertificate;
-    other: GetRevocation, ListCertificates, GetAnnouncement, GetChainHead, ListOrders, SignCharter, Operate, LoadModel, GetStatus, GetAdministration
+    other: GetRevocation, ListCertificates, GetAnnouncement, GetChainHead, ListOrders, SignCharter, Operate, LoadModel, GetStatus, GetAdministration,
+    GetRoundDetail, ListBankOutcomes
 );

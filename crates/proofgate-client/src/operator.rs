@@ -8,16 +8,17 @@ use std::{
 };
 
 use proofgate_core::{
-    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role, Signed,
+    BankId, Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
+    Signed,
     state::{Operation, Order, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     operator::{
-        Administration, FindOrder, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
-        OrderOutcome, SignCharter,
+        Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
+        ListBankOutcomes, LoadModel, Operate, OrderOutcome, SignCharter,
     },
-    status::ClusterStatus,
+    status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::{Status, call_hedged};
 
@@ -26,8 +27,8 @@ use crate::{
     observation::Request,
 };
 
-/// The time that [`Operator::get_status`] waits for a coordinator that is in contact with a majority.
-const READY_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a read waits for a coordinator that is up to date, before it takes any answer.
+const PREFERRED_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A model is sent to a second coordinator only if the first is slower than this.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 2e6;
 const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
@@ -252,23 +253,9 @@ impl Operator {
 
     /// Returns the view of a ready coordinator or, if none is ready, of any that answers.
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
-        let check_ready = |status: &ClusterStatus| {
-            if status.is_ready {
-                Ok(())
-            } else {
-                Err(AnswerError::NotReady)
-            }
-        };
-        let ready_status = self
-            .0
-            .call_coordinators(GetStatus, Schedule::IMMEDIATE, check_ready);
-        let Ok(status) = tokio::time::timeout(READY_STATUS_TIMEOUT, ready_status).await else {
-            return self
-                .0
-                .call_coordinators(GetStatus, Schedule::IMMEDIATE, |_| Ok(()))
-                .await;
-        };
-        let status = status?;
+        let status = self
+            .read_preferring(GetStatus, |status| status.is_ready)
+            .await?;
         let committees = self.0.get_committees();
         if status
             .voters
@@ -278,6 +265,43 @@ impl Operator {
             self.follow_committee().await?;
         }
         Ok(status)
+    }
+
+    /// Returns `round` with the outcome of every bank, unless no coordinator has a record of it.
+    pub async fn get_round_detail(&self, round: u64) -> Result<Option<RoundDetail>, Error> {
+        self.read_preferring(GetRoundDetail(round), Option::is_some)
+            .await
+    }
+
+    /// Lists what became of `bank` in `round` or, without one, in the latest rounds, newest first.
+    pub async fn list_bank_outcomes(
+        &self,
+        bank: BankId,
+        round: Option<u64>,
+    ) -> Result<Vec<BankOutcome>, Error> {
+        let request = ListBankOutcomes { bank, round };
+        self.read_preferring(request, |outcomes| !outcomes.is_empty())
+            .await
+    }
+
+    /// Returns a response for which `is_preferred` holds or, if none comes soon, any response.
+    async fn read_preferring<R: Request>(
+        &self,
+        request: R,
+        is_preferred: fn(&R::Response) -> bool,
+    ) -> Result<R::Response, Error> {
+        let check = |response: &R::Response| {
+            (is_preferred(response).then_some(())).ok_or(AnswerError::NotReady)
+        };
+        let preferred = (self.0).call_coordinators(request.clone(), Schedule::IMMEDIATE, check);
+        match tokio::time::timeout(PREFERRED_ANSWER_TIMEOUT, preferred).await {
+            Ok(result) => result,
+            Err(_) => {
+                (self.0)
+                    .call_coordinators(request, Schedule::IMMEDIATE, |_| Ok(()))
+                    .await
+            }
+        }
     }
 
     /// Returns the settings, the roster and the record of operator actions.

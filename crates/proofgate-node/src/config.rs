@@ -1,7 +1,7 @@
 //! A node's configuration file.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     num::NonZeroUsize,
     path::{Path, PathBuf},
     time::Duration,
@@ -31,6 +31,9 @@ pub struct NodeConfig {
     pub advertised_address: Option<String>,
     /// The socket of the read-only page, the metrics and the health checks; none by default.
     pub monitor_address: Option<SocketAddr>,
+    /// Who may read the outcomes of single banks at `monitor_address`.
+    #[serde(skip_serializing_if = "MonitorAudience::is_default")]
+    pub monitor_bank_outcomes: MonitorAudience,
     /// An HTTP CONNECT proxy for all outgoing connections.
     pub proxy: Option<Proxy>,
     /// The number of proof batches that a verifier checks at once; the number of cores by default.
@@ -44,6 +47,29 @@ pub struct NodeConfig {
     pub bank_limits: BankLimits,
 }
 
+/// The clients of `monitor_address` that may read something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MonitorAudience {
+    /// No client.
+    None,
+    /// The clients on the node's own machine, which include tunnels and local proxies.
+    #[default]
+    Loopback,
+    /// Every client.
+    All,
+}
+
+impl MonitorAudience {
+    pub(crate) fn includes(self, client: IpAddr) -> bool {
+        self == Self::All || (self == Self::Loopback && client.to_canonical().is_loopback())
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 impl Default for NodeConfig {
     fn default() -> Self {
         Self {
@@ -53,6 +79,7 @@ impl Default for NodeConfig {
             listen_address: None,
             advertised_address: None,
             monitor_address: None,
+            monitor_bank_outcomes: MonitorAudience::default(),
             proxy: None,
             verifier_threads: None,
             upload_memory_mib: 512,

@@ -53,5 +53,6 @@ pub(crate) fn list_registry_alarms(
         node: coordinator,
         kind: kind.into(),
         message,
+        age_s: 0,
     }]
 }

@@ -7,6 +7,7 @@ mod delivery;
 mod evidence;
 mod failpoint;
 mod files;
+mod history;
 mod ingest;
 mod leader_connection;
 mod monitor;
@@ -21,7 +22,7 @@ mod sums;
 mod verifier;
 mod view;
 
-pub use config::NodeConfig;
+pub use config::{MonitorAudience, NodeConfig};
 pub use coordinator::{
     create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
 };

@@ -67,7 +67,11 @@ impl Node {
     /// Serves the monitor, if it is configured, and runs `tasks` until one fails or a signal arrives.
     pub async fn run_until_signal(&self, tasks: &mut Tasks) -> anyhow::Result<()> {
         if let Some(address) = self.config.monitor_address {
-            tasks.spawn_fallible(crate::monitor::serve(address, self.monitor.clone()));
+            tasks.spawn_fallible(crate::monitor::serve(
+                address,
+                self.config.monitor_bank_outcomes,
+                self.monitor.clone(),
+            ));
         }
         tasks.spawn(self.monitor.clone().watch_certificate_expiry());
         tracing::info!(node = %self.principal, "started");

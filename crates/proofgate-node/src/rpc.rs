@@ -19,6 +19,7 @@ use proofgate_core::{
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 
+pub use crate::history::{RecordUpdate, RecordVersion, SyncHistory};
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
 pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
 pub use crate::view::{IngestView, View};
@@ -53,6 +54,7 @@ define_rpcs! {
     ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<proofgate_core::state::Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
+    SyncHistory -> Vec<RecordUpdate>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
     GetWriteClaim -> Option<WriteClaim>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;

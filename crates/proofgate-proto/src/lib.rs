@@ -6,6 +6,7 @@
 pub mod bank;
 pub mod blob;
 mod files;
+pub mod health;
 pub mod operator;
 pub mod status;
 pub mod upload;

@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    Charter, Digest, NodeRegistry, RoundSettings, Signed,
+    BankId, Charter, Digest, NodeRegistry, RoundSettings, Signed,
     signer::{Eviction, Report, Resolution, SignedSettlement},
     state::{OperationRecord, Order, Restart, Roster},
 };
 
-use crate::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, schema, status::ClusterStatus};
+use crate::{
+    MIB, SMALL_MESSAGE_BYTES, define_rpcs, schema,
+    status::{BankOutcome, ClusterStatus, RoundDetail},
+};
 
 /// The limit of a message that holds the whole replicated state.
 pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
@@ -21,6 +24,8 @@ define_rpcs! {
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
+    GetRoundDetail -> Option<RoundDetail>, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
@@ -65,6 +70,19 @@ pub struct LoadModel(pub Arc<Signed<Order>>);
 /// Asks one coordinator for its own view of the cluster. It answers without a majority too.
 #[derive(Clone, Debug)]
 pub struct GetStatus;
+
+/// Asks one coordinator for its record of this round. It answers without a majority too.
+#[derive(Clone, Debug)]
+pub struct GetRoundDetail(pub u64);
+
+/// Asks one coordinator what became of a bank, newest round first. It answers without a majority too.
+#[derive(Clone, Debug)]
+pub struct ListBankOutcomes {
+    /// The bank.
+    pub bank: BankId,
+    /// The round; `None` asks for the latest rounds.
+    pub round: Option<u64>,
+}
 
 /// Asks for the settings, the roster and the record of operator actions. This is a linearizable read.
 #[derive(Clone, Debug)]

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use proofgate_core::{
-    AbortReason, CoordinatorId, Digest, Principal, closing::RoundWait, state::Phase,
+    AbortReason, CoordinatorId, Digest, Principal, SiteId,
+    closing::RoundWait,
+    history::{ArrivalSample, BankGroup, RoundTimes},
+    state::Phase,
 };
 use proofgate_model::{RoundReport, TrainingPlan};
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,7 @@ pub struct ClusterStatus {
     pub cluster_id: Digest,
     /// The coordinator that answers.
     pub coordinator: CoordinatorId,
-    /// The leader, as far as it knows.
+    /// The leader, while one answers it.
     pub leader: Option<CoordinatorId>,
     /// The Raft term.
     pub term: u64,
@@ -39,10 +42,12 @@ pub struct ClusterStatus {
     pub rounds: Vec<RoundStatus>,
     /// What the current round waits for once it is closed; 16 entries at most.
     pub waits: Vec<RoundWait>,
-    /// The coordinators, and the other nodes that the leader has heard from.
+    /// The coordinators, the registered nodes, and any others that the leader has heard from.
     pub nodes: Vec<NodeStatus>,
     /// The conditions that need an operator's attention.
     pub alarms: Vec<Alarm>,
+    /// The time for which no leader with a majority has answered it; `None` while one does.
+    pub leader_silence_ms: Option<u64>,
 }
 
 /// The bounds on one bank's weights, in model units.
@@ -91,7 +96,7 @@ pub struct RoundStatus {
     pub accepted_count: u32,
     /// The accepted submissions that are in a sum on a majority of coordinators, and need no body.
     pub folded_count: u32,
-    /// The logged refusals by reason. A header that is late or for another round is not logged.
+    /// The refusals by reason. Of those that are not logged, such as `late`, each bank counts once.
     pub refusals: BTreeMap<String, u32>,
     /// The model hash after the round, once it has ended.
     pub model_hash: Option<Digest>,
@@ -99,6 +104,34 @@ pub struct RoundStatus {
     pub abort_reason: Option<AbortReason>,
     /// The certified norms and metrics, if the round was published with a report.
     pub report: Option<RoundReport>,
+    /// The number of banks on the round's roster.
+    pub bank_count: u32,
+    /// When it opened, closed and ended.
+    pub times: RoundTimes,
+}
+
+/// One round with the outcome of every bank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundDetail {
+    /// Its counts and its result.
+    pub status: RoundStatus,
+    /// Its banks, each in one group.
+    pub groups: Vec<BankGroup>,
+    /// How its counts grew. It is empty if the coordinator was down at the time.
+    pub arrivals: Vec<ArrivalSample>,
+}
+
+/// What became of one bank in one round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BankOutcome {
+    /// The round.
+    pub round: u64,
+    /// When it opened, in milliseconds since 1970.
+    pub opened_unix_ms: Option<u64>,
+    /// The outcome of a [`BankGroup`], or `not_enrolled`.
+    pub outcome: String,
+    /// The outcome in words.
+    pub detail: String,
 }
 
 /// The health of one node.
@@ -106,9 +139,9 @@ pub struct RoundStatus {
 pub struct NodeStatus {
     /// The node.
     pub node: Principal,
-    /// Its address; verifiers have none.
+    /// Its address, if it is known. Verifiers have none.
     pub address: Option<String>,
-    /// Whether the leader has heard from it recently.
+    /// Whether the leader has heard from it recently or, without a leader, whether it answers.
     pub is_up: bool,
     /// Whether it gets no new work.
     pub is_drained: bool,
@@ -116,6 +149,10 @@ pub struct NodeStatus {
     pub is_ingest: bool,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
+    /// Whether `is_up` says nothing, because only a leader hears from this node, and none answers.
+    pub is_unknown: bool,
+    /// Its site, if it is registered.
+    pub site: Option<SiteId>,
 }
 
 /// A condition that needs an operator's attention.
@@ -127,6 +164,8 @@ pub struct Alarm {
     pub kind: String,
     /// The details of its latest occurrence.
     pub message: String,
+    /// The time since that occurrence.
+    pub age_s: u32,
 }
 
 proofgate_core::include_conversions!("status");

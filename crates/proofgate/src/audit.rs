@@ -8,7 +8,7 @@ use proofgate_client::{
     audit::{self, AuditBundle, AuditReport},
     read_receipt, read_refusal,
 };
-use proofgate_core::RoundResult;
+use proofgate_core::{RoundResult, history::BankSet};
 use proofgate_proto::load_consortium;
 
 use crate::{
@@ -174,6 +174,10 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
     };
     print_line(format_args!(
         "verified: the commitments of {participant_count} banks open to the aggregate"
+    ))?;
+    print_line(format_args!(
+        "verified: the participants are banks {}",
+        BankSet::from_iter(report.participants.iter().copied())
     ))?;
     print_line(format_args!(
         "verified: model {model_hash} follows from the aggregate"

@@ -6,6 +6,7 @@ mod client_options;
 mod consortium;
 mod export;
 mod files;
+mod history;
 mod identity;
 mod local;
 mod logging;

@@ -2,17 +2,20 @@
 
 use std::{fmt::Write, time::Duration};
 
+use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{Principal, Role, state::Phase};
+use proofgate_core::{BankId, Principal, Role, state::Phase};
 use proofgate_proto::{
     bank::RoundInfo,
+    health::Health,
     status::{ClusterStatus, RoundStatus},
 };
 use serde_json::json;
 
 use crate::{
     client_options::ClientOptions,
+    history::{format_bank_outcomes, format_round_detail},
     output::{print_json, print_line},
     report::{format_bounds, format_certified_report, format_report},
 };
@@ -21,6 +24,12 @@ const MAX_PRINTED_ROUND_COUNT: usize = 6;
 
 #[derive(Args)]
 pub struct StatusOptions {
+    /// Show this round, with the outcome of every bank. Only for operators
+    #[arg(long)]
+    round: Option<u64>,
+    /// Show whether this bank was in the round, or in the latest rounds, and if not, why. Only for operators
+    #[arg(long, value_name = "ID", value_parser = parse_bank)]
+    bank: Option<BankId>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -28,17 +37,50 @@ pub struct StatusOptions {
     client: ClientOptions,
 }
 
+/// Accepts `38` and `bank-38`.
+fn parse_bank(text: &str) -> Result<BankId, std::num::ParseIntError> {
+    text.strip_prefix("bank-")
+        .unwrap_or(text)
+        .parse()
+        .map(BankId)
+}
+
 impl StatusOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.client.open_session()?;
-        if session.get_identity().get_principal().role == Role::Bank {
+        let is_bank = session.get_identity().get_principal().role == Role::Bank;
+        if is_bank && self.round.is_none() && self.bank.is_none() {
             return self.print_round_info(&session.get_round().await?);
         }
-        let status = Operator::from_session(session)?.get_status().await?;
-        if self.json {
-            print_json(&status)
-        } else {
-            print_line(format_cluster(&status)?.trim_end())
+        let operator = Operator::from_session(session)?;
+        let describe_missing = || match self.round {
+            Some(round) => format!(
+                "there is no record of round {round}: it has not opened, or is older than the coordinators' history"
+            ),
+            None => "no round has opened".into(),
+        };
+        match (self.bank, self.round) {
+            (Some(bank), round) => {
+                let outcomes = operator.list_bank_outcomes(bank, round).await?;
+                ensure!(!outcomes.is_empty(), describe_missing());
+                self.print_answer(&outcomes, &format_bank_outcomes(bank, &outcomes))
+            }
+            (None, Some(round)) => {
+                let detail = operator.get_round_detail(round).await?;
+                let detail = detail.with_context(describe_missing)?;
+                self.print_answer(&detail, &format_round_detail(&detail))
+            }
+            (None, None) => {
+                let status = operator.get_status().await?;
+                self.print_answer(&status, &format_cluster(&status)?)
+            }
+        }
+    }
+
+    fn print_answer(&self, answer: &impl serde::Serialize, text: &str) -> anyhow::Result<()> {
+        match self.json {
+            true => print_json(answer),
+            false => print_line(text.trim_end()),
         }
     }
 
@@ -89,10 +131,13 @@ fn format_phase(phase: Phase, remaining_ms: u64) -> String {
     }
 }
 
-fn format_round(round: &RoundStatus) -> String {
+pub fn format_round(round: &RoundStatus) -> String {
     let mut parts = vec![
         format_phase(round.phase, round.remaining_ms),
-        format!("{} accepted", round.accepted_count),
+        match round.phase {
+            Phase::Aborted => format!("{} accepted and void", round.accepted_count),
+            _ => format!("{} accepted", round.accepted_count),
+        },
     ];
     parts.extend((round.pending_count > 0).then(|| format!("{} pending", round.pending_count)));
     parts.extend(
@@ -103,6 +148,7 @@ fn format_round(round: &RoundStatus) -> String {
     );
     parts
         .extend((round.extension_ms > 0).then(|| format!("extended by {} ms", round.extension_ms)));
+    parts.extend((round.times.closing_ms).map(|closing_ms| format!("closed in {closing_ms} ms")));
     parts.extend(
         round
             .abort_reason
@@ -124,6 +170,15 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
             text,
             "NOT READY: it has no contact with a majority, so this view may be stale"
         )?;
+    }
+    let health = Health::from_cluster(status);
+    writeln!(
+        text,
+        "health  {}",
+        format!("{:?}", health.level).to_lowercase()
+    )?;
+    for problem in &health.problems {
+        writeln!(text, "        {problem}")?;
     }
     writeln!(
         text,
@@ -150,10 +205,10 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     writeln!(
         text,
         "rounds  {}",
-        if status.is_paused {
-            "paused"
-        } else {
-            "running"
+        match (status.leader_silence_ms, status.is_paused) {
+            (Some(_), _) => "stalled",
+            (None, true) => "paused",
+            (None, false) => "running",
         }
     )?;
     for round in status.rounds.iter().take(MAX_PRINTED_ROUND_COUNT) {
@@ -174,7 +229,8 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
         let is_node = |&id| Principal::from(id) == node.node;
         let flags = [
             (node.is_up, "up"),
-            (!node.is_up, "DOWN"),
+            (!node.is_up && !node.is_unknown, "DOWN"),
+            (node.is_unknown, "unknown"),
             (status.voters.iter().any(is_node), "voter"),
             (status.leader.iter().any(is_node), "leader"),
             (node.is_drained, "drained"),
@@ -199,10 +255,11 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     for alarm in &status.alarms {
         writeln!(
             text,
-            "ALARM {} on {}: {:?}",
+            "ALARM {} on {}: {:?}, {} s ago",
             alarm.kind.escape_debug(),
             alarm.node,
-            alarm.message
+            alarm.message,
+            alarm.age_s
         )?;
     }
     Ok(text)

@@ -24,6 +24,8 @@ pub struct AuditReport {
     pub result: RoundResult,
     /// The hash of the model after the round.
     pub model_hash: Digest,
+    /// The banks whose updates are in the model, in ascending order; none if the round was aborted.
+    pub participants: Vec<BankId>,
     /// The bank whose receipted update is included exactly once, if a receipt was given.
     pub included_bank: Option<BankId>,
     /// The number of proofs whose bounds were verified; 0 if the bundle has none.
@@ -97,6 +99,7 @@ pub fn verify(
         round,
         result: certificate.result.clone(),
         model_hash: certificate.state.model.hash,
+        participants: Vec::from_iter(participants.0.iter().map(|one| one.header.statement.bank)),
         included_bank: receipt.map(|receipt| receipt.acceptance.bank),
         verified_proof_count,
         verified_order_count: orders.map_or(0, |orders| orders.count_orders()),

@@ -97,6 +97,7 @@ mod conversions {
     use crate::{
         closing::*,
         decision::*,
+        history::*,
         signer::*,
         state::{Vote as AbortVote, *},
         *,
@@ -106,5 +107,6 @@ mod conversions {
 
     include_conversions!("common");
     include_conversions!("command");
+    include_conversions!("history");
     include_conversions!("state");
 }

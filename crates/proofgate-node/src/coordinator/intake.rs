@@ -86,6 +86,7 @@ pub(super) async fn handle_submit(
     let (is_known, is_uploading) = (find_header(), submit.is_uploading);
     if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
         coordinator.node.monitor.metrics.record_refusal(&refusal);
+        coordinator.history.record_refusal(round, &peer, &refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
     let progress = timeout_at(
@@ -128,7 +129,9 @@ pub(super) async fn handle_sign_refusal(
         Some((_, attempt)) => attempt.get_refusal().cloned(),
         None => checked
             .and_then(|()| state.check_submit(&header, commitment.is_some()))
-            .err(),
+            .err()
+            // Two coordinators sign, so the record of the refusal survives the loss of one.
+            .inspect(|refusal| coordinator.history.record_refusal(round, &peer, refusal)),
     };
     drop(state);
     Ok(refusal.map(|refusal| {

@@ -42,6 +42,7 @@ use self::{
 pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
     NodeConfig,
+    history::History,
     ingest::Ingest,
     leader_connection::LeaderConnection,
     node::{Node, Tasks, check_not_revoked},
@@ -93,6 +94,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         replica: replica.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         headers: HeaderQueue::default(),
+        history: History::new(node.clone(), replica.clone()),
         mask_sums: MaskSums::new(node.clone(), replica.applied.clone(), signer.clone()),
         signer,
         results: Arc::default(),
@@ -104,6 +106,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         .monitor
         .status_source
         .set(Box::new(move || Some(monitored.upgrade()?.get_status())));
+    _ = (node.monitor.history).set(Arc::downgrade(&coordinator.history));
 
     tasks.spawn_fallible(replica.clone().wait_for_failure());
     tasks.spawn_fallible(coordinator.clone().maintain_vote());
@@ -116,6 +119,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(coordinator.clone().maintain_blobs());
     tasks.spawn(delivery::push_certificates(coordinator.clone()));
     tasks.spawn(coordinator.clone().supervise_stand_in());
+    tasks.spawn(coordinator.history.clone().record_rounds());
     let folds = FoldStore::new(coordinator.clone());
     tasks.spawn(folds.clone().delete_superseded());
     let router = Router::new().route(&folds, FoldStore::handle_store);
@@ -169,6 +173,7 @@ struct Coordinator {
     blobs: Arc<BlobStore>,
     signer: LocalSigner,
     headers: HeaderQueue,
+    history: Arc<History>,
     mask_sums: Arc<MaskSums>,
     results: Arc<Results>,
     audit_failures: watch::Sender<finalizer::AuditFailures>,
@@ -185,6 +190,7 @@ impl Coordinator {
             .route(self, intake::handle_sign_refusal)
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
+            .route(&self.history, History::handle_sync)
             .route(self, claim_checks::handle_claims)
             .route(&self.mask_sums, MaskSums::encrypt_sum)
             .route(&self.mask_sums, MaskSums::release_sum)

@@ -12,10 +12,10 @@ use proofgate_proto::{
     MAX_BLOB_BYTES,
     bank::ListOrders,
     operator::{
-        Administration, FindOrder, GetAdministration, GetChainHead, GetStatus, LoadModel, Operate,
-        OrderOutcome, SignCharter,
+        Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
+        ListBankOutcomes, LoadModel, Operate, OrderOutcome, SignCharter,
     },
-    status::ClusterStatus,
+    status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
@@ -32,6 +32,24 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route_upload(coordinator, load_model)
         .route(coordinator, get_administration)
         .route(coordinator, get_status)
+        .route(coordinator, get_round_detail)
+        .route(coordinator, list_bank_outcomes)
+}
+
+async fn get_round_detail(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    GetRoundDetail(round): GetRoundDetail,
+) -> Result<Option<RoundDetail>, Status> {
+    Ok(run_blocking(move || coordinator.history.get_round_detail(round)).await)
+}
+
+async fn list_bank_outcomes(
+    coordinator: Arc<Coordinator>,
+    _: Peer,
+    ListBankOutcomes { bank, round }: ListBankOutcomes,
+) -> Result<Vec<BankOutcome>, Status> {
+    Ok(run_blocking(move || coordinator.history.list_bank_outcomes(bank, round)).await)
 }
 
 async fn get_status(

@@ -1,49 +1,20 @@
 //! Builds this coordinator's view of the cluster for operators.
 
-use proofgate_core::{Principal, RoundResult, state::Round};
-use proofgate_proto::status::{ClusterStatus, NewcomerStatus, NodeStatus, RoundStatus};
+use std::collections::BTreeSet;
+
+use proofgate_core::{Principal, Role, state::ClusterState};
+use proofgate_proto::status::{ClusterStatus, NewcomerStatus, NodeStatus};
 
 use super::Coordinator;
-use crate::view::is_up;
+use crate::{leader_connection::ReceivedView, view::is_up};
 
 impl Coordinator {
     pub(super) fn get_status(&self) -> ClusterStatus {
         let received = self.leader_connection.get_state();
-        let (view, is_connected) = (&received.view, received.is_fresh());
+        let (view, has_leader) = (&received.view, received.is_fresh());
         let ((term, leader), voters) = (self.replica.get_leadership(), self.replica.list_voters());
         let state = self.applied.read();
-        let describe_node =
-            |node: Principal, address: Option<&String>, silent_ms: Option<u64>| NodeStatus {
-                node,
-                address: address.cloned(),
-                is_up: node == self.node.principal
-                    || (is_connected && silent_ms.is_some_and(is_up)),
-                is_drained: state.roster.exclusions.drained_nodes.contains(&node),
-                is_ingest: address.is_some(),
-                upload_count: view
-                    .find_live_ingest(node)
-                    .map_or(0, |ingest| ingest.upload_count),
-            };
-        let unheard = view
-            .coordinators
-            .iter()
-            .filter(|member| view.find_ingest(member.principal).is_none());
-        let mut nodes: Vec<_> = unheard
-            .map(|member| describe_node(member.principal, Some(&member.address), None))
-            .chain(view.ingest.iter().map(|ingest| {
-                describe_node(
-                    ingest.endpoint.principal,
-                    Some(&ingest.endpoint.address),
-                    Some(ingest.silent_ms),
-                )
-            }))
-            .chain(
-                view.verifiers
-                    .iter()
-                    .map(|&(node, silent_ms)| describe_node(node, None, Some(silent_ms))),
-            )
-            .collect();
-        nodes.sort_by_key(|status| status.node);
+        let nodes = self.list_nodes(&state, &received);
         let remote_alarms = view
             .alarms
             .iter()
@@ -54,10 +25,10 @@ impl Coordinator {
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
             coordinator: self.id,
-            leader,
+            leader: leader.filter(|_| has_leader),
             term,
             applied_index: self.applied.get_index(),
-            is_ready: is_connected && view.voters.contains(&self.replica.get_raft_id()),
+            is_ready: has_leader && view.voters.contains(&self.replica.get_raft_id()),
             voters: voters.into_values().collect(),
             newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
                 coordinator: member.id,
@@ -67,9 +38,8 @@ impl Coordinator {
             bank_count: state.roster.banks.len() as u32,
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),
             bounds: state.resolve_current_plan().as_ref().map(Into::into),
-            rounds: state
-                .list_rounds()
-                .map(|round| self.describe_round(round))
+            rounds: (state.list_rounds())
+                .filter_map(|round| self.history.describe_round(&state, round.get_number()))
                 .collect(),
             waits: view.waits.clone(),
             nodes,
@@ -81,34 +51,52 @@ impl Coordinator {
                 .chain(registry_alarms)
                 .chain(remote_alarms)
                 .collect(),
+            leader_silence_ms: (!has_leader).then(|| {
+                let started_at = self.node.monitor.started_at;
+                let received_at = received.received_at.map_or(started_at, Into::into);
+                received_at.elapsed().as_millis() as u64
+            }),
         }
     }
 
-    fn describe_round(&self, round: &Round) -> RoundStatus {
-        let certificate = round
-            .certificate
-            .as_ref()
-            .map(|certificate| &certificate.statement);
-        RoundStatus {
-            round: round.get_number(),
-            phase: round.phase,
-            duration_ms: round.announcement.statement.duration_ms,
-            remaining_ms: if round.is_deciding() {
-                self.applied.get_remaining_ms(round)
-            } else {
-                0
-            },
-            extension_ms: round.clock.get_extension_ms(),
-            pending_count: round.ledger.get_pending_count(),
-            accepted_count: round.ledger.get_accepted_count(),
-            folded_count: round.get_folded_count(),
-            refusals: round.ledger.get_refusal_counts().clone(),
-            model_hash: certificate.map(|certificate| certificate.state.model.hash),
-            report: certificate.and_then(|certificate| certificate.get_report().cloned()),
-            abort_reason: certificate.and_then(|certificate| match &certificate.result {
-                RoundResult::Aborted(reason) => Some(reason.clone()),
-                RoundResult::Published(_) => None,
-            }),
-        }
+    /// Lists the nodes that should run, which the log names, and any others that the leader hears from.
+    fn list_nodes(&self, state: &ClusterState, received: &ReceivedView) -> Vec<NodeStatus> {
+        let (view, has_leader) = (&received.view, received.is_fresh());
+        let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
+        let registered = (state.registry.list_nodes())
+            .map(|(node, _)| node)
+            .filter(|node| {
+                node.role != Role::Coordinator
+                    && !exclusions.drained_nodes.contains(node)
+                    && !state.roster.is_revoked(*node)
+            });
+        let nodes: BTreeSet<_> = registered
+            .chain(committee.members.iter().map(|member| member.id.into()))
+            .chain(view.ingest.iter().map(|ingest| ingest.endpoint.principal))
+            .chain(view.verifiers.iter().map(|&(node, _)| node))
+            .collect();
+        let describe_node = |node: Principal| {
+            let member = (committee.members.iter()).find(|member| node == member.id.into());
+            let ingest = view.find_ingest(node);
+            let verifier = view.verifiers.iter().find(|(other, _)| *other == node);
+            let silent_ms = (ingest.map(|ingest| ingest.silent_ms)).or(verifier.map(|one| one.1));
+            let is_reachable = match has_leader {
+                true => silent_ms.is_some_and(is_up),
+                false => self.history.is_reachable(node),
+            };
+            NodeStatus {
+                node,
+                address: (member.map(|member| member.address.clone()))
+                    .or(ingest.map(|ingest| ingest.endpoint.address.clone())),
+                is_up: node == self.node.principal || is_reachable,
+                is_drained: exclusions.drained_nodes.contains(&node),
+                is_ingest: node.role != Role::Verifier,
+                upload_count: (view.find_live_ingest(node).filter(|_| has_leader))
+                    .map_or(0, |ingest| ingest.upload_count),
+                is_unknown: !has_leader && node.role != Role::Coordinator,
+                site: state.registry.get_site(node),
+            }
+        };
+        nodes.into_iter().map(describe_node).collect()
     }
 }

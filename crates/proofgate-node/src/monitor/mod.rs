@@ -1,5 +1,6 @@
 //! Metrics, alarms and health of one node. `docs/monitoring.md` lists them.
 
+mod history_routes;
 mod metrics;
 mod server;
 mod status_metrics;
@@ -8,7 +9,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, Instant},
@@ -16,12 +17,16 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::Principal;
-use proofgate_proto::status::{Alarm, ClusterStatus};
+use proofgate_proto::{
+    health::Health,
+    status::{Alarm, ClusterStatus},
+};
 use proofgate_transport::Identity;
 use serde::Serialize;
 
 use self::metrics::Metrics;
 pub(crate) use self::server::serve;
+use crate::history::History;
 
 /// An alarm stays raised for this long after its latest occurrence.
 const ALARM_DURATION: Duration = Duration::from_secs(900);
@@ -35,8 +40,11 @@ pub(crate) struct Monitor {
     alarms: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_connected: AtomicBool,
     pub metrics: Metrics,
+    pub started_at: Instant,
     /// Set on coordinators.
     pub status_source: OnceLock<StatusSource>,
+    /// Set on coordinators.
+    pub history: OnceLock<Weak<History>>,
 }
 
 /// The contents of `/status.json`.
@@ -44,6 +52,7 @@ pub(crate) struct Monitor {
 struct NodeReport {
     node: Principal,
     is_ready: bool,
+    health: Health,
     /// On a coordinator, those of all nodes.
     alarms: Vec<Alarm>,
     /// Only a coordinator has a view of the cluster.
@@ -57,7 +66,9 @@ impl Monitor {
             alarms: Mutex::default(),
             is_connected: AtomicBool::new(false),
             metrics: Metrics::new(),
+            started_at: Instant::now(),
             status_source: OnceLock::new(),
+            history: OnceLock::new(),
         }
     }
 
@@ -72,10 +83,11 @@ impl Monitor {
         alarms.retain(|_, (raised_at, _)| raised_at.elapsed() < ALARM_DURATION);
         alarms
             .iter()
-            .map(|(kind, (_, message))| Alarm {
+            .map(|(kind, (raised_at, message))| Alarm {
                 node: self.identity.get_principal(),
                 kind: (*kind).to_owned(),
                 message: message.clone(),
+                age_s: raised_at.elapsed().as_secs() as u32,
             })
             .collect()
     }
@@ -122,6 +134,10 @@ impl Monitor {
         NodeReport {
             node: self.identity.get_principal(),
             is_ready,
+            health: (cluster.as_ref()).map_or_else(
+                || Health::from_node(is_ready, &alarms),
+                Health::from_cluster,
+            ),
             alarms,
             cluster,
         }

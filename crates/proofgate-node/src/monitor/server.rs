@@ -15,7 +15,8 @@ use axum::{
     routing::{MethodRouter, get},
 };
 
-use super::Monitor;
+use super::{Monitor, history_routes};
+use crate::config::MonitorAudience;
 
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
@@ -27,10 +28,14 @@ const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-type MonitorState = State<Arc<Monitor>>;
+pub(super) type MonitorState = State<Arc<Monitor>>;
 
-/// Serves `monitor` on `address`.
-pub(crate) async fn serve(address: SocketAddr, monitor: Arc<Monitor>) -> anyhow::Result<()> {
+/// Serves `monitor` on `address`, and the outcomes of single banks only to `bank_audience`.
+pub(crate) async fn serve(
+    address: SocketAddr,
+    bank_audience: MonitorAudience,
+    monitor: Arc<Monitor>,
+) -> anyhow::Result<()> {
     let listener = proofgate_transport::bind(address)
         .with_context(|| format!("cannot listen on monitor_address {address}"))?;
     let router = Router::new()
@@ -65,11 +70,13 @@ pub(crate) async fn serve(address: SocketAddr, monitor: Arc<Monitor>) -> anyhow:
                 )
             }),
         )
+        .merge(history_routes::create_router(bank_audience))
         .route("/healthz", get("alive\n"))
         .route("/readyz", get(check_readiness))
         .layer(middleware::from_fn(check_host))
         .with_state(monitor);
-    Ok(axum::serve(listener, router).await?)
+    let service = router.into_make_service_with_connect_info::<SocketAddr>();
+    Ok(axum::serve(listener, service).await?)
 }
 
 fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<Monitor>> {

@@ -101,17 +101,33 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
             ),
         ],
     );
-    let nodes = cluster
-        .nodes
-        .iter()
-        .map(|node| (vec![("node", node.node.to_string())], node.is_up));
+    let nodes = cluster.nodes.iter().map(|node| {
+        // `max` over the coordinators ignores NaN, and the series stays.
+        let value = if node.is_unknown {
+            f64::NAN
+        } else {
+            node.is_up.into()
+        };
+        (vec![("node", node.node.to_string())], value)
+    });
     register_family(
         registry,
         "node_up",
-        "Whether the leader has heard from the node recently",
+        "Whether the node is up; NaN if that is unknown for lack of a leader",
         nodes,
     );
     register_training(registry, cluster);
+    let ended = cluster
+        .rounds
+        .iter()
+        .find_map(|round| round.times.closing_ms);
+    if let Some(closing_ms) = ended {
+        let help = "Time from the deadline to the certificate, in the latest ended round";
+        register_gauges(
+            registry,
+            [("closing_seconds", help, closing_ms as f64 / 1e3)],
+        );
+    }
     let Some(round) = cluster.rounds.first() else {
         return;
     };
@@ -145,7 +161,7 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
         .refusals
         .iter()
         .map(|(reason, &count)| (vec![("reason", reason.clone())], count));
-    register_family(registry, "round_refused", "Its logged refusals", refusals);
+    register_family(registry, "round_refused", "Its refusals", refusals);
 }
 
 fn register_training(registry: &mut Registry, cluster: &ClusterStatus) {

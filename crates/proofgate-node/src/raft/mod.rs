@@ -34,6 +34,7 @@ pub(crate) use replica::Replica;
 pub(crate) use restart::{load_restart, store_restart};
 use serde::{Deserialize, Serialize};
 pub use write_claims::WriteClaim;
+pub(crate) use write_counter::verify_checksum;
 
 /// The commands of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]

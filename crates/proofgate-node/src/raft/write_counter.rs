@@ -132,7 +132,7 @@ fn encode(position: DiskPosition) -> Vec<u8> {
 }
 
 /// Returns what follows the 32-byte checksum at the start of `bytes`.
-pub(super) fn verify_checksum(bytes: &[u8]) -> io::Result<&[u8]> {
+pub(crate) fn verify_checksum(bytes: &[u8]) -> io::Result<&[u8]> {
     let checked = bytes
         .split_first_chunk()
         .filter(|(checksum, payload)| **checksum == Digest::compute(payload).0);

@@ -38,6 +38,11 @@ async fn a_round_with_its_proofs_is_verified_offline() {
     let report =
         shell.read_json("proofgate audit verify round.audit --receipt round-1.json --json");
     assert_eq!(report["included_bank"], 2);
+    assert_eq!(report["participants"], serde_json::json!([1, 2, 3, 4, 5]));
+    assert_contains(
+        &shell.run_script("proofgate audit verify round.audit"),
+        "verified: the participants are banks 1-5\n",
+    );
     assert_eq!(report["verified_proof_count"], BANK_COUNT);
     assert_eq!(
         report["model_hash"],

@@ -10,6 +10,7 @@ mod delivery;
 mod deployment;
 mod evaluation;
 mod formats;
+mod history;
 mod membership;
 mod monitoring;
 mod rounds;

@@ -32,7 +32,8 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestart,
     operator::ReadState, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
-    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature
+    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature,
+    operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };
 
 /// A value that one node decodes is encoded again for the log or for another node, where it must

@@ -115,7 +115,7 @@ impl Cluster {
         prepare(&cluster);
         cluster.nodes.start().await.unwrap();
         let is_complete = |status: &ClusterStatus| {
-            status.nodes.iter().filter(|node| node.is_up).count() == nodes.len()
+            status.is_ready && status.nodes.iter().filter(|node| node.is_up).count() == nodes.len()
         };
         for coordinator in cluster.list_coordinators() {
             cluster

@@ -78,6 +78,13 @@ pub fn fetch_path(address: SocketAddr, path: &str) -> String {
     send_http_request(address, &address.to_string(), &format!("GET {path}"))
 }
 
+/// Returns the body of the response as JSON, or `null` if it is something else.
+pub fn fetch_json(address: SocketAddr, path: &str) -> serde_json::Value {
+    let response = fetch_path(address, path);
+    let (_, body) = response.split_once("\r\n\r\n").unwrap_or_default();
+    serde_json::from_str(body).unwrap_or_default()
+}
+
 pub async fn wait_until_ready(monitor_address: SocketAddr) {
     let is_ready = async || fetch_path(monitor_address, "/readyz").starts_with("HTTP/1.1 200");
     wait_until(&format!("{monitor_address} is ready"), is_ready).await;

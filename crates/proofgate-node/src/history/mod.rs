@@ -1,0 +1,83 @@
+//! A coordinator's record of past rounds, for operators. `docs/monitoring.md` describes it.
+//!
+//! It outlives the retention of the log and decides nothing, so a failure here never stops a round.
+
+mod exchange;
+mod observer;
+mod queries;
+mod store;
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::SystemTime};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    BankId, CoordinatorId, Principal, Refusal,
+    history::{AdmissionRefusal, Observation},
+};
+use proofgate_transport::Peer;
+use tokio::time::Instant;
+
+pub use self::exchange::{RecordUpdate, RecordVersion, SyncHistory};
+use self::store::RecordStore;
+use crate::{node::Node, raft::Replica};
+
+pub(crate) struct History {
+    node: Arc<Node>,
+    replica: Arc<Replica>,
+    /// Lock it after the applied state, never before.
+    store: Mutex<RecordStore>,
+    /// When each other coordinator last answered this one.
+    answered_at: Mutex<BTreeMap<Principal, Instant>>,
+}
+
+impl History {
+    pub fn new(node: Arc<Node>, replica: Arc<Replica>) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            replica,
+            store: Mutex::default(),
+            answered_at: Mutex::default(),
+        })
+    }
+
+    /// Loads the stored records, and then keeps them up to date.
+    pub async fn record_rounds(self: Arc<Self>) -> Infallible {
+        self.load_records().await;
+        tokio::select! {
+            never = self.observe_rounds() => never,
+            never = self.exchange_records() => never,
+            never = self.save_records() => never,
+        }
+    }
+
+    /// Records that this coordinator kept a header of the bank `peer` out of the log.
+    pub fn record_refusal(&self, round: u64, peer: &Peer, refusal: &Refusal) {
+        let (bank, mut store) = (BankId(peer.principal.id), self.store.lock());
+        let Some((refusal, record)) = AdmissionRefusal::from_refusal(refusal).zip(store.get(round))
+        else {
+            return;
+        };
+        let observation = record.observations.get(&self.get_id());
+        if observation.and_then(|observed| observed.refusals.get(&bank)) != Some(&refusal) {
+            let observation = self.edit_observation(&mut store, round);
+            observation.refusals.insert(bank, refusal);
+        }
+    }
+
+    fn edit_observation<'a>(&self, store: &'a mut RecordStore, round: u64) -> &'a mut Observation {
+        let observations = &mut store.edit(round).observations;
+        let observation = observations.entry(self.get_id()).or_default();
+        // A restart can lose a version that others have copied, so a counter alone could repeat it.
+        observation.version = get_unix_ms().max(observation.version + 1);
+        observation
+    }
+
+    fn get_id(&self) -> CoordinatorId {
+        CoordinatorId(self.node.principal.id)
+    }
+}
+
+fn get_unix_ms() -> u64 {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed();
+    unix_time.unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,216 @@
+//! The records in memory, and their files: `history/ROUND`, each a checksum and a versioned record.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::ensure;
+use proofgate_core::{Digest, history::RoundRecord, protobuf::Message, schema::StoredRoundRecord};
+
+use super::History;
+use crate::{
+    files::{list_file_names, prepare_directory, write_durably},
+    node::run_blocking,
+    raft::verify_checksum,
+};
+
+const FORMAT_VERSION: u8 = 1;
+/// Five weeks of 10-minute rounds.
+pub(super) const MAX_ROUND_COUNT: u64 = 5_040;
+const MAX_STORED_BYTES: usize = 64 << 20;
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct RecordStore {
+    /// Each record, with the length of its file.
+    records: BTreeMap<u64, (RoundRecord, usize)>,
+    unsaved_rounds: BTreeSet<u64>,
+    /// The records of earlier rounds have been dropped, and are not fetched again.
+    first_round: u64,
+}
+
+/// The new contents of the file of a round; `None` deletes it.
+type FileChange = (u64, Option<Vec<u8>>);
+
+impl RecordStore {
+    pub fn get(&self, round: u64) -> Option<&RoundRecord> {
+        self.records.get(&round).map(|(record, _)| record)
+    }
+
+    /// Returns the record of `round`, which is created if it is missing, without marking it for saving.
+    pub fn get_or_create(&mut self, round: u64) -> &mut RoundRecord {
+        &mut self.records.entry(round).or_default().0
+    }
+
+    /// Returns the record of `round`, which is created if it is missing, and will be saved.
+    pub fn edit(&mut self, round: u64) -> &mut RoundRecord {
+        self.unsaved_rounds.insert(round);
+        self.get_or_create(round)
+    }
+
+    /// Returns the oldest round that is kept while `latest_round` is the newest.
+    pub fn get_first_round(&self, latest_round: u64) -> u64 {
+        (latest_round.saturating_sub(MAX_ROUND_COUNT) + 1).max(self.first_round)
+    }
+
+    /// Encodes the unsaved records, and drops the oldest ones until both limits hold.
+    fn take_changes(&mut self, cluster_id: Digest) -> Vec<FileChange> {
+        let mut changes = Vec::new();
+        for round in std::mem::take(&mut self.unsaved_rounds) {
+            let (record, file_bytes) = self.records.entry(round).or_default();
+            let payload = StoredRoundRecord::encode_versioned(
+                FORMAT_VERSION,
+                &(cluster_id, round, record.clone()),
+            );
+            let bytes = [&Digest::compute(&payload).0[..], &payload].concat();
+            *file_bytes = bytes.len();
+            changes.push((round, Some(bytes)));
+        }
+        let latest_round = self.records.keys().next_back().copied().unwrap_or(0);
+        let first_round = self.get_first_round(latest_round);
+        let mut stored_bytes: usize = self.records.values().map(|(_, bytes)| bytes).sum();
+        while let Some(oldest) = self.records.first_entry()
+            && (*oldest.key() < first_round || stored_bytes > MAX_STORED_BYTES)
+        {
+            let (round, (_, file_bytes)) = oldest.remove_entry();
+            stored_bytes -= file_bytes;
+            self.first_round = self.first_round.max(round + 1);
+            changes.push((round, None));
+        }
+        changes
+    }
+
+    /// Reads the files in `directory`. A damaged file, or one of another cluster, is deleted.
+    fn load(directory: &Path, cluster_id: Digest) -> io::Result<Self> {
+        prepare_directory(directory)?;
+        let mut store = Self::default();
+        let names = list_file_names(directory)?;
+        for round in names.iter().filter_map(|name| name.parse::<u64>().ok()) {
+            let path = directory.join(round.to_string());
+            let bytes = fs::read(&path)?;
+            match decode_record(&bytes, cluster_id, round) {
+                Ok(record) => _ = store.records.insert(round, (record, bytes.len())),
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "deleting an unusable record");
+                    fs::remove_file(path)?;
+                }
+            }
+        }
+        Ok(store)
+    }
+}
+
+fn decode_record(bytes: &[u8], cluster_id: Digest, round: u64) -> anyhow::Result<RoundRecord> {
+    let (found_id, found_round, record): (Digest, u64, _) = StoredRoundRecord::decode_versioned(
+        FORMAT_VERSION,
+        verify_checksum(bytes)?.to_vec().into(),
+    )?;
+    ensure!(
+        (found_id, found_round) == (cluster_id, round),
+        "it is of round {found_round} of cluster {found_id}"
+    );
+    Ok(record)
+}
+
+fn write_changes(directory: &Path, changes: &[FileChange]) -> io::Result<()> {
+    changes.iter().try_for_each(|(round, bytes)| {
+        let path = directory.join(round.to_string());
+        match bytes {
+            Some(bytes) => write_durably(&path, &[bytes]),
+            None if path.exists() => fs::remove_file(path),
+            None => Ok(()),
+        }
+    })
+}
+
+impl History {
+    pub(super) async fn load_records(&self) {
+        let (directory, cluster_id) = (self.get_directory(), self.node.consortium.cluster_id);
+        match run_blocking(move || RecordStore::load(&directory, cluster_id)).await {
+            Ok(store) => *self.store.lock() = store,
+            Err(error) => self.report_disk_error(&error),
+        }
+    }
+
+    pub(super) async fn save_records(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(SAVE_INTERVAL).await;
+            if self.store.lock().unsaved_rounds.is_empty() {
+                continue;
+            }
+            let changes = (self.store.lock()).take_changes(self.node.consortium.cluster_id);
+            let directory = self.get_directory();
+            // After a failed write, the next start copies the record from the other coordinators.
+            if let Err(error) = run_blocking(move || write_changes(&directory, &changes)).await {
+                self.report_disk_error(&error);
+            }
+        }
+    }
+
+    fn get_directory(&self) -> PathBuf {
+        self.node.config.data_directory.join("history")
+    }
+
+    fn report_disk_error(&self, error: &io::Error) {
+        let message = format!("cannot use {}: {error}", self.get_directory().display());
+        self.node.monitor.raise_alarm("disk_error", message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::history::LedgerSummary;
+
+    use super::*;
+
+    const CLUSTER_ID: Digest = Digest([1; 32]);
+
+    fn list_rounds(store: &RecordStore) -> Vec<u64> {
+        store.records.keys().copied().collect()
+    }
+
+    #[test]
+    fn the_oldest_records_are_dropped_at_either_limit() {
+        let mut store = RecordStore::default();
+        (1..=MAX_ROUND_COUNT + 2).for_each(|round| _ = store.edit(round));
+        let changes = store.take_changes(CLUSTER_ID);
+        assert_eq!(changes[changes.len() - 2..], [(1, None), (2, None)]);
+        assert_eq!(list_rounds(&store), Vec::from_iter(3..=MAX_ROUND_COUNT + 2));
+
+        let mut store = RecordStore::default();
+        for round in 1..=4 {
+            store.edit(round).ledger = Some(LedgerSummary {
+                refusals: [("x".repeat(MAX_STORED_BYTES / 3), 1)].into(),
+                ..LedgerSummary::default()
+            });
+        }
+        store.take_changes(CLUSTER_ID);
+        assert_eq!(list_rounds(&store), [3, 4]);
+        assert_eq!(store.get_first_round(4), 3);
+    }
+
+    #[test]
+    fn only_intact_records_of_this_cluster_are_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, mut store) = (directory.path(), RecordStore::default());
+        for round in 1..=3 {
+            store.edit(round).ledger = Some(LedgerSummary::default());
+        }
+        write_changes(directory, &store.take_changes(CLUSTER_ID)).unwrap();
+        store.edit(4);
+        write_changes(directory, &store.take_changes(Digest([2; 32]))).unwrap();
+        let mut damaged = fs::read(directory.join("2")).unwrap();
+        *damaged.last_mut().unwrap() ^= 1;
+        fs::write(directory.join("2"), damaged).unwrap();
+        fs::rename(directory.join("3"), directory.join("5")).unwrap();
+
+        let loaded = RecordStore::load(directory, CLUSTER_ID).unwrap();
+        assert_eq!(list_rounds(&loaded), [1]);
+        assert_eq!(loaded.get(1), store.get(1));
+        assert_eq!(list_file_names(directory).unwrap(), ["1"]);
+    }
+}

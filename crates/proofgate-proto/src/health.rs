@@ -1,0 +1,87 @@
+//! Summarizes a status in one word and a few sentences, for the page and the command line.
+
+use proofgate_core::{Committee, Principal, Role};
+use serde::Serialize;
+
+use crate::status::{Alarm, ClusterStatus};
+
+/// How urgently an operator should look, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthLevel {
+    /// Nothing needs attention.
+    Healthy,
+    /// Rounds can go on, but a node is down or the latest ended round was aborted.
+    Degraded,
+    /// An alarm is raised.
+    Alarm,
+    /// No leader with a majority answers.
+    Stalled,
+}
+
+/// The health of a cluster or a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Health {
+    /// The worst condition.
+    pub level: HealthLevel,
+    /// One sentence for each condition other than an alarm, the worst first.
+    pub problems: Vec<String>,
+}
+
+impl Health {
+    /// Assesses an ingest node or a verifier.
+    pub fn from_node(has_leader: bool, alarms: &[Alarm]) -> Self {
+        let stall =
+            (!has_leader).then(|| "No leader answers this node, so it gets no work.".into());
+        Self::from_conditions(stall, alarms, Vec::new())
+    }
+
+    /// Assesses a cluster.
+    pub fn from_cluster(status: &ClusterStatus) -> Self {
+        let mut problems = Vec::new();
+        let nodes = status.nodes.iter();
+        let down_nodes = nodes.filter(|node| !(node.is_up || node.is_unknown || node.is_drained));
+        let names = Vec::from_iter(down_nodes.map(|node| node.node.to_string()));
+        if !names.is_empty() {
+            problems.push(format!("Down: {}.", names.join(", ")));
+        }
+        if !status.is_ready && status.leader_silence_ms.is_none() {
+            let coordinator = Principal::from(status.coordinator);
+            problems.push(format!("{coordinator} is catching up, and does not vote."));
+        }
+        let ended = (status.rounds.iter()).find(|round| round.model_hash.is_some());
+        if let Some((round, reason)) = ended.and_then(|one| Some((one, one.abort_reason.as_ref()?)))
+        {
+            problems.push(format!("Round {} was aborted: {reason}.", round.round));
+        }
+        let stall = (status.leader_silence_ms).map(|silence_ms| describe_stall(status, silence_ms));
+        Self::from_conditions(stall, &status.alarms, problems)
+    }
+
+    fn from_conditions(stall: Option<String>, alarms: &[Alarm], problems: Vec<String>) -> Self {
+        let level = match (&stall, alarms, &problems[..]) {
+            (Some(_), ..) => HealthLevel::Stalled,
+            (_, [_, ..], _) => HealthLevel::Alarm,
+            (.., [_, ..]) => HealthLevel::Degraded,
+            _ => HealthLevel::Healthy,
+        };
+        let problems = stall.into_iter().chain(problems).collect();
+        Self { level, problems }
+    }
+}
+
+fn describe_stall(status: &ClusterStatus, silence_ms: u64) -> String {
+    let coordinators = (status.nodes.iter()).filter(|node| node.node.role == Role::Coordinator);
+    let count = coordinators.clone().count();
+    let up_count = coordinators.filter(|node| node.is_up).count();
+    let majority = Committee::compute_majority(count);
+    let consequence = match up_count < majority {
+        true => format!("rounds stall without {majority}, unless only this one is cut off"),
+        false => "rounds stall until they elect one".into(),
+    };
+    format!(
+        "No leader has answered {} for {} s. {up_count} of {count} coordinators are reachable: {consequence}.",
+        Principal::from(status.coordinator),
+        silence_ms / 1_000,
+    )
+}

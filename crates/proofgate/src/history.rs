@@ -1,0 +1,60 @@
+//! Formats one round with its banks, and the outcomes of one bank.
+
+use std::time::{Duration, SystemTime};
+
+use proofgate_core::BankId;
+use proofgate_proto::status::{BankOutcome, RoundDetail};
+
+use crate::{report::format_report, status::format_round};
+
+pub fn format_round_detail(RoundDetail { status, groups, .. }: &RoundDetail) -> String {
+    let mut lines = vec![format!("round {}: {}", status.round, format_round(status))];
+    for (name, unix_ms) in [
+        ("opened", status.times.opened_unix_ms),
+        ("closed", status.times.closed_unix_ms),
+        ("ended", status.times.ended_unix_ms),
+    ] {
+        lines.extend(unix_ms.map(|unix_ms| format!("{name:<7} {}", format_time(unix_ms))));
+    }
+    lines.extend(status.model_hash.map(|hash| format!("model   {hash}")));
+    let report = status.report.as_ref();
+    lines.extend(
+        report.map(|report| format!("report  {}", format_report(report, status.accepted_count))),
+    );
+    lines.push(format!("banks   {} on the roster", status.bank_count));
+    lines.extend(groups.iter().map(|group| {
+        format!(
+            "  {:>5}  {}\n         banks {}",
+            group.banks.count_banks(),
+            format_outcome(&group.outcome, &group.detail),
+            group.banks
+        )
+    }));
+    lines.join("\n")
+}
+
+pub fn format_bank_outcomes(bank: BankId, outcomes: &[BankOutcome]) -> String {
+    let lines = outcomes.iter().map(|outcome| {
+        let opened = (outcome.opened_unix_ms).map(|unix_ms| format!(" ({})", format_time(unix_ms)));
+        format!(
+            "bank {bank} in round {}{}: {}",
+            outcome.round,
+            opened.unwrap_or_default(),
+            format_outcome(&outcome.outcome, &outcome.detail)
+        )
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
+/// Escapes control characters, since a detail can quote a node's text.
+fn format_outcome(outcome: &str, detail: &str) -> String {
+    let text = format!("{outcome}: {detail}");
+    text.escape_debug().to_string().replace("\\'", "'")
+}
+
+/// Formats a coordinator's time, which may lie beyond the year 9999, the last of RFC 3339.
+fn format_time(unix_ms: u64) -> String {
+    const MAX_UNIX_MS: u64 = 253_402_300_799_000;
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
