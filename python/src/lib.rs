@@ -2,6 +2,7 @@
 
 mod bank;
 mod errors;
+mod identity;
 mod logging;
 mod model;
 mod runtime;
@@ -11,6 +12,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         bank::{Bank, Round},
+        identity::{create_signing_request, describe_identity, install_certificate},
         model::Model,
     };
 }

@@ -27,8 +27,8 @@ use crate::{
     pki::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
         decode_certificates,
-        files::{encode_key, read_key},
-        get_expiry, parse_certificate, parse_x509, read_pem,
+        files::{encode_key, read_key, replace_text},
+        get_expiry, inspect_certificate, parse_certificate, parse_x509, read_pem,
     },
 };
 
@@ -94,6 +94,48 @@ impl Identity {
         }));
         identity.log_approaching_expiry(expiry);
         Ok(identity)
+    }
+
+    /// Installs `certificate` beside the key in `directory`, and loads the identity. Without a
+    /// `ca_certificate`, the installed one stays. Invalid files never replace valid ones.
+    pub fn install(
+        directory: &Path,
+        certificate: &Path,
+        ca_certificate: Option<&Path>,
+    ) -> Result<Self, PkiError> {
+        let key_path = directory.join(KEY_FILE);
+        if !key_path.exists() {
+            return Err(PkiError::MissingKey(key_path));
+        }
+        let installed_ca_path = directory.join(CA_CERTIFICATE_FILE);
+        let files = CertificateFiles {
+            certificate: read_pem(certificate, PemKind::Certificate)?,
+            ca_certificates: read_pem(
+                ca_certificate.unwrap_or(&installed_ca_path),
+                PemKind::Certificate,
+            )?,
+        };
+        let installed = read_pem(&directory.join(CERTIFICATE_FILE), PemKind::Certificate);
+        if let Ok(installed) = installed.and_then(|pem| inspect_certificate(&pem)) {
+            let (expected, found) = (
+                installed.principal,
+                inspect_certificate(&files.certificate)?.principal,
+            );
+            if expected != found {
+                return Err(PkiError::OtherIdentity { expected, found });
+            }
+        }
+        files.build_verified_credentials(&read_key(&key_path)?)?;
+        replace_text(directory, CA_CERTIFICATE_FILE, &files.ca_certificates)?;
+        replace_text(directory, CERTIFICATE_FILE, &files.certificate)?;
+        Self::load(directory)
+    }
+
+    /// Returns the principal, the public key and the expiry in one line.
+    pub fn describe_certificate(&self) -> String {
+        let expiry = humantime::format_rfc3339_seconds(self.get_certificate_expiry());
+        let (principal, key) = (self.get_principal(), self.get_public_key());
+        format!("{principal}, key {key}, expires {expiry}")
     }
 
     /// Returns the principal that the certificate names.

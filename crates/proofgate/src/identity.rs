@@ -7,13 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_core::{CoordinatorId, Member, Principal, Role};
-use proofgate_transport::{
-    Identity,
-    pki::{self, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind},
-};
+use proofgate_transport::{Identity, pki};
 
 pub use self::certificates::{expand_directory, read_subject, read_subjects};
-use crate::{files::write_file, output::print_line};
+use crate::output::print_line;
 
 #[derive(Args)]
 pub struct IdentityOption {
@@ -75,71 +72,17 @@ impl IdentityOptions {
                 certificate,
                 ca_certificate,
             } => {
-                let ca_certificate =
-                    ca_certificate.unwrap_or_else(|| directory.join(CA_CERTIFICATE_FILE));
-                install_certificate(directory, &certificate, &ca_certificate)
-                    .with_context(|| format!("cannot install {}", certificate.display()))?;
-                show_identity(directory)
+                let identity =
+                    Identity::install(directory, &certificate, ca_certificate.as_deref())
+                        .with_context(|| format!("cannot install {}", certificate.display()))?;
+                print_line(identity.describe_certificate())
             }
-            IdentityCommand::Show => show_identity(directory),
+            IdentityCommand::Show => print_line(Identity::load(directory)?.describe_certificate()),
             IdentityCommand::DescribeCoordinator { address } => {
                 describe_coordinator(directory, address)
             }
         }
     }
-}
-
-fn install_certificate(
-    directory: &Path,
-    certificate: &Path,
-    ca_certificate: &Path,
-) -> anyhow::Result<()> {
-    let key_path = std::path::absolute(directory.join(KEY_FILE))?;
-    ensure!(
-        key_path.exists(),
-        "{} does not exist; run `proofgate identity request` first",
-        key_path.display()
-    );
-    if let Ok(installed) = read_subject(&directory.join(CERTIFICATE_FILE)) {
-        let (expected, found) = (installed.principal, read_subject(certificate)?.principal);
-        ensure!(
-            expected == found,
-            "the certificate names {found}, but the identity is {expected}"
-        );
-    }
-    // The files are loaded as a trial identity first, so that invalid ones never replace valid ones.
-    let files = [
-        (
-            CA_CERTIFICATE_FILE,
-            pki::read_pem(ca_certificate, PemKind::Certificate)?,
-        ),
-        (
-            CERTIFICATE_FILE,
-            pki::read_pem(certificate, PemKind::Certificate)?,
-        ),
-    ];
-    let trial_directory = tempfile::tempdir()?;
-    std::os::unix::fs::symlink(key_path, trial_directory.path().join(KEY_FILE))?;
-    for (name, text) in &files {
-        std::fs::write(trial_directory.path().join(name), text)?;
-    }
-    Identity::load(trial_directory.path()).map_err(|error| match error {
-        pki::PkiError::File { cause, .. } => *cause,
-        other => other,
-    })?;
-    files
-        .iter()
-        .try_for_each(|(name, text)| write_file(&directory.join(name), text))
-}
-
-fn show_identity(directory: &Path) -> anyhow::Result<()> {
-    let identity = Identity::load(directory)?;
-    let expiry = humantime::format_rfc3339_seconds(identity.get_certificate_expiry());
-    print_line(format_args!(
-        "{}, key {}, expires {expiry}",
-        identity.get_principal(),
-        identity.get_public_key()
-    ))
 }
 
 fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -33,6 +33,19 @@ pub(super) fn access_file<T>(
 
 pub(super) fn write_text(path: &Path, text: &str) -> Result<(), PkiError> {
     access_file(path, || Ok(fs::write(path, text)?))
+}
+
+/// Replaces a public file atomically, because a running process may read it at any time.
+pub(crate) fn replace_text(directory: &Path, name: &str, text: &str) -> Result<(), PkiError> {
+    let path = directory.join(name);
+    access_file(&path, || {
+        let mut builder = tempfile::Builder::new();
+        let mut file =
+            (builder.permissions(fs::Permissions::from_mode(0o666))).tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(&path).map(drop).map_err(io::Error::from)?)
+    })
 }
 
 pub(crate) fn encode_key(key: &SigningKey) -> PrivatePkcs8KeyDer<'static> {

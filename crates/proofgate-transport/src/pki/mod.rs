@@ -78,6 +78,17 @@ pub enum PkiError {
         /// The principal in the request or certificate.
         found: Principal,
     },
+    /// A certificate cannot be installed, because there is no key.
+    #[error("{} does not exist; create it with `identity request` first", .0.display())]
+    MissingKey(PathBuf),
+    /// A certificate cannot replace that of another principal.
+    #[error("the certificate names {found}, but the identity is {expected}")]
+    OtherIdentity {
+        /// The principal of the installed certificate.
+        expected: Principal,
+        /// The principal of the new one.
+        found: Principal,
+    },
     /// The request asks for the right to sign certificates.
     #[error("the request asks for the rights of a certificate authority")]
     AuthorityRequested,
