@@ -6,6 +6,7 @@ mod client_options;
 mod consortium;
 mod export;
 mod files;
+mod help;
 mod history;
 mod identity;
 mod local;
@@ -21,7 +22,7 @@ mod submit;
 
 use std::{io::Write, process::ExitCode};
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::runtime::run_single_threaded;
 
@@ -43,9 +44,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    #[command(flatten)]
-    Local(local::LocalCommand),
-    /// Show the round and, to an operator, the nodes and the alarms
+    /// Show the round and, to an operator, the nodes, the alarms and what became of each bank
     Status(status::StatusOptions),
     /// Download a certified model
     #[command(subcommand)]
@@ -73,6 +72,8 @@ enum Command {
     Consortium(consortium::ConsortiumCommand),
     #[command(flatten)]
     Node(node::NodeCommand),
+    #[command(flatten)]
+    Local(local::LocalCommand),
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -95,7 +96,9 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse()) {
+    let command = help::separate_tools(Arguments::command(), local::LocalCommand::has_subcommand);
+    let arguments = Arguments::from_arg_matches(&command.get_matches());
+    match run_command(arguments.unwrap_or_else(|error| error.exit())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // If stderr is closed too, the exit status is the only report.
