@@ -149,3 +149,26 @@ impl NodeConfig {
             })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_only_local_clients_read_the_outcomes_of_banks() {
+        let audience = NodeConfig::default().monitor_bank_outcomes;
+        for (client, expected) in [
+            ("127.0.0.1", true),
+            ("::1", true),
+            ("::ffff:127.0.0.1", true),
+            ("192.0.2.1", false),
+            ("::ffff:192.0.2.1", false),
+        ] {
+            assert_eq!(
+                audience.includes(client.parse().unwrap()),
+                expected,
+                "{client}"
+            );
+        }
+    }
+}

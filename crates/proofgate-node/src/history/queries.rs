@@ -56,11 +56,11 @@ impl History {
         })
     }
 
-    /// Describes the known rounds from `first_round` on, newest first, without their histograms.
-    pub fn list_rounds(&self, first_round: u64) -> Vec<RoundStatus> {
+    /// Describes the known rounds, newest first, without their histograms.
+    pub fn list_rounds(&self) -> Vec<RoundStatus> {
         let applied = &self.replica.applied;
         let latest_round = applied.read().get_next_round_number() - 1;
-        let first_round = first_round.max(self.store.lock().get_first_round(latest_round));
+        let first_round = self.store.lock().get_first_round(latest_round);
         // Locking once per round keeps a long list from delaying log entries.
         let describe = |number| {
             let mut status = self.describe_round(&applied.read(), number)?;

@@ -17,12 +17,6 @@ use crate::{config::MonitorAudience, history::History, node::run_blocking};
 type Answer<T> = Result<Json<T>, (StatusCode, &'static str)>;
 
 #[derive(Deserialize)]
-struct RoundsQuery {
-    #[serde(default)]
-    first_round: u64,
-}
-
-#[derive(Deserialize)]
 struct RoundQuery {
     round: u64,
 }
@@ -34,9 +28,8 @@ struct BankQuery {
 }
 
 pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monitor>> {
-    let list_rounds = async |State(monitor): MonitorState, query: Query<RoundsQuery>| {
-        let read = move |history: &History| Some(history.list_rounds(query.first_round));
-        read_history(&monitor, read).await
+    let list_rounds = async |State(monitor): MonitorState| {
+        read_history(&monitor, |history| Some(history.list_rounds())).await
     };
     let get_round = move |State(monitor): MonitorState,
                           client: ConnectInfo<SocketAddr>,

@@ -55,6 +55,8 @@ struct NodeReport {
     health: Health,
     /// On a coordinator, those of all nodes.
     alarms: Vec<Alarm>,
+    /// What the current round waits for, in words.
+    waits: Vec<String>,
     /// Only a coordinator has a view of the cluster.
     cluster: Option<ClusterStatus>,
 }
@@ -139,6 +141,9 @@ impl Monitor {
                 Health::from_cluster,
             ),
             alarms,
+            waits: Vec::from_iter(
+                (cluster.iter()).flat_map(|cluster| cluster.waits.iter().map(ToString::to_string)),
+            ),
             cluster,
         }
     }

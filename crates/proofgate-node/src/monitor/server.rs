@@ -12,13 +12,36 @@ use axum::{
     http::{StatusCode, header, uri::Authority},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::{MethodRouter, get},
+    routing::get,
 };
 
 use super::{Monitor, history_routes};
 use crate::config::MonitorAudience;
 
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+/// The path, the content type and the contents of each file of the page.
+const PAGE_FILES: [(&str, &str, &str); 7] = [
+    (
+        "/",
+        "text/html; charset=utf-8",
+        include_str!("page/index.html"),
+    ),
+    (
+        "/dashboard.css",
+        "text/css; charset=utf-8",
+        include_str!("page/dashboard.css"),
+    ),
+    (
+        "/dashboard.js",
+        JAVASCRIPT,
+        include_str!("page/dashboard.js"),
+    ),
+    ("/charts.js", JAVASCRIPT, include_str!("page/charts.js")),
+    ("/details.js", JAVASCRIPT, include_str!("page/details.js")),
+    ("/elements.js", JAVASCRIPT, include_str!("page/elements.js")),
+    ("/overview.js", JAVASCRIPT, include_str!("page/overview.js")),
+];
 const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
     (
         header::CONTENT_SECURITY_POLICY,
@@ -38,25 +61,10 @@ pub(crate) async fn serve(
 ) -> anyhow::Result<()> {
     let listener = proofgate_transport::bind(address)
         .with_context(|| format!("cannot listen on monitor_address {address}"))?;
-    let router = Router::new()
-        .route(
-            "/",
-            serve_file("text/html; charset=utf-8", include_str!("page/index.html")),
-        )
-        .route(
-            "/dashboard.css",
-            serve_file(
-                "text/css; charset=utf-8",
-                include_str!("page/dashboard.css"),
-            ),
-        )
-        .route(
-            "/dashboard.js",
-            serve_file(
-                "text/javascript; charset=utf-8",
-                include_str!("page/dashboard.js"),
-            ),
-        )
+    let router = (PAGE_FILES.into_iter())
+        .fold(Router::new(), |router, (path, content_type, text)| {
+            router.route(path, get(([(header::CONTENT_TYPE, content_type)], text)))
+        })
         .route(
             "/status.json",
             get(async |State(monitor): MonitorState| Json(monitor.build_report())),
@@ -77,10 +85,6 @@ pub(crate) async fn serve(
         .with_state(monitor);
     let service = router.into_make_service_with_connect_info::<SocketAddr>();
     Ok(axum::serve(listener, service).await?)
-}
-
-fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<Monitor>> {
-    get(([(header::CONTENT_TYPE, content_type)], text))
 }
 
 async fn check_readiness(State(monitor): MonitorState) -> (StatusCode, &'static str) {

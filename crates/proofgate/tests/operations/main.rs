@@ -13,6 +13,7 @@ mod formats;
 mod history;
 mod membership;
 mod monitoring;
+mod page;
 mod rounds;
 mod stand_in;
 mod support;

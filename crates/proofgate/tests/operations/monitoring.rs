@@ -1,16 +1,14 @@
-//! The metrics, the health checks and the page.
-
-use std::{os::unix::fs::MetadataExt, process::Command};
+//! The metrics, the health checks and who may read what.
 
 use proofgate_core::{BankId, Principal, Role};
+use proofgate_node::MonitorAudience;
 
 use crate::support::{
     DIMENSION, assert_contains,
     cluster::{TestCluster, create_long_settings},
-    fetch_path, parse_principal, send_http_request, wait_until,
+    command::Shell,
+    fetch_json, fetch_path, parse_principal, send_http_request, wait_until,
 };
-
-const MARKUP: &str = "<img src=x onerror=alert(1)>";
 
 /// Starts a cluster with an aborted round 1, one receipt in the open round 2, and an alarm on
 /// `verifier-1`. It returns a coordinator that knows all of that.
@@ -20,9 +18,13 @@ async fn start_monitored_cluster() -> (TestCluster, Principal) {
         parse_principal("verifier-1"),
     );
     cluster.issue_certificate(&cluster.get_node_shell(verifier), verifier, "2d");
+    let private = cluster
+        .get_directory()
+        .get_node(parse_principal("coordinator-2"));
+    (private.update_config(|config| config.monitor_bank_outcomes = MonitorAudience::None)).unwrap();
     let cluster = cluster.start_nodes().await;
     cluster.open_round().await;
-    cluster.run_operator(&format!("abort 1 --reason '{MARKUP}'"));
+    cluster.run_operator("abort 1 --reason test");
     cluster.run_operator("resume");
     let bank = cluster.open_bank(BankId(1)).unwrap();
     bank.submit(&bank.await_round(2).await.unwrap(), vec![1i16; DIMENSION])
@@ -92,6 +94,18 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         );
     }
 
+    let private = cluster.get_monitor_address(coordinators[1]);
+    assert_eq!(
+        fetch_json(address, "/bank.json?bank=1")[0]["outcome"],
+        "accepted"
+    );
+    assert_contains(&fetch_path(private, "/bank.json?bank=1"), "HTTP/1.1 403");
+    assert_eq!(
+        fetch_json(private, "/round.json?round=1")["groups"],
+        serde_json::json!([])
+    );
+    assert_contains(&fetch_path(address, "/bank.json?bank=x"), "HTTP/1.1 400");
+
     coordinators[1..]
         .iter()
         .for_each(|&node| cluster.kill_node(node));
@@ -111,44 +125,21 @@ async fn metrics_and_health_checks_follow_the_cluster() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs chromium on PATH"]
-async fn a_browser_renders_the_page_and_shows_markup_as_text() {
-    let (cluster, coordinator) = start_monitored_cluster().await;
-    let profile = tempfile::tempdir().unwrap();
-    let is_root = profile.path().metadata().unwrap().uid() == 0;
-    let output = Command::new("chromium")
-        .args([
-            "--headless",
-            "--disable-gpu",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-        ])
-        .args([
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            "--virtual-time-budget=1000",
-            "--dump-dom",
-        ])
-        .args(is_root.then_some("--no-sandbox"))
-        .arg(format!("--user-data-dir={}", profile.path().display()))
-        .arg(format!(
-            "http://{}/",
-            cluster.get_monitor_address(coordinator)
-        ))
-        .output()
-        .expect("chromium is on PATH");
-    let document = String::from_utf8(output.stdout).unwrap();
-    for expected in [
-        ">Round 2<",
-        r#"id="accepted" class="accepted">1<"#,
-        "to the deadline",
-        "<b>certificate_expiring</b>",
-        "<span>verifier-1</span>",
-        "<polygon",
-        "operator-1: &lt;img src=x onerror=alert(1)&gt;",
+#[test]
+fn the_help_lists_the_product_before_the_test_tools() {
+    let help = Shell::new(std::env::temp_dir()).run_script("proofgate --help");
+    let (product, tools) = help.split_once("Trials and test tools:").unwrap();
+    for (name, is_tool) in [
+        ("status", false),
+        ("verifier", false),
+        ("demo", true),
+        ("simulate", true),
     ] {
-        assert_contains(&document, expected);
+        let row = format!("\n  {name} ");
+        assert_eq!(
+            (product.contains(&row), tools.contains(&row)),
+            (!is_tool, is_tool),
+            "{name}"
+        );
     }
-    assert!(!document.contains("<img"));
 }

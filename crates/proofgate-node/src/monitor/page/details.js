@@ -1,0 +1,83 @@
+// Renders one round with its banks, and the outcomes of one bank.
+
+import {
+  createBadge, createElement, createLink, createPhaseBadge, describeAbort, formatCount, formatDuration, formatNumber, formatShare,
+  formatTime, setChildren,
+} from "./elements.js";
+
+/** Every other outcome is the reason of a refusal. */
+const OUTCOME_CLASSES = { included: "accepted", accepted: "accepted", pending: "pending", void: "void", absent: "muted", not_enrolled: "muted" };
+const MAX_RANGE_COUNT = 200;
+
+const createOutcomeBadge = (outcome) => createBadge(outcome, Object.hasOwn(OUTCOME_CLASSES, outcome) ? OUTCOME_CLASSES[outcome] : "refused");
+const countBanks = (ranges) => ranges.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+const createEmptyItem = (text) => createElement("li", { class: "empty" }, text);
+
+/** Lists the refusals of each of `rounds` apart. A late header arrives when the next round is already open. */
+export function renderRefusals(rounds) {
+  const max = Math.max(...rounds.flatMap((round) => Object.values(round.refusals)));
+  setChildren("reasons", ...rounds.map((round) => {
+    const rows = Object.entries(round.refusals).sort((first, second) => second[1] - first[1]).map(([reason, value]) =>
+      createElement("li", {}, createElement("code", {}, reason), formatCount(value), createElement("progress", { class: "refused", value, max })));
+    return createElement("div", {}, createElement("h3", {}, `Round ${round.round}`), createElement("ul", {}, ...(rows.length ? rows : [createEmptyItem("None")])));
+  }));
+}
+
+function listFacts(round) {
+  const { times, report } = round;
+  const share = formatShare(round.accepted_count / round.bank_count);
+  return [
+    ["Opened", formatTime(times.opened_unix_ms)],
+    ["Deadline passed", formatTime(times.closed_unix_ms)],
+    ["Ended", formatTime(times.ended_unix_ms)],
+    ["Time to close", formatDuration(times.closing_ms)],
+    ["Extended by", formatDuration(round.extension_ms || null)],
+    ["Receipts", `${formatCount(round.accepted_count)} of ${formatCount(round.bank_count)}${round.abort_reason ? ", void" : ` (${share})`}`],
+    ...(report ? [
+      ["Clipped share", formatShare(report.clipped_count / round.accepted_count)],
+      ["Median L2 norm", `${formatNumber(report.median_l2_norm)}, bound ${formatNumber(report.l2_bound)}`],
+      ...report.metrics.map((metric) => [metric.name, `${metric.mean === null ? "–" : formatNumber(metric.mean)} (${formatCount(metric.reporter_count)} banks)`]),
+    ] : []),
+  ];
+}
+
+function createGroupItem(number, { outcome, detail, banks }) {
+  const links = banks.slice(0, MAX_RANGE_COUNT).flatMap(([first, last]) =>
+    [", ", first === last ? createLink({ bank: first, round: number }, first) : `${first}–${last}`]).slice(1);
+  const omittedCount = countBanks(banks.slice(MAX_RANGE_COUNT));
+  return createElement("li", {},
+    createElement("span", {}, createElement("b", {}, formatCount(countBanks(banks))), " ", createOutcomeBadge(outcome)),
+    createElement("span", {}, detail, createElement("p", { class: "detail" }, "Banks ", ...links, omittedCount > 0 && ` and ${formatCount(omittedCount)} more`)));
+}
+
+/** Renders round `number`. `detail` is `null` if the coordinator has no record of it. */
+export function renderRoundDetail(number, detail, latestNumber) {
+  const round = detail?.status;
+  setChildren("detail-title", `Round ${number} `, round ? createPhaseBadge(round.phase) : null);
+  setChildren("detail-links",
+    number > 1 && number <= latestNumber + 1 && createLink({ round: number - 1 }, "Previous"),
+    number < latestNumber && createLink({ round: number + 1 }, "Next"),
+    createLink({}, "Overview"));
+  if (!round) {
+    setChildren("facts");
+    return setChildren("detail-note", number > latestNumber ? "This round has not opened." : "This coordinator has no record of this round.");
+  }
+  setChildren("detail-note", round.abort_reason
+    ? createElement("span", { class: "refused" }, `Nothing was applied. ${describeAbort(round.abort_reason)}`)
+    : round.model_hash && createElement("span", { class: "detail" }, "Model ", createElement("code", {}, round.model_hash)));
+  setChildren("facts", ...listFacts(round).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
+  const groups = detail.groups.toSorted((first, second) => countBanks(second.banks) - countBanks(first.banks));
+  setChildren("groups", ...(groups.length ? groups.map((group) => createGroupItem(number, group))
+    : [createEmptyItem(`This address does not show single banks. Run: proofgate status --round ${number}`)]));
+}
+
+/** Renders the answer of `bank.json`, for round `number` or, if that is `null`, for the latest rounds. */
+export function renderBank(bank, number, { value: outcomes, error }) {
+  setChildren("bank-title", number === null ? `Bank ${bank} in the latest rounds` : `Bank ${bank} in round ${number}`);
+  setChildren("bank-links", number === null ? createLink({}, "Overview") : createLink({ bank }, "This bank's latest rounds"));
+  if (!outcomes?.length) return setChildren("bank-outcomes", createEmptyItem(error ?? "There is no record of such a round."));
+  setChildren("bank-outcomes", ...outcomes.map(({ round, opened_unix_ms: openedMs, outcome, detail }) => createElement("li", {},
+    createElement("span", {}, number === null && createLink({ bank, round }, `Round ${round}`), " ", createOutcomeBadge(outcome)),
+    createElement("span", {}, detail),
+    openedMs !== null && createElement("small", {}, `opened ${formatTime(openedMs)}`))));
+}

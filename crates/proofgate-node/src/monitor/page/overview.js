@@ -1,0 +1,95 @@
+// Renders the health, the current round, the nodes and the list of past rounds.
+
+import {
+  countRefusals, createElement, createLink, createPhaseBadge, describeAbort, formatCount, formatDuration, formatTime, getElement,
+  hasEnded, setChildren, setText,
+} from "./elements.js";
+
+const PHASES = ["open", "closed", "sealed", "published"];
+const HEALTH_CLASSES = { healthy: "accepted", degraded: "pending" };
+const MAX_WAIT_COUNT = 3;
+
+export function renderHealth({ level, problems }) {
+  const className = HEALTH_CLASSES[level] ?? "refused";
+  setText("health", level, `badge ${className}`);
+  const isStopped = level === "stalled" || level === "unreachable";
+  setChildren("problems", ...problems.map((problem, index) =>
+    createElement("li", { class: isStopped && index === 0 ? "refused" : "pending" }, createElement("span", {}, problem))));
+}
+
+export function renderAlarms(alarms) {
+  setChildren("alarms", ...alarms.map((alarm) => createElement("li", { class: "refused" },
+    createElement("b", {}, alarm.kind),
+    createElement("span", {}, `${alarm.node}: ${alarm.message}`),
+    createElement("small", {}, alarm.age_s < 60 ? "in the last minute" : `${Math.floor(alarm.age_s / 60)} min ago`))));
+}
+
+function formatCountdown(ms) {
+  const seconds = Math.ceil(ms / 1000);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+export function renderCurrentRound(cluster, waits) {
+  const round = cluster.rounds[0] ?? { round: 0, accepted_count: 0, pending_count: 0, refusals: {}, bank_count: cluster.bank_count };
+  const [isOpen, isAborted, isIdle] = [round.phase === "open", round.phase === "aborted", !round.round || hasEnded(round)];
+  const isStalled = cluster.leader_silence_ms !== null;
+  setChildren("round-title", round.round ? createLink({ round: round.round }, `Round ${round.round}`) : "No round yet");
+  setChildren("phases", ...(isAborted ? ["aborted"] : PHASES).map((phase) =>
+    createElement("li", {}, phase === round.phase ? createPhaseBadge(phase) : phase)));
+  const activity = isOpen ? formatCountdown(round.remaining_ms) : !isIdle ? "Closing" : cluster.is_paused ? "Paused" : "Opening";
+  setText("remaining", isStalled ? "Stalled" : activity, isStalled ? "refused" : "");
+  const notes = [
+    isOpen && (isStalled ? `round time has stopped, ${formatCountdown(round.remaining_ms)} before the deadline` : "to the deadline"),
+    !isIdle && round.extension_ms > 0 && `extended by ${formatDuration(round.extension_ms)}`,
+    !isIdle && !isStalled && cluster.is_paused && "then paused",
+  ];
+  setChildren("remaining-note", notes.filter(Boolean).join(", "));
+  getElement("elapsed").value = isOpen ? 1 - round.remaining_ms / (round.duration_ms + round.extension_ms) : Number(!isIdle);
+  getElement("elapsed").className = isStalled ? "refused" : "active";
+  setChildren("waits", ...waits.slice(0, isStalled ? 0 : MAX_WAIT_COUNT).map((wait) => createElement("li", {}, `Waits for ${wait}`)));
+  setText("accepted", formatCount(round.accepted_count), isAborted ? "void" : "accepted");
+  setChildren("accepted-note", isAborted ? "void: the round was aborted" : `of ${formatCount(round.bank_count)} banks`);
+  setText("pending", formatCount(round.pending_count), round.pending_count ? "pending" : "muted");
+  setText("refused", formatCount(countRefusals(round)), countRefusals(round) ? "refused" : "muted");
+  setChildren("refused-note", round.round ? `in round ${round.round}` : "");
+}
+
+export function renderPastRounds(rounds, rowCount) {
+  const createCell = (className, ...children) => createElement("td", { class: className }, ...children);
+  setChildren("rounds", ...rounds.slice(0, rowCount).flatMap((round) => [
+    createElement("tr", {},
+      createCell("", createLink({ round: round.round }, round.round)),
+      createCell("optional", formatTime(round.times.ended_unix_ms)),
+      createCell("", createPhaseBadge(round.phase)),
+      createCell(round.abort_reason ? "number void" : "number", `${formatCount(round.accepted_count)}${round.abort_reason ? " void" : ""}`),
+      createCell("number", formatCount(countRefusals(round))),
+      createCell("number", formatDuration(round.times.closing_ms)),
+      createCell("optional", round.abort_reason ? "unchanged" : createElement("code", { title: round.model_hash }, round.model_hash.slice(0, 16)))),
+    round.abort_reason && createElement("tr", { class: "reason" }, createElement("td", { colspan: 7 }, describeAbort(round.abort_reason))),
+  ]));
+  getElement("older").hidden = rounds.length <= rowCount;
+}
+
+function describeNodeState(node) {
+  if (node.is_unknown) return ["unknown", "muted"];
+  if (node.is_drained) return [node.is_up ? "drained" : "stopped", "muted"];
+  return node.is_up ? ["up", "accepted"] : ["down", "refused"];
+}
+
+export function renderNodes({ nodes, voters, leader }) {
+  const [upCount, unknownCount] = ["is_up", "is_unknown"].map((flag) => nodes.filter((node) => node[flag]).length);
+  setChildren("node-count", `${upCount} of ${nodes.length} up${unknownCount ? `, ${unknownCount} unknown without a leader` : ""}`);
+  setChildren("nodes", ...nodes.map((node) => {
+    const details = [
+      node.site !== null && `site ${node.site}`,
+      node.node === `coordinator-${leader}` && "leader",
+      node.node.startsWith("coordinator") && !voters.some((id) => node.node === `coordinator-${id}`) && "not voting",
+      node.upload_count > 0 && `${formatCount(node.upload_count)} uploads`,
+    ];
+    const [state, className] = describeNodeState(node);
+    return createElement("li", { title: node.address ?? "" },
+      createElement("span", {}, node.node),
+      createElement("span", { class: "detail" }, details.filter(Boolean).join(" · ")),
+      createElement("span", { class: `state ${className}` }, state));
+  }));
+}

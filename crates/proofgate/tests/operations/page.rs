@@ -1,0 +1,220 @@
+//! The live page in a browser, against real clusters.
+
+use proofgate_core::{BankId, Principal, Role, RoundSettings};
+use proofgate_model::TrainingSettings;
+
+use crate::{
+    history::run_mixed_round,
+    support::{
+        DIMENSION, STEP, assert_contains,
+        browser::Browser,
+        cluster::{TestCluster, create_long_settings, create_settings},
+        fetch_path, parse_principal,
+    },
+};
+
+const MARKUP: &str = "<img src=x onerror=alert(1)>";
+const PHONE_WIDTH: u32 = 360;
+
+fn get_url(cluster: &TestCluster, node: Principal) -> String {
+    format!("http://{}/", cluster.get_monitor_address(node))
+}
+
+/// Checks that no part of the page, such as the reason of an abort, lies beyond the right edge.
+async fn check_phone_layout(browser: &mut Browser) {
+    let script = format!(
+        "[...document.querySelectorAll('body *')]
+            .filter((element) => element.getBoundingClientRect().right > {PHONE_WIDTH})
+            .map((element) => element.outerHTML.slice(0, 100)).join('\\n')"
+    );
+    assert_eq!(browser.evaluate_script(&script).await, "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn a_fresh_page_explains_rounds_and_banks_on_a_phone() {
+    let cluster = TestCluster::start_minimal(RoundSettings {
+        retained_rounds: 2,
+        training: TrainingSettings::default(),
+        ..create_settings()
+    })
+    .await;
+    run_mixed_round(&cluster).await;
+    cluster.configure_rounds(&create_long_settings());
+    let (bank, mut browser) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        Browser::start().await,
+    );
+    let url = get_url(&cluster, parse_principal("coordinator-1"));
+    browser.set_width(PHONE_WIDTH).await;
+    browser.open_page(url.clone()).await;
+    for number in [2, 3] {
+        cluster.open_round().await;
+        let round = bank.await_round(number).await.unwrap();
+        bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
+        browser
+            .wait_for_text(
+                ".counter",
+                &[
+                    "Receipts 1 of 5 banks",
+                    &format!("Refusals 0 in round {number}"),
+                ],
+            )
+            .await;
+        browser.wait_for_text("#accepted.accepted", &["1"]).await;
+        if number == 2 {
+            browser
+                .wait_for_text("#health.accepted", &["healthy"])
+                .await;
+            browser
+                .wait_for_text("#reasons", &["Round 2 None Round 1 body_missing 1 late 1"])
+                .await;
+        }
+        cluster.run_operator(&format!(
+            "abort {number} --reason '{MARKUP} {}'",
+            "x".repeat(200)
+        ));
+        bank.await_round_result(&round).await.unwrap();
+    }
+
+    // The log no longer retains round 1.
+    browser.open_page("about:blank".into()).await;
+    browser.open_page(url.clone()).await;
+    browser
+        .wait_for_text(
+            "#accepted.void, #accepted-note",
+            &["1 void: the round was aborted"],
+        )
+        .await;
+    browser
+        .wait_for_text(
+            "#health.pending, #problems",
+            &["degraded", "Round 3 was aborted"],
+        )
+        .await;
+    let aborted_row = format!("2 aborted 1 void 0 – operator-1: {MARKUP}");
+    browser
+        .wait_for_text("#rounds", &[&aborted_row, "1 published 2 2 "])
+        .await;
+    browser
+        .wait_for_text("#trends-note", &["rounds 1 to 3"])
+        .await;
+    browser
+        .wait_for_text(
+            "figure:has(circle) figcaption",
+            &["Participation 0%", "Time to close", "Clipped share"],
+        )
+        .await;
+    check_phone_layout(&mut browser).await;
+    assert_eq!(browser.evaluate_script("document.images.length").await, 0);
+
+    let look_up = "const { bank, round } = document.forms.lookup;
+        [bank.value, round.value] = ['bank-4', '1']; bank.form.requestSubmit()";
+    browser.evaluate_script(look_up).await;
+    browser
+        .wait_for_text(
+            "#bank",
+            &[
+                "Bank 4 in round 1",
+                "late the header arrived after the deadline",
+            ],
+        )
+        .await;
+    browser
+        .wait_for_text("#detail", &["Round 1 published", "Receipts 2 of 5 (40%)"])
+        .await;
+    browser
+        .wait_for_text(
+            "#groups",
+            &["2 included", "Banks 1–2", "1 body_missing", "1 absent"],
+        )
+        .await;
+    check_phone_layout(&mut browser).await;
+    for (fragment, selector, expected) in [
+        ("bank=1", "#bank", "Round 2 void the update was accepted"),
+        ("bank=38&round=1", "#bank", "not_enrolled"),
+        ("round=3", "#detail", MARKUP),
+        ("round=9", "#detail", "This round has not opened"),
+    ] {
+        browser.open_page(format!("{url}#{fragment}")).await;
+        browser.wait_for_text(selector, &[expected]).await;
+        check_phone_layout(&mut browser).await;
+    }
+    assert_eq!(browser.evaluate_script("document.images.length").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn the_page_shows_dead_nodes_a_stall_and_alarms() {
+    let cluster = TestCluster::create(2, 0, create_long_settings())
+        .start_nodes()
+        .await;
+    cluster.open_round().await;
+    let leader = cluster.wait_for_leader().await.unwrap();
+    let mut followers = cluster.list_nodes(Role::Coordinator);
+    followers.retain(|&node| node != leader);
+    let (node, mut browser) = (followers[0], Browser::start().await);
+    let fetch_metrics = || fetch_path(cluster.get_monitor_address(node), "/metrics");
+    browser.open_page(get_url(&cluster, node)).await;
+    browser
+        .wait_for_text("#health.accepted, #node-count", &["healthy", "5 of 5 up"])
+        .await;
+
+    // After a restart of every coordinator, no leader has ever heard from the dead nodes.
+    cluster.kill_nodes();
+    browser
+        .wait_for_text(
+            "#health.refused, #problems",
+            &["unreachable", "does not answer"],
+        )
+        .await;
+    for node in [node, followers[1], parse_principal("verifier-1")] {
+        cluster.start_node(node).unwrap();
+    }
+    let down = format!("Down: {leader}, verifier-2.");
+    browser
+        .wait_for_text(
+            "#health.pending, #problems, #node-count",
+            &["degraded", &down, "3 of 5 up"],
+        )
+        .await;
+    assert_contains(&fetch_metrics(), "node_up{node=\"verifier-2\"} 0.0\n");
+
+    cluster.kill_node(followers[1]);
+    let stall = [
+        "stalled",
+        "1 of 3 coordinators are reachable: rounds stall without 2",
+    ];
+    browser
+        .wait_for_text("#health.refused, #problems", &stall)
+        .await;
+    browser
+        .wait_for_text("#round", &["Stalled round time has stopped"])
+        .await;
+    let dead = format!("{} site {} down", followers[1], followers[1].id);
+    browser
+        .wait_for_text("#nodes", &[&dead, "verifier-1 site 2001 unknown"])
+        .await;
+    assert_contains(&fetch_metrics(), "node_up{node=\"verifier-1\"} NaN\n");
+    let status = cluster.operator_shell.run_script("proofgate status");
+    assert_contains(&status, "rounds  stalled");
+    browser
+        .wait_for_text(
+            "#alarms",
+            &[&format!(
+                "no_leader {node}: round 1: no leader has answered"
+            )],
+        )
+        .await;
+
+    cluster.start_node(leader).unwrap();
+    browser
+        .wait_for_text("#round, #health.refused", &["to the deadline", "alarm"])
+        .await;
+    browser
+        .open_page(get_url(&cluster, parse_principal("verifier-1")))
+        .await;
+    browser
+        .wait_for_text("#identity, #alarms", &["verifier-1 no_leader verifier-1"])
+        .await;
+}
