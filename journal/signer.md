@@ -78,23 +78,8 @@ Not built:
 Random commands almost never carry two forks as far as two certificates. The lying leader therefore works in episodes: it picks an audience and a saved state, may forge a part of it, and
 drives that fork as far as the audience lets it. The first run found one fault in the product: an honest signer that had signed the model raised the alarm for a liar when the others aborted.
 
-A test makes the signers ignore one rule at a time. The lowest seed that failed, of 2,000:
-
-| Rule | Seed | Violated invariant | Rule | Seed | Violated invariant |
-|---|---|---|---|---|---|
-| `NoEarlierRound` | 3 | `receipts_survive` | `NoSealAfterAbort` | 69 | `sealed_rounds_end` |
-| `NoEarlierCommittee` | 12 | `one_committee` | `SignedSeal` | 5 | `sealed_release` |
-| `SignedPredecessor` | 68 | `strict_order` | `SumsMatchSeal` | 11 | `sealed_release` |
-| `ContinuesModel` | 36 | `strict_order` | `AcceptedCommitment` | 31 | `sealed_release` |
-| `ParticipantFloor` | 52 | `min_participants` | `OneCertificate` | 20 | `one_model` |
-| `OneAnnouncement` | 62 | `one_announcement` | `OwnAudit` | 4 | `exact_model` |
-| `SignedAnnouncement` | 83 | `secret_keys` | `AbortKeepsModel` | 13 | `exact_model` |
-| `SubsetKeyOffers` | 4 | `secret_keys` | `OperatorAbortsAfterSeal` | 165 | `sealed_rounds_end` |
-| `ExtendsHead` | 3 | `receipts_survive` | `KeepsConsent` | 8 | `liveness` |
-| `BatchContent` | 19 | `only_proven` | `OneSuccessor` | 21 | `one_successor` |
-| `AcceptanceEvidence` | 5 | `only_proven` | `SuccessorBetweenRounds` | 3 | `one_committee` |
-| `OneAcceptancePerBank` | 14 | `exactly_once` | `Frozen` | 11 | `receipts_survive` |
-| `NoBatchAfterSeal` | 3 | `receipts_survive` | `MajorityOfReports` | 3 | `one_model` |
-| `MinParticipants` | 70 | `min_participants` | No sync of the record | 3 | `one_committee` |
+A test makes the signers ignore one rule at a time. Each of the 28 rules, and the sync of the record, is detected by one of the first 220 seeds; the rarest are `ConclusiveReports` (seed 219) and
+`OperatorAbortsAfterSeal` (165). Searching from seed 0 for each took 155 s of CPU. The test now tries the seed that it knows first, and searches only if that passes: 3 s.
+The 2,000 seeds themselves take 158 s, mostly in the real signers' curve arithmetic. The keys and signatures of the simulated nodes are memoized.
 
 A rule that is checked in several functions is ignored in all of them at once. The simulated liar does not forge the operator's orders; the check of snapshots has its own tests.

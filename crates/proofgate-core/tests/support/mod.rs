@@ -6,13 +6,9 @@ pub mod cluster;
 pub mod driver;
 pub mod proofs;
 
-use std::{
-    collections::HashMap,
-    sync::{LazyLock, Mutex},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::RwLock, time::Duration};
 
-use ed25519_dalek::{Signer as _, SigningKey};
+use ed25519_dalek::{Signature, Signer as _, SigningKey};
 use proofgate_core::{signer::*, state::*, *};
 use proofgate_model::TrainingSettings;
 use proofgate_proof::SecretKey;
@@ -29,9 +25,28 @@ pub const fn get_ingest(id: u32) -> Principal {
     Principal::new(Role::Ingest, id)
 }
 
+/// Results that all seeds share. Curve arithmetic is most of a simulation's time.
+struct Memo<T>(RwLock<BTreeMap<Digest, T>>);
+
+impl<T: Clone> Memo<T> {
+    const fn new() -> Self {
+        Self(RwLock::new(BTreeMap::new()))
+    }
+
+    fn get_or_compute(&self, key: Digest, compute: impl FnOnce() -> T) -> T {
+        let known = self.0.read().unwrap().get(&key).cloned();
+        known.unwrap_or_else(|| {
+            let value = compute();
+            self.0.write().unwrap().entry(key).or_insert(value).clone()
+        })
+    }
+}
+
 /// Derives the key of `principal` after `rotation_count` rotations.
 pub fn derive_key(principal: impl Into<Principal>, rotation_count: u32) -> SigningKey {
-    SigningKey::from_bytes(&compute_hash(&(principal.into(), rotation_count)).0)
+    static KEYS: Memo<SigningKey> = Memo::new();
+    let seed = compute_hash(&(principal.into(), rotation_count));
+    KEYS.get_or_compute(seed, || SigningKey::from_bytes(&seed.0))
 }
 
 pub fn get_public_key(key: &SigningKey) -> PublicKey {
@@ -60,12 +75,13 @@ pub fn create_signer(id: CoordinatorId, consortium: &Consortium, record: Record)
 }
 
 pub fn create_member(id: u32) -> Member {
-    Member {
+    static MEMBERS: Memo<Member> = Memo::new();
+    MEMBERS.get_or_compute(compute_hash(&id), || Member {
         id: CoordinatorId(id),
         address: format!("coordinator-{id}.invalid:7000"),
         signing_key: get_public_key(&derive_key(CoordinatorId(id), 0)),
         wrapping_key: PublicKey(derive_wrapping_key(CoordinatorId(id)).get_public_key()),
-    }
+    })
 }
 
 pub fn create_consortium(coordinator_count: u32) -> Consortium {
@@ -79,9 +95,19 @@ pub fn create_operator_key(id: u32) -> OperatorKey {
     OperatorKey { id, key }
 }
 
+fn sign_digest(signer: Principal, digest: Digest) -> Signature {
+    static SIGNATURES: Memo<Signature> = Memo::new();
+    let sign = || derive_key(signer, 0).sign(&digest.0);
+    SIGNATURES.get_or_compute(compute_hash(&(signer, digest)), sign)
+}
+
 pub fn sign_as<T: Statement>(signer: impl Into<Principal>, statement: T) -> Signed<T> {
     let signer = signer.into();
-    Signed::sign(statement, signer, &derive_key(signer, 0))
+    Signed {
+        signature: sign_digest(signer, statement.compute_digest()),
+        statement,
+        signer,
+    }
 }
 
 pub fn create_registration(node: Principal, site: u32) -> (Principal, Registration) {
@@ -164,8 +190,7 @@ pub fn create_operate_command(
 
 /// Returns the offer of the first member of `subset`. Encryption is random, so offers are cached.
 pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
-    static OFFERS: LazyLock<Mutex<HashMap<Digest, Signed<SubsetKey>>>> =
-        LazyLock::new(Mutex::default);
+    static OFFERS: Memo<Signed<SubsetKey>> = Memo::new();
     let (committee, round) = (state.committees.get_latest(), state.get_next_round_number());
     let create_offer = || {
         let key = proofs::get_subset_key(subset as usize);
@@ -176,24 +201,17 @@ pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
         )
     };
     let cache_key = compute_hash(&(committee, round, subset));
-    Command::OfferSubsetKey(
-        OFFERS
-            .lock()
-            .unwrap()
-            .entry(cache_key)
-            .or_insert_with(create_offer)
-            .clone(),
-    )
+    Command::OfferSubsetKey(OFFERS.get_or_compute(cache_key, create_offer))
 }
 
 /// Signs every statement of `state` that needs the signature of `coordinator`.
 pub fn create_endorsement(state: &ClusterState, coordinator: CoordinatorId) -> Option<Command> {
     let unsigned =
         Some(state.list_unsigned(coordinator)).filter(|unsigned| !unsigned.is_empty())?;
-    let key = derive_key(coordinator, 0);
+    let sign = |subject| sign_digest(coordinator.into(), state.find_digest(subject).unwrap());
     let signatures = unsigned
         .into_iter()
-        .map(|subject| (subject, key.sign(&state.find_digest(subject).unwrap().0)))
+        .map(|subject| (subject, sign(subject)))
         .collect();
     Some(Command::Endorse {
         coordinator,

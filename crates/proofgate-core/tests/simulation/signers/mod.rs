@@ -80,6 +80,39 @@ enum Mutation {
     SkipSync,
 }
 
+impl Mutation {
+    /// Returns a seed that has detected this defect. If it no longer does, the test searches for another.
+    fn get_known_seed(self) -> u64 {
+        use Rule::*;
+        match self {
+            Self::SkipSync
+            | Self::IgnoreRule(NoBatchAfterSeal | SuccessorBetweenRounds | MajorityOfReports) => 3,
+            Self::IgnoreRule(SubsetKeyOffers | OwnAudit) => 4,
+            Self::IgnoreRule(AcceptanceEvidence | SignedSeal) => 5,
+            Self::IgnoreRule(ExtendsHead | Frozen) => 11,
+            Self::IgnoreRule(NoEarlierRound) => 6,
+            Self::IgnoreRule(NoEarlierCommittee) => 7,
+            Self::IgnoreRule(KeepsConsent) => 8,
+            Self::IgnoreRule(AbortKeepsModel) => 13,
+            Self::IgnoreRule(OneAcceptancePerBank) => 14,
+            Self::IgnoreRule(BatchContent) => 19,
+            Self::IgnoreRule(OneCertificate) => 20,
+            Self::IgnoreRule(OneSuccessor) => 21,
+            Self::IgnoreRule(AcceptedCommitment) => 31,
+            Self::IgnoreRule(ContinuesModel) => 36,
+            Self::IgnoreRule(ParticipantFloor) => 52,
+            Self::IgnoreRule(OneAnnouncement) => 62,
+            Self::IgnoreRule(SignedPredecessor) => 68,
+            Self::IgnoreRule(NoSealAfterAbort) => 69,
+            Self::IgnoreRule(MinParticipants) => 70,
+            Self::IgnoreRule(SignedAnnouncement) => 83,
+            Self::IgnoreRule(SumsMatchSeal) => 101,
+            Self::IgnoreRule(OperatorAbortsAfterSeal) => 165,
+            Self::IgnoreRule(ConclusiveReports) => 219,
+        }
+    }
+}
+
 fn run_seed(seed: u64, mutation: Option<Mutation>) -> BTreeSet<String> {
     let scenario = match seed % 8 {
         0 | 1 => Scenario::NoLiar,
@@ -113,9 +146,13 @@ fn removing_any_rule_violates_an_invariant() {
     let rules = Rule::VARIANTS.iter().copied().map(Mutation::IgnoreRule);
     let mut survivors = Vec::new();
     for mutation in rules.chain([Mutation::SkipSync]) {
-        let failure = find_failing_seed(DEFAULT_SEED_COUNT, |seed| {
-            drop(run_seed(seed, Some(mutation)))
-        });
+        let known_seed = mutation.get_known_seed();
+        // The failure must be the mutation's.
+        run_seed(known_seed, None);
+        let run_mutated = |seed| drop(run_seed(seed, Some(mutation)));
+        let failure = find_failing_seed(1, |_| run_mutated(known_seed))
+            .map(|(_, message)| (known_seed, message))
+            .or_else(|| find_failing_seed(DEFAULT_SEED_COUNT, run_mutated));
         // A panic of the simulation itself is no detection.
         let find_invariant =
             |message: &str| INVARIANTS.iter().find(|name| message.contains(**name));
