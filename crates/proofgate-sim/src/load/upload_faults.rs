@@ -38,9 +38,16 @@ impl SimulatedBank {
         self.send_submission(outgoing, SendOptions::default()).await
     }
 
-    /// Loses every connection after a third of the body, and again after another third.
+    /// Logs the header, and loses every connection after a third of the body and after another third.
+    /// A header that the bank's own link lost would be late through no fault of the service.
     pub(super) async fn interrupt_upload(&self, outgoing: &Outgoing) -> anyhow::Result<Outcome> {
-        let link = self.get_link();
+        let (link, session) = (self.get_link(), self.bank.get_session());
+        let submission = match &outgoing.payload {
+            Payload::Checked(prepared) => prepared.load_submission().await?,
+            Payload::Unchecked(submission) => submission.clone(),
+        };
+        (session.send_header(&submission, SendOptions::default())).await?;
+        drop(submission);
         let interrupt = async {
             for _ in 0..2 {
                 link.stop_after(self.shard.get_body_length() / 3).await;
