@@ -119,6 +119,12 @@ impl Tasks {
             GetRevocation::PATH => Ok(()),
             _ => authorize(peer),
         });
+        let monitor = node.monitor.clone();
+        let router = router.observe_decode_errors(move |peer, status| {
+            if !matches!(peer.principal.role, Role::Bank | Role::Operator) {
+                monitor.report_unreadable_message(peer.principal, status.message());
+            }
+        });
         let server = proofgate_transport::serve(
             listener,
             node.identity.clone(),

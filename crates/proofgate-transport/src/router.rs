@@ -1,6 +1,12 @@
 //! Dispatch of requests to typed handlers.
 
-use std::{collections::HashMap, future::poll_fn, panic::AssertUnwindSafe, pin::pin, sync::Arc};
+use std::{
+    collections::HashMap,
+    future::poll_fn,
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::{Buf, Bytes};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
@@ -27,6 +33,8 @@ const DOWNLOAD_BATCH_BYTES: usize = 256 * 1024;
 
 type Handler = dyn Fn(Peer, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;
 
+type Observer = Box<dyn Fn(&Peer, &Status) + Send + Sync>;
+
 pub(crate) struct Route {
     pub path: &'static str,
     pub roles: &'static [Role],
@@ -42,6 +50,7 @@ pub struct Router {
     pub(crate) routes: HashMap<&'static str, Route>,
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
+    decode_error_observer: Arc<OnceLock<Observer>>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
@@ -55,6 +64,16 @@ impl Router {
     /// Makes every procedure without a route answer "retry", with `cause`.
     pub fn suspend_other_routes(mut self, cause: &'static str) -> Self {
         self.suspension = Some(cause);
+        self
+    }
+
+    /// Calls `observer` for each complete request that cannot be decoded, with the status that its caller gets.
+    pub fn observe_decode_errors(
+        self,
+        observer: impl Fn(&Peer, &Status) + Send + Sync + 'static,
+    ) -> Self {
+        let is_first = self.decode_error_observer.set(Box::new(observer)).is_ok();
+        assert!(is_first, "the router has two observers");
         self
     }
 
@@ -124,14 +143,15 @@ impl Router {
         C: Iterator<Item = Bytes> + Send + 'static,
     {
         let (state, handler) = (state.clone(), Arc::new(handler));
+        let observer = self.decode_error_observer.clone();
         let route = Route {
             path: R::PATH,
             roles: R::ROLES,
             handler: Box::new(move |peer, reader, mut responder| {
-                let (state, handler) = (state.clone(), handler.clone());
+                let (state, handler, observer) = (state.clone(), handler.clone(), observer.clone());
                 Box::pin(async move {
                     let handler = |request, chunks| handler(state, peer, request, chunks);
-                    let call = run_handler(handler, peer, reader, &mut responder);
+                    let call = run_handler(handler, peer, reader, &mut responder, observer.get());
                     match AssertUnwindSafe(call).catch_unwind().await {
                         Ok(Ok((message, chunks))) => {
                             _ = responder.send_response(R::PATH, message, chunks).await
@@ -153,9 +173,16 @@ async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), St
     peer: Peer,
     mut reader: MessageReader,
     responder: &mut Responder,
+    observer: Option<&Observer>,
 ) -> Result<(Message, C), Status> {
     let limit = MessageLimit::for_request::<R>();
-    let request = wire::decode_request(reader.read_payload(limit).await?)?;
+    let payload = reader.read_payload(limit).await?;
+    let observer = observer.filter(|_| payload.is_some());
+    let request = wire::decode_request(payload).inspect_err(|status| {
+        observer
+            .into_iter()
+            .for_each(|observe| observe(&peer, status))
+    })?;
     let (chunks, mut upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
     let encode = |(response, chunks)| Ok((wire::encode_response::<R>(&response)?, chunks));

@@ -10,6 +10,7 @@ mod formats;
 mod holders;
 mod lease_queue;
 mod operations;
+mod protobuf;
 mod refusal_evidence;
 mod rounds;
 mod signatures;

@@ -80,6 +80,14 @@ impl Monitor {
         self.alarms.lock().insert(kind, (Instant::now(), message));
     }
 
+    /// Raises the alarm for a message that this node has refused because it cannot decode it.
+    pub fn report_unreadable_message(&self, sender: Principal, cause: impl std::fmt::Display) {
+        let message = format!(
+            "cannot read a message of {sender}; if it runs a later release, upgrade this node: {cause}"
+        );
+        self.raise_alarm("unreadable_message", message);
+    }
+
     pub fn list_alarms(&self) -> Vec<Alarm> {
         let mut alarms = self.alarms.lock();
         alarms.retain(|_, (raised_at, _)| raised_at.elapsed() < ALARM_DURATION);

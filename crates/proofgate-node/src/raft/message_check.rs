@@ -28,6 +28,8 @@ pub(super) enum MessageError {
     UnrelatedResponse,
     #[error("its snapshot is invalid: {0}")]
     InvalidSnapshot(String),
+    #[error("its snapshot cannot be decoded: {0}")]
+    UnreadableSnapshot(String),
     #[error("its snapshot lacks {0} that this coordinator holds")]
     IncompleteSnapshot(&'static str),
     #[error("its sender's disk belongs to another coordinator")]
@@ -40,12 +42,16 @@ pub(super) enum MessageError {
 
 impl MessageError {
     /// Returns whether the sender runs modified code. An honest sender can cause the other errors
-    /// after a third coordinator has forked the log or raised the term, and must not be blamed.
+    /// with a later release, or after a third coordinator has forked the log or raised the term.
     pub fn is_evidence_of_lie(&self) -> bool {
         use MessageError::*;
         !matches!(
             self,
-            IncompleteSnapshot(_) | ForeignDisk | OutOfRange | ContradictsCommitted(_)
+            UnreadableSnapshot(_)
+                | IncompleteSnapshot(_)
+                | ForeignDisk
+                | OutOfRange
+                | ContradictsCommitted(_)
         )
     }
 }

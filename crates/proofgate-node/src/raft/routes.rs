@@ -166,7 +166,10 @@ impl Replica {
     ) -> Result<(), MessageError> {
         check_snapshot_meta(meta, vote, self.get_committed_for(vote))?;
         let describe = |cause: &dyn Display| MessageError::InvalidSnapshot(cause.to_string());
-        let (stored_meta, state) = decode_snapshot(bytes).map_err(|error| describe(&error))?;
+        let (stored_meta, state) = decode_snapshot(bytes).map_err(|error| {
+            self.node.monitor.report_unreadable_message(sender, &error);
+            MessageError::UnreadableSnapshot(error.to_string())
+        })?;
         if stored_meta != *meta {
             return Err(describe(&"its metadata differs from the message's"));
         }

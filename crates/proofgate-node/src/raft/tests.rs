@@ -11,8 +11,9 @@ use proofgate_core::{Consortium, Digest};
 use tempfile::TempDir;
 
 use super::{
-    Entry, RaftTypes, Vote,
+    Entry, OpenError, RaftTypes, Vote,
     log_store::{LogStore, StoredLog},
+    record_file::RecordFile,
     snapshot::SnapshotStore,
     state_machine::StateMachine,
     write_counter::WriteCounter,
@@ -88,4 +89,21 @@ async fn record_that_only_the_page_cache_held_is_durable_after_a_restart() {
     assert_eq!(open_log(&directory).read_vote().await.unwrap(), Some(vote));
     fs::write(blocks, synced_bytes).unwrap();
     assert_eq!(open_log(&directory).read_vote().await.unwrap(), Some(vote));
+}
+
+/// An unusable log would be set aside, and a record without the field would lose it at the next purge.
+#[tokio::test]
+async fn log_with_a_field_of_a_later_release_stops_the_node() {
+    let (directory, ..) = TemporaryStores.build().await.unwrap();
+    let path = directory.path().join("log");
+    let record = RecordFile::read_payloads(&path).unwrap().remove(0);
+    // Field 15 with the value 1.
+    RecordFile::create(&path, &[[&record[..], &[15 << 3, 1]].concat()]).unwrap();
+    match StoredLog::read(directory.path(), Digest::default()).err() {
+        Some(OpenError::Failed(error)) => assert_eq!(
+            error.to_string(),
+            "this release does not know field 15 of Record"
+        ),
+        other => panic!("expected OpenError::Failed, found {other:?}"),
+    }
 }

@@ -14,6 +14,7 @@ mod history;
 mod membership;
 mod monitoring;
 mod page;
+mod releases;
 mod rounds;
 mod stand_in;
 mod support;
