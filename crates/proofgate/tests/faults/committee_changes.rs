@@ -166,7 +166,10 @@ async fn change_committee(
 
 #[tokio::test]
 async fn rounds_go_on_while_a_newcomer_is_absent_and_its_revocation_cancels_the_change() {
-    let cluster = Cluster::start(Setup::default()).await;
+    let mut setup = Setup::default();
+    // A committee of 7 cannot grow.
+    setup.topology.coordinators = setup.topology.coordinators.min(6);
+    let cluster = Cluster::start(setup).await;
     let (absent, member) = cluster.add_coordinator();
     cluster.operate(Operation::AddCoordinator(member)).await;
     let crashed = cluster.wait_for_leader().await;

@@ -220,8 +220,8 @@ async fn leader_replaces_a_corrupt_snapshot_that_a_follower_needs() {
         .iter()
         .for_each(|&node| corrupt_file(&get_snapshot_path(&cluster, node)));
     cluster.nodes.wipe_node(coordinators[2]).unwrap();
-    cluster.start_nodes(&coordinators[2..]);
-    cluster.make_indispensable(&coordinators[2..]).await;
+    cluster.start_nodes(&coordinators[2..3]);
+    cluster.make_indispensable(&coordinators[2..3]).await;
     round.finish().await;
     cluster.assert_no_exits();
 }
