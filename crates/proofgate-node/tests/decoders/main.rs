@@ -148,7 +148,7 @@ fn altered_commands_apply_without_a_panic() {
 
 #[test]
 fn altered_snapshots_decode_or_fail() {
-    run_target("snapshot", check_snapshot, 10_000, 12);
+    run_target("snapshot", check_snapshot, 5_000, 12);
 }
 
 #[test]

@@ -90,14 +90,39 @@ pub fn check_commands(input: &[u8]) -> bool {
         });
         assert!(receipts.count() <= round.ledger.get_accepted_count() as usize);
     }
+    check_eviction(cluster.state);
     has_decoded
 }
 
-/// Only decodes: a node applies nothing to a snapshot that fails its checksum.
+/// A lying leader can send any snapshot. One that passes the check must crash no replica.
 pub fn check_snapshot(edits: &[u8]) -> bool {
     static SNAPSHOT: LazyLock<Vec<u8>> = LazyLock::new(|| CLUSTER.state.encode());
     let bytes = apply_edits(&SNAPSHOT, edits);
-    transcode_message::<schema::ClusterState, ClusterState>(&bytes).is_ok() && bytes != *SNAPSHOT
+    if transcode_message::<schema::ClusterState, ClusterState>(&bytes).is_err() {
+        return false;
+    }
+    if let Ok(state) = ClusterState::decode(bytes.clone().into())
+        && state.verify_evidence(&create_consortium(3)).is_ok()
+    {
+        let log = CLUSTER.log.clone();
+        let mut cluster = Cluster { state, log };
+        cluster.state.begin_term();
+        if cluster.state.round.is_some() {
+            cluster.tick(200);
+            cluster.request_abort();
+        }
+        cluster.advance();
+        check_eviction(cluster.state);
+    }
+    bytes != *SNAPSHOT
+}
+
+/// Whatever a leader has logged, the state must pass the check of a snapshot and of a restart.
+fn check_eviction(state: ClusterState) {
+    let consortium = create_consortium(3);
+    state.verify_evidence(&consortium).unwrap();
+    let merged = ClusterState::merge_settled(&[state], signer::Settlement::Nothing).unwrap();
+    merged.verify_evidence(&consortium).unwrap();
 }
 
 /// Edits a model or an optimizer state, as the first byte of `input` selects, and takes a server step.
