@@ -65,7 +65,11 @@ def train_network(network: Network, table: Table, rng: np.random.Generator) -> N
 
 
 def compute_roc_aucs(
-    table: Table, is_standardized: bool, is_on_cluster: bool, options: argparse.Namespace
+    table: Table,
+    is_standardized: bool,
+    is_on_cluster: bool,
+    options: argparse.Namespace,
+    step_bits: int | None = None,
 ) -> list[float]:
     """Return the held-out ROC-AUC of a new module that loads the file of each round."""
     tables, held_out = split_table(table, options.banks, options.seed, is_standardized)
@@ -79,7 +83,7 @@ def compute_roc_aucs(
         train_network(networks[index], tables[index], rng)
 
     states = (
-        train_on_cluster(networks, train, options.rounds, options.round_seconds)
+        train_on_cluster(networks, train, options.rounds, options.round_seconds, step_bits)
         if is_on_cluster
         else train_plain(networks, train, options.rounds)
     )
