@@ -1,4 +1,5 @@
-//! Times each operation at 2,000,000 coordinates on one thread: `cargo bench -p proofgate-model`.
+//! Times each operation at 2,000,000 coordinates: `cargo bench -p proofgate-model`.
+//! Only the compact step uses several threads.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -11,6 +12,10 @@ use rand::{Rng, RngExt};
 
 const DIMENSION: usize = 2_000_000;
 const RUN_COUNT: usize = 21;
+
+/// The allocator of the `proofgate` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn report_duration<T>(
     label: &str,
