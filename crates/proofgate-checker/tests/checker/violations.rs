@@ -252,6 +252,43 @@ fn detects_a_false_reason_for_each_cheater() {
 }
 
 #[test]
+fn detects_an_unverifiable_mask_unless_a_coordinator_was_down() {
+    use Behavior::{Honest, OverNorm, WrongMask};
+    for (behavior, fault_start_s, is_true) in [
+        (WrongMask, 105.0, true),
+        (WrongMask, 130.0, false),
+        (OverNorm, 105.0, false),
+    ] {
+        let mut fixture = Fixture::new(&[&[Honest, Honest, Honest, behavior]]);
+        edit!(fixture, Answer(answer) if answer.bank == 3 => answer.outcome = create_refusal("unverifiable"));
+        fixture.record_fault(FaultAction::Kill, &[0], fault_start_s, Some(135.0));
+        if is_true {
+            fixture.assert_success();
+        } else {
+            fixture.assert_violations(&[RightRefusalReason]);
+        }
+    }
+}
+
+#[test]
+fn detects_a_missing_body_unless_its_link_was_too_slow() {
+    let create_fixture = |is_too_slow| {
+        let mut fixture = create_history_with_refusal("body_missing");
+        let link = LinkTimes {
+            header_transit_s: 0.1,
+            is_too_slow,
+        };
+        edit!(fixture, Submission(sent) if sent.bank == 3 => sent.link = Some(link));
+        fixture
+    };
+    assert_eq!(
+        create_fixture(true).assert_success().rounds[1].honest_too_slow,
+        1
+    );
+    create_fixture(false).assert_violations(&[RightRefusalReason, HonestBanksIncluded]);
+}
+
+#[test]
 fn detects_a_refusal_before_a_receipt() {
     let mut fixture = Fixture::new(&[&ALL_BEHAVIORS]);
     fixture.record_answer(114.1, 1, 4, "a", create_refusal("commitment_conflict"));

@@ -160,8 +160,14 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
     for (delay, limit_ms) in delays {
         let mut scenario = Scenario::start(19_000);
         let waited_ms = scenario.wait_for_refusal(|leader, _| delay(leader));
+        // A slow tick counts for less than it takes, and the limit is in round time.
+        let slack_ms = if scenario.leader.latency.is_zero() {
+            scenario.window_ms + 2 * TICK_INTERVAL.as_millis() as u64
+        } else {
+            limit_ms * 3 / 10
+        };
         assert!(
-            (limit_ms..limit_ms * 3 / 2).contains(&waited_ms),
+            (limit_ms..limit_ms + slack_ms).contains(&waited_ms),
             "{waited_ms} ms; expected {limit_ms} ms"
         );
         let is_stall = |alarm: &RoundAlarm| alarm.get_kind() == "round_stalled";
@@ -215,6 +221,45 @@ fn new_leader_restarts_the_wait() {
     scenario.cluster.state.begin_term();
     scenario.leader.driver = RoundDriver::take_over(scenario.leader.now);
     assert_eq!(scenario.wait_for_refusal(|_, _| None), 2_000 + 3_000);
+}
+
+#[test]
+fn failure_of_the_service_restarts_the_window_of_an_upload_in_progress() {
+    let failures: [fn(&mut Cluster, &mut TestLeader); 3] = [
+        |cluster, leader| {
+            cluster.state.begin_term();
+            leader.driver = RoundDriver::take_over(leader.now);
+        },
+        |_, leader| leader.now += leader.health.timeouts.max_tick + TICK_INTERVAL,
+        |cluster, leader| {
+            leader.health.can_store_bodies = false;
+            leader.run_for(cluster, 400);
+            leader.health.can_store_bodies = true;
+        },
+    ];
+    for inject_failure in failures {
+        let mut scenario = Scenario::start(19_000);
+        let approach_end = scenario.approach_end();
+        scenario.leader.run_for(&mut scenario.cluster, 2_500);
+        inject_failure(&mut scenario.cluster, &mut scenario.leader);
+        // The window restarts at the last tick of the failure.
+        let restarted_ms = (scenario.leader.now - TICK_INTERVAL).as_millis() as u64 - DEADLINE_MS;
+        let waited_ms = scenario.wait_for_refusal(|_, now_ms| approach_end(now_ms));
+        scenario.assert_whole_window(waited_ms - restarted_ms);
+    }
+}
+
+#[test]
+fn body_that_is_stored_after_its_refusal_stays_refused() {
+    let mut scenario = Scenario::start(1_000);
+    scenario.wait_for_refusal(|_, _| None);
+    scenario.cluster.store(&scenario.submission);
+    let window_ms = scenario.window_ms;
+    assert_eq!(
+        scenario.cluster.get_refusal(&scenario.submission),
+        Some(Refusal::BodyMissing { window_ms })
+    );
+    assert!(scenario.cluster.get_round().is_ready_to_seal());
 }
 
 #[test]

@@ -80,6 +80,21 @@ async fn body_window_waits_while_no_node_can_store_a_body() {
     cluster.assert_no_exits();
 }
 
+define_tests! {
+    coordinator_whose_body_writes_hang_is_bypassed: hang_body_disk(Setup::default(), "coordinator-1", "body_write");
+    coordinator_whose_body_syncs_hang_is_bypassed: hang_body_disk(Setup::default(), "coordinator-1", "body_sync");
+    ingest_node_whose_body_syncs_hang_is_bypassed: hang_body_disk(Setup::new(3, 4), "ingest-1", "body_sync");
+}
+
+/// The node keeps its connections and sends heartbeats, and no write returns an error.
+async fn hang_body_disk(setup: Setup, scope: &str, step: &str) {
+    let cluster = Cluster::start(setup).await;
+    cluster.arm_failpoint(scope, step, "hang");
+    cluster.run_rounds_until_fired(scope, step).await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
 /// The holder keeps sending heartbeats.
 #[tokio::test]
 async fn holder_that_never_returns_its_sum_is_bypassed() {

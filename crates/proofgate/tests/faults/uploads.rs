@@ -177,6 +177,36 @@ async fn unusable_body_leaves_its_header_on_time() {
     cluster.assert_no_exits();
 }
 
+/// Two banks keep a call open and send no byte. One of them uploads in another call.
+#[tokio::test]
+async fn stalled_upload_blocks_neither_another_upload_nor_the_round() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    let (absent, uploading) = honest.split_last().unwrap();
+    let resuming = &uploading[0];
+    for proven in [resuming, absent] {
+        round.send_header(proven).await;
+    }
+    let target = cluster.get_endpoint(cluster.wait_for_leader().await);
+    let stall_upload = async |proven: &Proven| {
+        let client = cluster.get_session(proven.bank).get_client();
+        _ = upload_chunks(client, &target, proven, stream::pending()).await;
+        std::future::pending::<()>().await
+    };
+    let run_round = async {
+        round.expect_receipts(uploading).await;
+        round.finish().await;
+    };
+    tokio::select! {
+        biased;
+        _ = async { tokio::join!(stall_upload(resuming), stall_upload(absent)) } => unreachable!(),
+        () = run_round => {}
+    }
+    round.expect_refusal(absent, "body_missing").await;
+    cluster.assert_no_exits();
+}
+
 #[tokio::test]
 async fn header_stays_on_time_when_the_leader_dies_with_its_body_in_memory() {
     let cluster = Cluster::start(Setup::default()).await;
