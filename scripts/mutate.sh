@@ -19,7 +19,7 @@ case $scope in
     ;;
   core)
     files=(charter committee receipt refusal signed statements submission state/round_orders)
-    tests='test(/^(admission|formats|signatures|trust|snapshots)::/)'
+    tests='test(/^(admission|formats|round_orders|signatures|trust|snapshots)::/)'
     options=(--cargo-arg --test=scenarios)
     opt_level=0
     ;;

@@ -223,10 +223,17 @@ fn commitment_must_have_the_limits_and_the_length_of_the_round() {
             .err()
     };
     assert_eq!(check_altered(|_| ()), None);
-    assert_matches!(
-        check_altered(|commitment| commitment.limits.1 += 1),
-        Some(Refusal::Malformed { .. })
+    let plan = &cluster.get_round().announcement.statement.plan;
+    assert_eq!(
+        cluster.prepare_valid(0).commitment.statement.limits,
+        (
+            plan.dimension as u64,
+            plan.coordinate_bound,
+            plan.squared_norm_bound
+        )
     );
+    let refusal = check_altered(|commitment| commitment.limits.1 += 1).unwrap();
+    assert_eq!(refusal.get_reason(), "malformed");
     assert_matches!(
         check_altered(|commitment| commitment.bytes.clear()),
         Some(Refusal::Malformed { .. })

@@ -12,6 +12,7 @@ mod lease_queue;
 mod operations;
 mod protobuf;
 mod refusal_evidence;
+mod round_orders;
 mod rounds;
 mod signatures;
 mod signer;

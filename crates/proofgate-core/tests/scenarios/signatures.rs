@@ -152,6 +152,12 @@ fn chain_accepts_only_the_next_version_signed_by_the_latest_committee() {
         [0, 2, u32::MAX].map(|version| chain.get_changes_after(version).len()),
         [2, 0, 0]
     );
+    // Two changes can follow each other with no round between them.
+    let third = Committee {
+        version: 3,
+        ..second
+    };
+    assert_eq!(chain.extend(endorse_committee(third, &[4, 5])), Ok(()));
 }
 
 #[test]
