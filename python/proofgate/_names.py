@@ -9,6 +9,12 @@ _WRAPPER_PATTERN = re.compile(
     r"(?<![^.])(_orig_mod|_module|_checkpoint_wrapped_module)\.|(\.modules_to_save)?\.default(?![^.])"
 )
 
+# The names that PEFT gives in an adapter's file to the tensors of DoRA and of prompt tuning.
+_SAVED_SUFFIXES = {
+    "lora_magnitude_vector.weight": "lora_magnitude_vector",
+    "prompt_encoder.embedding.weight": "prompt_embeddings",
+}
+
 
 def match_names(local_names: Collection[str], model_names: Collection[str]) -> dict[str, str]:
     """Map each of `local_names` that has a counterpart to that one of `model_names`.
@@ -37,9 +43,17 @@ def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
     return any(re.fullmatch(expression, name, re.DOTALL) for expression in expressions)
 
 
+def _normalize_name(name: str) -> str:
+    name = _WRAPPER_PATTERN.sub("", name.replace("/", "."))
+    for suffix, saved_suffix in _SAVED_SUFFIXES.items():
+        if name.endswith(suffix):
+            return name.removesuffix(suffix) + saved_suffix
+    return name
+
+
 def _index_names(names: Iterable[str]) -> dict[str, str]:
     """Map each normalized name to its name, unless several names share it."""
-    keys = {name: _WRAPPER_PATTERN.sub("", name.replace("/", ".")) for name in names}
+    keys = {name: _normalize_name(name) for name in names}
     counts = Counter(keys.values())
     return {key: name for name, key in keys.items() if counts[key] == 1}
 

@@ -124,6 +124,19 @@ def test_an_adapter_loads_into_a_model_that_has_its_own_base(write_model):
     assert module.lora_A.default.weight.tolist() == [[1, 1]]
 
 
+@pytest.mark.parametrize(
+    ("saved_name", "name"),
+    [
+        ("query.lora_magnitude_vector", "query.lora_magnitude_vector.default.weight"),
+        ("prompt_embeddings", "prompt_encoder.default.embedding.weight"),
+    ],
+)
+def test_a_name_in_the_file_of_an_adapter_matches_the_module(write_model, saved_name, name):
+    state = {name: np.zeros(2)}
+    write_model({saved_name: np.ones(2)}).load_into(state)
+    assert state[name].tolist() == [1, 1]
+
+
 def test_equal_values_are_not_a_tie(write_model):
     layer = nn.Linear(2, 2, bias=False)
     assert not write_model(nn.Sequential(layer, copy.deepcopy(layer)))._native.get_ties()
