@@ -56,8 +56,18 @@ pub fn read_pem(path: &Path, kind: PemKind) -> Result<String, PkiError> {
         | (PemKind::Key, [0x30, _, 0x02, 0x01, ..]) => {
             pem::encode(&pem::Pem::new(kind.list_labels()[0], bytes.to_vec()))
         }
+        _ if has_mixed_encodings(&bytes) => {
+            let cause = "UTF-8 text is joined with UTF-16 or binary data; use one file for each";
+            return access_file(path, || Err(kind.describe_malformed(cause)));
+        }
         _ => decode_text(&bytes),
     })
+}
+
+/// PowerShell's `>>` appends UTF-16 to any file. The PEM parser would skip that part as a comment.
+fn has_mixed_encodings(bytes: &[u8]) -> bool {
+    const MARKER: &[u8] = b"-----BEGIN";
+    bytes.contains(&0) && bytes.windows(MARKER.len()).any(|window| window == MARKER)
 }
 
 /// Returns the DER contents of every section of `kind` in `text`. The result is not empty.

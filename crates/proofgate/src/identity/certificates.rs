@@ -65,6 +65,12 @@ pub fn expand_directory(path: &Path, kind: PemKind) -> anyhow::Result<Vec<PathBu
         let is_encoding = has_extension(&["pem", "der"]) && !entry.is_dir();
         if has_extension(extensions) || (is_encoding && !holds_another_kind(&entry, kind)) {
             files.push(entry);
+        } else if kind == PemKind::Certificate && has_extension(&["p7b", "p7c", "p12", "pfx"]) {
+            bail!(
+                "{} would be skipped, because PKCS#7 and PKCS#12 files are not read; export its certificates as PEM, and move it out of {}",
+                entry.display(),
+                path.display()
+            );
         } else if let Some(skipped) = find_file_of_kind(&entry, kind)? {
             bail!(
                 "{} would be skipped, because of its extension or its subdirectory; name it as an argument, or move it out of {}",

@@ -98,6 +98,17 @@ async fn enroll_takes_every_certificate_or_names_the_one_that_it_cannot() {
             encode_utf16(&read(108))[2..].into(),
             "UTF-16 without a byte order mark",
         ),
+        (
+            "a.crt",
+            [read(107).into(), encode_utf16(&read(108))].concat(),
+            "a.crt: expected a PEM certificate: UTF-8 text is joined with UTF-16",
+        ),
+        (
+            "a.crt",
+            [encode_utf16(&read(107)), read(108).into()].concat(),
+            "UTF-8 text is joined with UTF-16",
+        ),
+        ("a.P7B", vec![0x30], "a.P7B would be skipped"),
     ] {
         shell.write_file(&format!("banks/{name}"), contents);
         shell.expect_error("proofgate operator enroll banks", expected);
