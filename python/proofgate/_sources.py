@@ -78,7 +78,9 @@ def iterate_leaves(
     """Yield the name of each tensor in `tree`, with the mapping that holds it and its key there."""
     for key, value in tree.items():
         name = f"{prefix}{key}"
-        if name.endswith("_extra_state") and not hasattr(value, "shape"):
+        is_extra_state = name.endswith("_extra_state") and not hasattr(value, "shape")
+        # Each bank keeps its own random keys, such as those of dropout in Flax.
+        if is_extra_state or str(getattr(value, "dtype", "")).startswith("key<"):
             continue
         if isinstance(value, Mapping) and name not in leaf_names:
             yield from iterate_leaves(value, leaf_names, f"{name}.")

@@ -127,6 +127,17 @@ def test_a_revoked_bank_gets_the_reason(create_cluster, join_round):
     assert failure.value.reason == "revoked_bank"
 
 
+def test_a_revoked_bank_gets_no_refusal_that_the_log_cannot_confirm(create_cluster):
+    cluster = create_cluster(WEIGHTS, bank_count=2, retained_rounds=1, duration="1h")
+    cluster.operate("resume")
+    training_round, other_bank = cluster.open_bank(1).await_next_round(), cluster.open_bank(2)
+    for _ in range(4):
+        cluster.operate("abort", other_bank.await_next_round().number, "--reason=skip")
+    cluster.operate("revoke", "bank-1")
+    with pytest.raises(proofgate.OutcomeUnknownError, match="round 1"):
+        training_round.submit(WEIGHTS)
+
+
 def test_configuration_errors_and_timeouts_name_their_cause(create_cluster, tmp_path):
     with pytest.raises(proofgate.ConfigurationError, match="missing.toml: No such file"):
         proofgate.Bank(tmp_path / "missing.toml")

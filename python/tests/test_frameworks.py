@@ -2,6 +2,7 @@
 
 import copy
 from collections import OrderedDict
+from types import SimpleNamespace
 
 import keras
 import numpy as np
@@ -180,6 +181,14 @@ def test_a_flax_tree_is_flattened_and_loaded_back(write_model):
     flat = {"params/Dense_0/kernel": np.ones((2, 2))}
     write_model(flat).load_into(tree, skip="batch_stats.*")
     assert tree["params"]["Dense_0"]["kernel"].sum() == 4
+
+
+def test_a_random_key_in_a_flax_tree_stays_with_its_bank(write_model):
+    key = SimpleNamespace(dtype="key<fry>", shape=())
+    tree = {"kernel": np.ones(2), "rngs": {"key": key}}
+    model = write_model(tree)
+    model.load_into(tree)
+    assert list(model) == ["kernel"] and tree["rngs"]["key"] is key
 
 
 def test_a_list_is_accepted_if_it_shows_its_statistics(write_model):
