@@ -28,7 +28,7 @@ case $scope in
     tests='test(/^(floor|wrong_[a-z]+)::/)'
     # These functions poll and upload, and verify nothing themselves.
     options=(--cargo-arg --test=client --exclude-re
-      '::(await_round|await_end|commit|load_bytes|log_header|send_header|send_until_[a-z]+|supply_body|to_poll)\b')
+      '::(await_round|await_end|commit|has_small_body|load_bytes|log_header|send_header|send_until_[a-z]+|sign_after_rotation|skip_preferred_coordinator|supply_body|to_poll)\b')
     opt_level=0
     ;;
   audit)

@@ -6,8 +6,9 @@ use proofgate_client::{
 };
 use proofgate_core::*;
 use proofgate_proto::bank::Revocation;
+use proofgate_transport::Status;
 
-use crate::scripted::*;
+use crate::{mock_cluster::Fault, scripted::*};
 
 const OTHER_DIGEST: Digest = Digest([9; 32]);
 const CORRECT: &str = "correct";
@@ -84,6 +85,54 @@ async fn a_revoked_bank_believes_a_refusal_only_from_two_coordinators() {
         );
     }
     send([&refused, &accepted, &accepted]).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_a_denied_confirmation_of_a_revocation_ends_a_submission() {
+    let (cluster, prepared) = start_cluster().await;
+    let submission = prepared.load_submission().await.unwrap();
+    let (revoked, late) = (
+        Refusal::RevokedBank { bank: BANK },
+        Refusal::Late { round: 1 },
+    );
+    for (claimed, denies_notices, is_ended) in [
+        (&revoked, true, true),
+        (&revoked, false, false),
+        (&late, true, false),
+    ] {
+        cluster.lock_script().outcome = Some(Outcome::Refused(claimed.clone()));
+        cluster.lock_script().denies_notices = denies_notices;
+        let session = cluster.open_session();
+        let call = session.send(&submission, SendOptions::default());
+        let result = await_result(&session, call).await;
+        let is_error = result.map(|result| result.is_err());
+        assert_eq!(is_error, is_ended.then_some(true), "{claimed}");
+    }
+}
+
+#[tokio::test]
+async fn a_denial_is_a_refusal_only_if_the_log_has_revoked_the_key() {
+    let (cluster, _) = start_cluster().await;
+    cluster.lock_script().round_info = None;
+    for (revocation, is_refused) in [
+        (Revocation::NotRevoked, false),
+        (Revocation::Revoked(None), true),
+    ] {
+        let answers = (1..=3).map(|id| (CoordinatorId(id), revocation.clone()));
+        cluster.lock_script().revocations = answers.collect();
+        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default()).unwrap();
+        let error = bank.await_next_round().await.unwrap_err();
+        assert_eq!(matches!(error, Error::Refused(_)), is_refused, "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_rejection_that_is_no_denial_keeps_its_error() {
+    let (cluster, prepared) = start_cluster().await;
+    let fault = Fault::Failing(Status::invalid_argument("bad request"));
+    (0..3).for_each(|index| cluster.source.set_fault(index, fault.clone()));
+    let result = cluster.source.open_bank(BANK.0).send(&prepared).await;
+    assert!(matches!(result, Err(Error::Rejected { .. })), "{result:?}");
 }
 
 #[tokio::test]

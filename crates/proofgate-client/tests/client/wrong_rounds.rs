@@ -49,7 +49,14 @@ async fn a_certificate_must_be_signed_and_agree_with_the_verified_one() {
     let alter = |alter: fn(&mut Certificate)| cluster.endorse_altered(&third, alter);
     let mut forged = create_fork(&cluster, &third);
     forged.signatures = third.signatures.clone();
+    let mut unanimous = second.clone();
+    let last_key = cluster.source.lock_service().signing_keys[&CoordinatorId(3)].clone();
+    let signed = Signed::sign(second.statement.clone(), CoordinatorId(3).into(), &last_key);
+    unanimous
+        .signatures
+        .insert(CoordinatorId(3), signed.signature);
     let cases = [
+        (CORRECT, 2, unanimous),
         (CORRECT, 1, first.clone()),
         (CORRECT, 2, second.clone()),
         (CORRECT, 3, third.clone()),
