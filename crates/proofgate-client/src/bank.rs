@@ -468,6 +468,7 @@ impl Bank {
 
     fn to_prepared(&self, saved: SavedSubmission, is_resumed: bool) -> PreparedSubmission {
         let mut outgoing = Outgoing::from(&saved.submission);
+        outgoing.sign_after_rotation(self.0.session.get_identity());
         if saved.submission.body.len() > MAX_RESIDENT_BODY_BYTES {
             outgoing.body = BodySource::File(
                 self.0

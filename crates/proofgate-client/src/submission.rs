@@ -12,7 +12,7 @@ use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
     upload::EAGER_BYTES,
 };
-use proofgate_transport::{Code, Endpoint};
+use proofgate_transport::{Code, Endpoint, Identity};
 
 use crate::{
     Error, Session,
@@ -63,6 +63,17 @@ impl BodySource {
 }
 
 impl Outgoing {
+    /// Signs the statements again if another key signed them. Their digests cover no key, so the
+    /// submission keeps its id, and its outcome if the log has one.
+    pub fn sign_after_rotation(&mut self, identity: &Identity) {
+        let signing_key = identity.get_signing_key();
+        if self.header.key.0 != signing_key.verifying_key().to_bytes() {
+            self.commitment =
+                BankSigned::sign(self.commitment.statement.clone(), signing_key).into();
+            self.header = BankSigned::sign(self.header.statement.clone(), signing_key).into();
+        }
+    }
+
     fn has_small_body(&self) -> bool {
         matches!(&self.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES)
     }

@@ -150,7 +150,7 @@ impl ClusterState {
             self.find_replayed_header(refused, digest).cloned()
         });
         let round = self.round.as_mut().expect("only the current round is open");
-        let checked = committed.and_then(|()| check_content(round, &header.statement));
+        let checked = committed.and_then(|()| check_content(round, &header));
         round.ledger.record_header(id, header);
         changes.banks.push(id.bank);
         if let Err(refusal) = checked {
@@ -225,7 +225,8 @@ pub(super) fn check_model(round: &Round, received: Digest) -> Result<(), Refusal
 }
 
 /// Checks an on-time header against the round and against its bank's commitment.
-fn check_content(round: &Round, header: &Header) -> Result<(), Refusal> {
+fn check_content(round: &Round, signed: &BankSigned<Header>) -> Result<(), Refusal> {
+    let header = &signed.statement;
     check_model(round, header.model_hash)?;
     let received = header.commitment;
     let committed = round
@@ -233,7 +234,7 @@ fn check_content(round: &Round, header: &Header) -> Result<(), Refusal> {
         .get_commitment_digest(header.bank)
         .zip(round.ledger.get_commitment(header.bank));
     let (expected, commitment) = committed.ok_or(Refusal::NoCommitment { received })?;
-    check_committed_header(round, header, expected, commitment)?;
+    check_committed_header(round, signed, expected, commitment)?;
     match round.ledger.find_accepted(header.bank) {
         Some(accepted) => Err(Refusal::AlreadyAccepted {
             accepted: accepted.id.digest,
@@ -245,13 +246,21 @@ fn check_content(round: &Round, header: &Header) -> Result<(), Refusal> {
 /// Checks a header against its bank's `commitment`, whose bytes have the digest `expected`.
 pub(super) fn check_committed_header(
     round: &Round,
-    header: &Header,
+    signed: &BankSigned<Header>,
     expected: Digest,
     commitment: &BankSigned<Commitment>,
 ) -> Result<(), Refusal> {
+    let header = &signed.statement;
     let received = header.commitment;
     if received != expected {
         return Err(Refusal::CommitmentConflict { expected, received });
+    }
+    // A rotation can fall between the two, and an audit requires one key per participant.
+    if signed.key != commitment.key {
+        return Err(Refusal::from_malformed(format!(
+            "expected a header with key {}, which signed the commitment; received one with key {}",
+            commitment.key, signed.key
+        )));
     }
     let committed_update =
         read_masked_update_digest(&round.to_context().parameters, &commitment.statement.bytes)

@@ -177,9 +177,7 @@ impl<'a> LedgerCheck<'a> {
         for commitment in record.list_commitments() {
             let expected = compute_digest(commitment);
             faults.extend(check_commitment_form(round, &commitment.statement).err());
-            faults.extend(
-                check_committed_header(round, &header.statement, expected, commitment).err(),
-            );
+            faults.extend(check_committed_header(round, header, expected, commitment).err());
             let others = record.list_commitments().map(|other| compute_digest(other));
             let conflicts = others.filter(|&received| received != expected);
             faults.extend(

@@ -244,6 +244,22 @@ fn rotation_replaces_the_key_at_once_and_keeps_logged_headers() {
 }
 
 #[test]
+fn header_needs_the_key_of_its_commitment() {
+    let mut cluster = Cluster::start();
+    let (proof, submission) = cluster.prepare(0, ProofKind::Valid(0));
+    cluster.apply(Command::Commit(submission.commitment));
+    let key = derive_key(BankId(0), 1);
+    let rotation = Operation::RotateKey(BankId(0), get_public_key(&key));
+    cluster.operate(rotation).unwrap();
+    let rotated = proof.sign(&key);
+    cluster.submit(&rotated);
+    assert_matches!(
+        cluster.get_refusal(&rotated),
+        Some(Refusal::Malformed { .. })
+    );
+}
+
+#[test]
 fn revoked_node_is_no_holder_even_after_a_delayed_report() {
     let mut cluster = Cluster::start();
     let submission = cluster.prepare_valid(0);

@@ -61,6 +61,35 @@ async fn a_revoked_key_gets_the_outcome_in_the_log() {
     }
 }
 
+/// Rotates the key of `bank`, which is bank 1, and opens it with the new key and the same state.
+async fn rotate_key(cluster: &TestCluster, bank: &Bank) -> Bank {
+    let shell = Shell::new(cluster.get_directory().get_path().join("rotated"));
+    cluster.issue_certificate(&shell, parse_principal("bank-1"), "1d");
+    cluster.run_operator("rotate-key ../rotated/bank-1.crt");
+    wait_until_denied(bank).await;
+    let config = BankConfig {
+        identity_directory: shell.directory.join("identity"),
+        ..BankConfig::load(&cluster.get_directory().get_bank_config_path(BankId(1))).unwrap()
+    };
+    Bank::open(&config).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_submission_that_was_saved_before_a_key_rotation_is_accepted_under_the_new_key() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![STEP; DIMENSION]).await.unwrap();
+    let rotated_bank = rotate_key(&cluster, &bank).await;
+
+    let accepted = rotated_bank.submit(&round, vec![STEP; DIMENSION]).await;
+    assert_eq!(
+        accepted.unwrap().receipt.acceptance.submission,
+        prepared.get_header().compute_id().digest
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
     let cluster = TestCluster::start_minimal(create_long_settings()).await;
@@ -74,21 +103,13 @@ async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
         .send_header(&submission, SendOptions::default())
         .await
         .unwrap();
-    let shell = Shell::new(cluster.get_directory().get_path().join("rotated"));
-    cluster.issue_certificate(&shell, parse_principal("bank-1"), "1d");
-    cluster.run_operator("rotate-key ../rotated/bank-1.crt");
-    wait_until_denied(&bank).await;
+    let rotated_bank = rotate_key(&cluster, &bank).await;
 
     let error = bank.send(&prepared).await.unwrap_err();
     assert!(
         matches!(error, Error::OutcomeUnknown { round: 1, .. }),
         "{error}"
     );
-    let config = BankConfig {
-        identity_directory: shell.directory.join("identity"),
-        ..BankConfig::load(&cluster.get_directory().get_bank_config_path(BankId(1))).unwrap()
-    };
-    let rotated_bank = Bank::open(&config).unwrap();
     let accepted = rotated_bank
         .submit(&round, vec![STEP; DIMENSION])
         .await
