@@ -1,7 +1,7 @@
 //! What a majority of coordinators signs when a round opens and when it ends.
 
 use proofgate_model::{RoundReport, TrainingPlan, UpdateProfile};
-use proofgate_proof::{ParameterError, Parameters, RoundContext, SegmentBounds};
+use proofgate_proof::{LayoutVersion, ParameterError, Parameters, RoundContext, SegmentBounds};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
@@ -133,17 +133,22 @@ impl Statement for Announcement {
 impl Announcement {
     /// Returns the public inputs of this round's proofs.
     pub fn to_context(&self) -> Result<RoundContext, ParameterError> {
+        let version = match self.operator_chain {
+            None => LayoutVersion::One,
+            Some(_) => LayoutVersion::Two,
+        };
+        let (bounds, subset_count) = (list_segment_bounds(&self.plan), self.subset_keys.len());
         Ok(RoundContext {
             cluster_id: self.cluster_id.0,
             round: self.round,
             model_hash: self.base.model.hash.0,
-            parameters: derive_parameters(&self.plan, self.bank_count, self.subset_keys.len())?,
+            parameters: Parameters::from_version(version, &bounds, self.bank_count, subset_count)?,
             subset_keys: self.subset_keys.iter().map(|key| key.0).collect(),
         })
     }
 }
 
-/// Returns the sizes and bounds of the proofs of a round with `plan`.
+/// Returns the sizes and bounds of the proofs of a new round with `plan`.
 pub fn derive_parameters(
     plan: &TrainingPlan,
     bank_count: u32,

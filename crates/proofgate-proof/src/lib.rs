@@ -40,7 +40,7 @@ pub use aggregation::mask_sum::MaskSum;
 pub use aggregation::masked_sum::MaskedSum;
 pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
 pub use layout::parameters::{Parameters, RoundContext};
-pub use layout::segment::SegmentBounds;
+pub use layout::segment::{LayoutVersion, SegmentBounds};
 pub use primitives::keys::SecretKey;
 pub use protocol::claim::MaskClaim;
 pub use protocol::messages::read_masked_update_digest;

@@ -119,11 +119,11 @@ impl RunningSums {
             let Some((sum, key)) = sum.as_mut().zip(key.as_ref()) else {
                 return Ok(());
             };
-            participants.iter().try_for_each(|participant| {
+            let commitments = participants.iter().map(|participant| {
                 let bank = participant.header.statement.bank;
-                let commitment = &participant.commitment.statement.bytes;
-                sum.add(context, bank.0, subset, commitment, key)
-            })
+                (bank.0, &participant.commitment.statement.bytes[..])
+            });
+            sum.add_all(context, subset, key, commitments)
         };
         let mut add_rows = |participant: &Participant| {
             let commitment = &participant.commitment.statement.bytes;

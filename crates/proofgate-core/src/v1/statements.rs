@@ -1,7 +1,7 @@
 //! The signed statements.
 
 use bytes::Bytes;
-use proofgate_proof::{ParameterError, Parameters};
+use proofgate_proof::{LayoutVersion, ParameterError, Parameters, SegmentBounds};
 use serde::{Deserialize, Serialize};
 
 use super::training::TrainingPlan;
@@ -41,13 +41,12 @@ pub(super) fn derive_parameters(
     bank_count: u32,
     subset_count: usize,
 ) -> Result<Parameters, ParameterError> {
-    Parameters::new(
-        plan.dimension,
-        plan.coordinate_bound,
-        plan.squared_norm_bound,
-        bank_count,
-        subset_count,
-    )
+    let bounds = SegmentBounds {
+        dimension: plan.dimension,
+        coordinate_bound: plan.coordinate_bound,
+        squared_norm_bound: plan.squared_norm_bound,
+    };
+    Parameters::from_version(LayoutVersion::One, &[bounds], bank_count, subset_count)
 }
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {

@@ -181,6 +181,16 @@ fn announcement_is_frozen() {
         "606780909bf9838713bbb5bf550f7454cd07999a0f0a5e5d3e3b8ae1e57e6e85",
     );
 
+    // Release 0.1 made proofs of this length. An upgraded cluster has narrower rows.
+    let mut large = announcement.clone();
+    (large.plan.dimension, large.plan.coordinate_bound) = (2_000_000, 32767);
+    large.plan.squared_norm_bound = 2_000_000 * 32767 * 32767;
+    large.subset_keys = vec![PublicKey([8; 32]); 3];
+    let get_proof_length = |it: &Announcement| it.to_context().unwrap().parameters.get_proof_len();
+    assert_eq!(get_proof_length(&large), 548_713);
+    large.operator_chain = Some(create_digest(9));
+    assert_eq!(get_proof_length(&large), 286_697);
+
     // Each field of version 2 changes the digest by itself.
     let profile = UpdateProfile {
         statistic_count: 2,

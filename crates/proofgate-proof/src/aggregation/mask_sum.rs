@@ -5,14 +5,21 @@ use std::ops::Range;
 use zeroize::Zeroizing;
 
 use crate::arithmetic::field::{Scalar, SecretScalars};
-use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, Modulus};
 use crate::arithmetic::multilinear::add_elements;
+use crate::arithmetic::parallel::Executor;
 use crate::error::SumError;
 use crate::layout::parameters::{Parameters, RoundContext};
 use crate::primitives::keys::SecretKey;
+use crate::primitives::stream::ResidueStream;
 use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
 use crate::protocol::messages::Commitment;
 use crate::protocol::seed::MaskSeed;
+
+/// The masks of one pass over the sum. Their key schedules stay in the first-level cache.
+const MAX_STREAM_COUNT: usize = 16;
+/// The residues of one parallel task: about a millisecond per mask.
+const TASK_LEN: usize = 1 << 21;
 
 /// The sum of one subset's masks and row blinders over a set of banks, whole or in one shard. The
 /// row blinders belong to the first shard. Erased on drop.
@@ -54,6 +61,18 @@ impl MaskSum {
         commitment: &[u8],
         key: &SecretKey,
     ) -> Result<(), SumError> {
+        self.add_all(context, subset, key, [(bank, commitment)])
+    }
+
+    /// Adds the masks of banks, each given with its commitment, in one pass over the sum. From 65,536
+    /// coordinates on it uses the ambient rayon pool. On error the sum is unchanged.
+    pub fn add_all<'a>(
+        &mut self,
+        context: &RoundContext,
+        subset: usize,
+        key: &SecretKey,
+        commitments: impl IntoIterator<Item = (u32, &'a [u8]), IntoIter: ExactSizeIterator>,
+    ) -> Result<(), SumError> {
         let parameters = &context.parameters;
         if self.parameters != *parameters || self.blocks != parameters.list_blocks() {
             return Err(SumError::ParameterMismatch);
@@ -63,22 +82,28 @@ impl MaskSum {
         {
             return Err(SumError::SubsetKey { subset });
         }
-        let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
-        let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key)
-            .ok_or(SumError::Decapsulation { subset })?;
-        let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
+        let commitments = commitments.into_iter();
+        // The full capacity is reserved so that growth leaves no copy of a secret in freed memory.
+        let mut seeds = Vec::with_capacity(commitments.len());
+        for (bank, commitment) in commitments {
+            let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
+            let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key);
+            seeds.push(seed.ok_or(SumError::Decapsulation { subset })?);
+        }
         for segment in parameters.get_segments() {
-            let seed = seed.derive_segment_seed(segment);
-            let mut mask = seed.open_mask_stream(segment.modulus);
-            let chunks = self.residues[segment.get_coordinates()].chunks_mut(CHUNK_LEN);
-            for (index, sums) in chunks.enumerate() {
-                mask.fill(index * CHUNK_LEN, &mut buffer[..sums.len()]);
-                segment.modulus.add_vector(sums, &*buffer);
+            for group in seeds.chunks(MAX_STREAM_COUNT) {
+                let open_stream = |seed: &MaskSeed| {
+                    let seed = seed.derive_segment_seed(segment);
+                    let blinders = seed.derive_row_blinders(segment);
+                    add_elements(&mut self.row_blinders[segment.get_rows()], &blinders);
+                    seed.open_mask_stream(segment.modulus)
+                };
+                let masks = Vec::from_iter(group.iter().map(open_stream));
+                let tasks = self.residues[segment.get_coordinates()].chunks_mut(TASK_LEN);
+                Executor::new(segment.get_dimension()).map(tasks.enumerate(), |(task, sums)| {
+                    add_masks(segment.modulus, &masks, task * TASK_LEN, sums);
+                });
             }
-            add_elements(
-                &mut self.row_blinders[segment.get_rows()],
-                &seed.derive_row_blinders(segment),
-            );
         }
         Ok(())
     }
@@ -120,5 +145,16 @@ impl MaskSum {
         let packed = reader.read_bytes(packed_len);
         parameters.unpack_blocks(sum.blocks.clone(), packed, &mut sum.residues)?;
         Ok(sum)
+    }
+}
+
+/// Adds `masks`, from their index `start` on, to `sums`.
+fn add_masks(modulus: Modulus, masks: &[ResidueStream], start: usize, sums: &mut [u32]) {
+    let buffer = &mut Chunk::new().0;
+    for (index, sums) in sums.chunks_mut(CHUNK_LEN).enumerate() {
+        for mask in masks {
+            mask.fill(start + index * CHUNK_LEN, &mut buffer[..sums.len()]);
+            modulus.add_vector(sums, &**buffer);
+        }
     }
 }

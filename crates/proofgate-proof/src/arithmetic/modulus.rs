@@ -2,6 +2,7 @@
 
 use bitpacking::{BitPacker, BitPacker8x};
 use multiversion::multiversion;
+use zeroize::Zeroizing;
 
 use crate::error::VerifyError;
 
@@ -19,6 +20,16 @@ const MIN_BIT_LEN: u32 = 16;
 
 /// The distance from `2^16`, ..., `2^31` down to the nearest prime.
 const PRIME_OFFSETS: [u32; 16] = [15, 1, 5, 1, 3, 9, 3, 15, 3, 39, 5, 39, 57, 3, 35, 1];
+
+/// The residues of one pass, aligned so that no vector access spans two cache lines. Erased on drop.
+#[repr(align(64))]
+pub struct Chunk(pub Zeroizing<[u32; CHUNK_LEN]>);
+
+impl Chunk {
+    pub fn new() -> Self {
+        Self(Zeroizing::new([0; CHUNK_LEN]))
+    }
+}
 
 /// A prime just below a power of two, at most `2^31 - 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -30,8 +30,9 @@ impl Executor {
         items: impl IntoIterator<Item = I>,
         run_task: impl Fn(I) -> T + Send + Sync,
     ) -> Vec<T> {
-        if self.thread_count == 1 {
-            return items.into_iter().map(run_task).collect();
+        let items = items.into_iter();
+        if self.thread_count == 1 || items.size_hint().1 == Some(1) {
+            return items.map(run_task).collect();
         }
         // Each item is its own job, so that an idle thread can steal it.
         Vec::from_iter(items)

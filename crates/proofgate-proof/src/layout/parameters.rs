@@ -1,7 +1,7 @@
 //! The public parameters of a round.
 
 use crate::error::ParameterError;
-use crate::layout::segment::{Offsets, SegmentBounds, SegmentParameters};
+use crate::layout::segment::{LayoutVersion, Offsets, SegmentBounds, SegmentParameters};
 
 const MAX_SEGMENT_COUNT: usize = 3;
 const MAX_SUBSET_COUNT: u64 = 128;
@@ -41,6 +41,16 @@ impl Parameters {
         max_participants: u32,
         subset_count: usize,
     ) -> Result<Self, ParameterError> {
+        Self::from_version(LayoutVersion::Two, bounds, max_participants, subset_count)
+    }
+
+    /// Does the same as [`Self::from_segments`], with the layout of `version`.
+    pub fn from_version(
+        version: LayoutVersion,
+        bounds: &[SegmentBounds],
+        max_participants: u32,
+        subset_count: usize,
+    ) -> Result<Self, ParameterError> {
         for (name, value, maximum) in [
             (
                 "segment_count",
@@ -52,12 +62,18 @@ impl Parameters {
         ] {
             ParameterError::check_range(name, value, 1..=maximum)?;
         }
-        let first = SegmentParameters::new(None, bounds[0], max_participants, subset_count)?;
+        let first =
+            SegmentParameters::new(version, None, bounds[0], max_participants, subset_count)?;
         let mut segments = [first; MAX_SEGMENT_COUNT];
         for index in 1..bounds.len() {
             let previous = Some(&segments[index - 1]);
-            segments[index] =
-                SegmentParameters::new(previous, bounds[index], max_participants, subset_count)?;
+            segments[index] = SegmentParameters::new(
+                version,
+                previous,
+                bounds[index],
+                max_participants,
+                subset_count,
+            )?;
         }
         Ok(Self {
             segments,

@@ -21,6 +21,29 @@ pub struct SegmentBounds {
     pub squared_norm_bound: u64,
 }
 
+/// The rule that selects the width of the rows. Wider rows mean fewer points per proof, and a longer
+/// opening, whose check a batch shares. `journal/row-width.md` has the measurements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LayoutVersion {
+    /// That of release 0.1: about a quarter of the leaf count to the power 3/4.
+    One,
+    /// The same, but at most eight times the square root of the leaf count, for small batches.
+    Two,
+}
+
+impl LayoutVersion {
+    fn select_column_count(self, leaf_count: usize) -> usize {
+        let bit_count = count_index_bits(leaf_count);
+        let widest = match self {
+            Self::One => MAX_COLUMN_COUNT,
+            Self::Two => 8 << (bit_count / 2),
+        };
+        (1 << ((3 * bit_count + 1) / 4) >> 2)
+            .min(widest)
+            .max(BLOCK_LEN)
+    }
+}
+
 /// A position between two segments, in each sequence that concatenates all segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Offsets {
@@ -48,6 +71,7 @@ pub struct SegmentParameters {
 impl SegmentParameters {
     /// Lays out the segment that follows `previous`, or the first one.
     pub fn new(
+        version: LayoutVersion,
         previous: Option<&Self>,
         bounds: SegmentBounds,
         max_participants: u32,
@@ -70,11 +94,8 @@ impl SegmentParameters {
             0..=i64::MAX as u64,
         )?;
         let digits = Digits::new(dimension, coordinate_bound);
-        // Wider rows mean fewer points to verify and a longer opening to prove and send. The width is
-        // about a quarter of the leaf count to the power 3/4; see `journal/lookup-argument.md`.
         let leaf_count = digits.count * dimension + digits.get_table_start(digits.count);
-        let column_count = (1 << ((3 * count_index_bits(leaf_count) + 1) / 4) >> 2)
-            .clamp(BLOCK_LEN, MAX_COLUMN_COUNT);
+        let column_count = version.select_column_count(leaf_count);
         let start = previous.map(|previous| previous.end).unwrap_or_default();
         let segment = Self {
             index: previous.map_or(0, |previous| previous.index + 1),

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use ctr::cipher::{BlockCipherEncrypt, KeyInit, KeyIvInit, StreamCipher};
 use multiversion::multiversion;
 use rand::rngs::SysRng;
 use rand::{TryCryptoRng, TryRng};
@@ -11,6 +11,8 @@ use zeroize::Zeroizing;
 use crate::arithmetic::field::{Scalar, SecretScalars};
 use crate::arithmetic::modulus::Modulus;
 use crate::arithmetic::unreduced::reduce_bytes;
+
+const WORDS_PER_BLOCK: usize = 4;
 
 type Cipher = ctr::Ctr64LE<aes::Aes256>;
 
@@ -43,7 +45,7 @@ impl StreamKey {
 
     pub fn open_residue_stream(self, modulus: Modulus) -> ResidueStream {
         ResidueStream {
-            stream: self.open_stream(),
+            cipher: aes::Aes256::new((&*self.0).into()),
             key: self,
             modulus,
         }
@@ -59,20 +61,25 @@ impl StreamKey {
 /// A seekable stream of exactly uniform residues.
 pub struct ResidueStream {
     key: StreamKey,
-    stream: Stream,
+    cipher: aes::Aes256,
     modulus: Modulus,
 }
 
 impl ResidueStream {
-    /// Writes the residues from index `start` on.
+    /// Writes the residues from index `start` on, which is a multiple of 4.
     ///
     /// Residue `i` is the low bits of word `i` of the key stream. A word that is not below the
     /// modulus is replaced from a stream of its own, so it does not shift the later residues.
-    pub fn fill(&mut self, start: usize, residues: &mut [u32]) {
-        self.stream.0.seek(4 * start as u64);
-        self.stream
-            .0
-            .write_keystream(bytemuck::cast_slice_mut(residues));
+    pub fn fill(&self, start: usize, residues: &mut [u32]) {
+        assert!(start.is_multiple_of(WORDS_PER_BLOCK));
+        let first_counter = (start / WORDS_PER_BLOCK) as u64;
+        let (blocks, tail) = residues.as_chunks_mut();
+        self.write_blocks(first_counter, blocks);
+        if !tail.is_empty() {
+            let mut last = Zeroizing::new([[0; WORDS_PER_BLOCK]]);
+            self.write_blocks(first_counter + blocks.len() as u64, &mut *last);
+            tail.copy_from_slice(&last[0][..tail.len()]);
+        }
         if truncate_words(residues, (1 << self.modulus.get_bit_len()) - 1) < self.modulus.value {
             return;
         }
@@ -83,6 +90,22 @@ impl ResidueStream {
                     .fill(0, std::slice::from_mut(residue));
             }
         }
+    }
+
+    /// Writes the blocks that [`Stream`] gives. The `ctr` crate spends as long on its counters as on
+    /// the cipher, so they are written here.
+    fn write_blocks(&self, first_counter: u64, blocks: &mut [[u32; WORDS_PER_BLOCK]]) {
+        let blocks = bytemuck::cast_slice_mut(blocks);
+        write_counters(first_counter, blocks);
+        self.cipher
+            .encrypt_blocks(aes::Block::cast_slice_from_core_mut(blocks));
+    }
+}
+
+#[multiversion(targets = "simd")]
+fn write_counters(first_counter: u64, blocks: &mut [[u8; 16]]) {
+    for (index, block) in blocks.iter_mut().enumerate() {
+        *block = bytemuck::cast([first_counter.wrapping_add(index as u64).to_le(), 0]);
     }
 }
 

@@ -3,10 +3,8 @@
 use std::convert::Infallible;
 use std::ops::Range;
 
-use zeroize::Zeroizing;
-
 use crate::arithmetic::field::Scalar;
-use crate::arithmetic::modulus::{CHUNK_LEN, multiply_residues};
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, multiply_residues};
 use crate::arithmetic::multilinear::Evaluator;
 use crate::arithmetic::unreduced::compute_word_product;
 use crate::layout::segment::SegmentParameters;
@@ -55,7 +53,7 @@ impl LinkTests {
     /// Returns `v_{j,m} = <r_m, mask_j> + kappa_j[m]` for every test.
     pub fn project_mask(&self, seed: &MaskSeed, nonce: &[u8; 32]) -> Vec<u32> {
         let modulus = self.parameters.modulus;
-        let mut mask = seed.open_mask_stream(modulus);
+        let mask = seed.open_mask_stream(modulus);
         let Ok(mut residues) =
             self.project_range::<Infallible>(0..self.parameters.get_dimension(), |start, chunk| {
                 mask.fill(start, chunk);
@@ -96,7 +94,7 @@ impl LinkTests {
             column_count,
             ..
         } = self.parameters;
-        let mut buffer = Zeroizing::new([0; CHUNK_LEN]);
+        let buffer = &mut Chunk::new().0;
         let mut sums = vec![0; self.tests.len()];
         let rows = indices.start / column_count..indices.end.div_ceil(column_count);
         for band in rows.clone().step_by(BAND_ROW_COUNT) {

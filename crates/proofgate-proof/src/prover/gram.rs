@@ -8,18 +8,31 @@ use super::witness::Witness;
 use crate::arithmetic::field::{Scalar, SecretScalars};
 use crate::arithmetic::multilinear::{bind_variable, get_pair};
 
+/// The rows that share one pass over the other rows. They stay in the second-level cache.
+const BAND_ROW_COUNT: usize = 4;
+
 /// The inner products of all pairs of rows.
 pub struct Gram(Vec<SecretScalars>);
 
 impl Gram {
     pub fn new(witness: &Witness) -> Self {
         let rows = 0..witness.parameters.get_row_count();
-        let triangle: Vec<SecretScalars> = witness.executor.map(rows.clone(), |row| {
-            let multiply = |other| {
-                multiply_coordinates(witness.get_update_row(row), witness.get_update_row(other))
-            };
-            Zeroizing::new((0..=row).map(multiply).map(Scalar::from).collect())
-        });
+        let multiply_band = |start: usize| {
+            let band = start..rows.end.min(start + BAND_ROW_COUNT);
+            let create_row = |row| Zeroizing::new(Vec::with_capacity(row + 1));
+            let mut products = Vec::from_iter(band.clone().map(create_row));
+            for other in 0..band.end {
+                for (row, products) in band.clone().zip(&mut products) {
+                    if other <= row {
+                        let [left, right] = [row, other].map(|row| witness.get_update_row(row));
+                        products.push(Scalar::from(multiply_coordinates(left, right)));
+                    }
+                }
+            }
+            products
+        };
+        let bands = (witness.executor).map(rows.clone().step_by(BAND_ROW_COUNT), multiply_band);
+        let triangle = Vec::from_iter(bands.into_iter().flatten());
         let complete_row = |row: usize| {
             let entries = rows
                 .clone()

@@ -11,6 +11,7 @@ use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
 use crate::layout::digits::Digits;
 use crate::primitives::generators::decompress_point;
+use crate::primitives::stream::StreamKey;
 use crate::prover::packed::*;
 
 /// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
@@ -230,5 +231,23 @@ fn both_curve_libraries_accept_the_same_points() {
                 .ok()
                 .map(|point| point.compress().0)
         );
+    }
+}
+
+#[test]
+fn residues_are_the_words_of_the_counter_mode_stream() {
+    let create_key = || StreamKey::derive(&[7; 32], "test", &[]);
+    let modulus = Modulus {
+        value: (1 << 31) - 1,
+    };
+    let bytes: [u8; 4 * 3000] = create_key().open_stream().read_bytes();
+    let words = bytes.as_chunks().0.iter();
+    let expected = Vec::from_iter(words.map(|word| u32::from_le_bytes(*word) & modulus.value));
+    for indices in [0..3000, 0..1, 256..259, 1024..2051] {
+        let mut residues = vec![0; indices.len()];
+        create_key()
+            .open_residue_stream(modulus)
+            .fill(indices.start, &mut residues);
+        assert_eq!(residues, expected[indices]);
     }
 }

@@ -9,7 +9,7 @@ use hpke::{Deserializable, OpModeR};
 use rayon::prelude::*;
 
 use super::support::{
-    Outcome, Round, compute_squared_norm, create_stream_key, prove_single, run_after,
+    Outcome, Round, compute_squared_norm, create_layout, create_stream_key, prove_single, run_after,
 };
 use crate::VerifyError::*;
 use crate::arithmetic::field::{Scalar, convert_integer, encode_scalar};
@@ -63,17 +63,17 @@ fn large_update_at_every_bound_is_accepted() {
     run_round(&vec![32767; 1 << 23], 32767, 32769, 3);
 }
 
-/// It has the widest rows, the deepest tree, the largest multiplicity and the largest modulus.
+/// It has the most rows, the deepest tree, the largest multiplicity and the largest modulus.
 #[test]
 #[ignore = "takes 6 GB and a minute of CPU time"]
 fn largest_update_is_accepted() {
     run_round(&vec![32767; 1 << 26], 32767, 32769, 3);
 }
 
-/// Bounds the same integer sums as `largest_update_is_accepted`, without a proof.
+/// Version 1 has the widest rows.
 #[test]
 fn integer_sums_are_exact_in_the_largest_layout() {
-    let largest = Parameters::new(1 << 26, 32767, 1 << 56, 32769, 3).unwrap();
+    let largest = create_layout(LayoutVersion::One, 1 << 26, 32767, 32769);
     let (modulus, column_count) = (largest.modulus, largest.column_count);
     let factors = vec![modulus.value - 1; column_count];
     for value in [-32767, 32767] {

@@ -3,7 +3,7 @@
 use ark_ff::{BigInteger, Field, PrimeField};
 use rayon::prelude::*;
 
-use super::support::{Outcome, Round, create_input, update_tag};
+use super::support::{Outcome, Round, create_input, create_layout, update_tag};
 use crate::arithmetic::field::{Scalar, decode_integer, encode_integer};
 use crate::protocol::messages::{Commitment, Proof};
 use crate::protocol::transcript::{Challenges, Transcript};
@@ -241,6 +241,23 @@ fn parameters_are_checked_at_their_limits() {
 }
 
 #[test]
+fn layouts_keep_their_widths() {
+    for (dimension, column_counts) in [
+        (4096, [256, 256]),
+        (500_000, [8192, 8192]),
+        (1_000_000, [16_384, 8192]),
+        (2_000_000, [16_384, 8192]),
+        (4_000_000, [16_384, 16_384]),
+        (1 << 23, [65_536, 32_768]),
+        (1 << 26, [131_072, 65_536]),
+    ] {
+        let count_columns = |version| create_layout(version, dimension, 32767, 1).column_count;
+        let versions = [LayoutVersion::One, LayoutVersion::Two];
+        assert_eq!(versions.map(count_columns), column_counts, "{dimension}");
+    }
+}
+
+#[test]
 fn every_layout_fits_the_generators_and_the_integer_sums() {
     let dimensions =
         (0..=26).flat_map(|bit| (0..32).map(move |step| (1usize << bit) + (step << bit) / 32));
@@ -249,15 +266,17 @@ fn every_layout_fits_the_generators_and_the_integer_sums() {
         .filter(|dimension| (1..=1 << 26).contains(dimension))
     {
         for bound in (0..15).flat_map(|bit| [1 << bit, (2 << bit) - 1]) {
-            let parameters = Parameters::new(dimension, bound, i64::MAX as u64, 1, 3).unwrap();
-            let auxiliary_len = layout::segment::AuxiliaryLayout::new(&parameters).len;
-            assert!(
-                auxiliary_len.max(2 * parameters.get_layer_round_count())
-                    <= parameters.column_count
-            );
-            assert!(parameters.column_count <= 1 << 17);
-            assert!(parameters.get_leaf_row_count() <= 1 << 15);
-            assert!(parameters.get_layer_count() <= 27);
+            for version in [LayoutVersion::One, LayoutVersion::Two] {
+                let parameters = create_layout(version, dimension, bound, 1);
+                let auxiliary_len = layout::segment::AuxiliaryLayout::new(&parameters).len;
+                assert!(
+                    auxiliary_len.max(2 * parameters.get_layer_round_count())
+                        <= parameters.column_count
+                );
+                assert!(parameters.column_count <= 1 << 17);
+                assert!(parameters.get_leaf_row_count() <= 1 << 15);
+                assert!(parameters.get_layer_count() <= 27);
+            }
         }
     }
 }

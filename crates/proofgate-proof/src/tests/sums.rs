@@ -126,6 +126,22 @@ fn partial_sums_merge() {
 }
 
 #[test]
+fn masks_added_together_equal_those_added_one_by_one() {
+    let (round, updates) = create_updates();
+    let (context, key) = (&round.context, &round.keys[1]);
+    let banks = (0..40).map(|index| (index % 3, &updates[index as usize % 3].commitment[..]));
+    let [mut together, mut one_by_one] = [(); 2].map(|()| MaskSum::new(&context.parameters));
+    together.add_all(context, 1, key, banks.clone()).unwrap();
+    for (bank, commitment) in banks {
+        one_by_one.add(context, bank, 1, commitment, key).unwrap();
+    }
+    assert_eq!(together.encode(), one_by_one.encode());
+    let with_malformed = [(0, &updates[0].commitment[..]), (1, &[][..])];
+    assert!(together.add_all(context, 1, key, with_malformed).is_err());
+    assert_eq!(together.encode(), one_by_one.encode());
+}
+
+#[test]
 fn rejected_terms_leave_the_sums_unchanged() {
     let (round, updates) = create_updates();
     let parameters = &round.context.parameters;

@@ -196,3 +196,18 @@ pub fn run_after(
         }
     }
 }
+
+/// Returns one segment with the largest norm bound, for `max_participants` banks.
+pub fn create_layout(
+    version: LayoutVersion,
+    dimension: usize,
+    coordinate_bound: u16,
+    max_participants: u32,
+) -> Parameters {
+    let bounds = SegmentBounds {
+        dimension,
+        coordinate_bound,
+        squared_norm_bound: i64::MAX as u64,
+    };
+    Parameters::from_version(version, &[bounds], max_participants, 3).unwrap()
+}

@@ -72,15 +72,15 @@ fn rejected_mask_word_is_replaced_without_shifting_the_stream() {
     // The low 31 bits of this word of the key stream are all set. The expected values were
     // computed with the AES of OpenSSL.
     const INDEX: usize = 31_117_926;
-    let mut stream = create_stream_key(33).open_residue_stream(Modulus {
+    let stream = create_stream_key(33).open_residue_stream(Modulus {
         value: (1 << 31) - 1,
     });
-    let mut residues = [0; 3];
-    stream.fill(INDEX - 1, &mut residues);
-    assert_eq!(residues, [546_269_488, 1_165_168_896, 715_676_095]);
-    let mut single = [0];
-    stream.fill(INDEX, &mut single);
-    assert_eq!(single[0], residues[1]);
+    let mut residues = [0; 4];
+    stream.fill(INDEX - 2, &mut residues);
+    assert_eq!(residues[1..], [546_269_488, 1_165_168_896, 715_676_095]);
+    let mut partial_block = [0; 3];
+    stream.fill(INDEX - 2, &mut partial_block);
+    assert_eq!(partial_block, residues[..3]);
 }
 
 #[test]
