@@ -9,11 +9,13 @@ const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 3000;
 /** The status brings the latest rounds. All others are fetched this often, and when some are missing. */
 const HISTORY_INTERVAL_MS = 300000;
+const HISTORY_TIMEOUT_MS = 60000;
 const PAGE_ROW_COUNT = 10;
 
 /** The ended rounds by number. */
 let endedRounds = new Map();
 let historyFetchedAt = -Infinity;
+let isFetchingHistory = false;
 let rowCount = PAGE_ROW_COUNT;
 let answeredAt = null;
 /** What the trends were last drawn from. Drawing thousands of rounds is too slow for every poll. */
@@ -22,9 +24,9 @@ let trendInputs = null;
 let refreshCount = 0;
 
 /** Returns the JSON at `path` as `value`, or the node's message as `error`. Throws if the node does not answer. */
-async function fetchJson(path, parameters = {}) {
+async function fetchJson(path, parameters = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== null));
-  const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(timeoutMs) });
   if (response.status >= 500) throw new Error(`${path} has status ${response.status}`);
   return response.ok ? { value: await response.json() } : { value: null, error: await response.text() };
 }
@@ -35,15 +37,21 @@ function parseSelection() {
   return { bank: parseNumber("bank"), round: parseNumber("round") };
 }
 
-/** Returns the ended rounds, newest first. */
-async function updateHistory(latestRounds) {
+/** Fetches the whole history in the background, since it has megabytes. */
+async function fetchHistory() {
+  isFetchingHistory = true;
+  const { value: rounds } = await fetchJson("rounds.json", {}, HISTORY_TIMEOUT_MS).catch(() => ({}));
+  isFetchingHistory = false;
+  if (!rounds) return;
+  endedRounds = new Map(rounds.filter(hasEnded).map((round) => [round.round, round]));
+  historyFetchedAt = performance.now();
+}
+
+/** Adds the rounds of a status to the history, and returns its rounds, newest first. */
+function updateHistory(latestRounds) {
   const oldest = latestRounds.at(-1)?.round ?? 1;
-  const hasGap = !endedRounds.has(oldest) && !endedRounds.has(oldest - 1) && oldest > 1;
-  if (hasGap || performance.now() - historyFetchedAt > HISTORY_INTERVAL_MS) {
-    const { value: rounds } = await fetchJson("rounds.json");
-    endedRounds = new Map(rounds.filter(hasEnded).map((round) => [round.round, round]));
-    historyFetchedAt = performance.now();
-  }
+  if (oldest > 1 && !endedRounds.has(oldest) && !endedRounds.has(oldest - 1)) historyFetchedAt = -Infinity;
+  if (!isFetchingHistory && performance.now() - historyFetchedAt > HISTORY_INTERVAL_MS) fetchHistory();
   for (const round of latestRounds.filter(hasEnded)) endedRounds.set(round.round, round);
   return [...endedRounds.values()].sort((first, second) => second.round - first.round);
 }
@@ -54,15 +62,14 @@ async function fetchView() {
   if (!status.cluster) return { status };
   const { bank, round } = selection;
   const number = round ?? (bank === null ? status.cluster.rounds[0]?.round : null);
-  const [rounds, detail, outcomes] = await Promise.all([
-    bank === null && round === null && updateHistory(status.cluster.rounds),
+  const [detail, outcomes] = await Promise.all([
     number ? fetchJson("round.json", { round: number }) : null,
     bank !== null && fetchJson("bank.json", selection),
   ]);
-  return { status, selection, rounds, detail: detail?.value ?? null, outcomes };
+  return { status, selection, detail: detail?.value ?? null, outcomes };
 }
 
-function renderView({ status: { node, health, alarms, waits, cluster }, selection, rounds, detail, outcomes }) {
+function renderView({ status: { node, health, alarms, waits, cluster }, selection, detail, outcomes }) {
   document.title = `${health.level} · ${node} · proofgate`;
   renderHealth(health);
   renderAlarms(alarms);
@@ -77,6 +84,7 @@ function renderView({ status: { node, health, alarms, waits, cluster }, selectio
   if (detail) renderArrivals(detail);
   renderRefusals(view === "overview" ? cluster.rounds.slice(0, 2) : detail ? [detail.status] : []);
   if (view !== "overview") return;
+  const rounds = updateHistory(cluster.rounds);
   renderCurrentRound(cluster, waits);
   renderPastRounds(rounds, rowCount);
   renderNodes(cluster);

@@ -7,7 +7,9 @@ import {
 
 /** Every other outcome is the reason of a refusal. */
 const OUTCOME_CLASSES = { included: "accepted", accepted: "accepted", pending: "pending", void: "void", absent: "muted", not_enrolled: "muted" };
-const MAX_RANGE_COUNT = 200;
+const MAX_RANGE_COUNT = 120;
+/** Some details hold digests, and so differ for every bank. */
+const MAX_DETAIL_COUNT = 4;
 
 const createOutcomeBadge = (outcome) => createBadge(outcome, Object.hasOwn(OUTCOME_CLASSES, outcome) ? OUTCOME_CLASSES[outcome] : "refused");
 const countBanks = (ranges) => ranges.reduce((sum, [first, last]) => sum + last - first + 1, 0);
@@ -41,13 +43,23 @@ function listFacts(round) {
   ];
 }
 
-function createGroupItem(number, { outcome, detail, banks }) {
-  const links = banks.slice(0, MAX_RANGE_COUNT).flatMap(([first, last]) =>
+function createBankList(number, groups) {
+  const ranges = groups.flatMap((group) => group.banks).sort(([first], [second]) => first - second);
+  const links = ranges.slice(0, MAX_RANGE_COUNT).flatMap(([first, last]) =>
     [", ", first === last ? createLink({ bank: first, round: number }, first) : `${first}–${last}`]).slice(1);
-  const omittedCount = countBanks(banks.slice(MAX_RANGE_COUNT));
-  return createElement("li", {},
-    createElement("span", {}, createElement("b", {}, formatCount(countBanks(banks))), " ", createOutcomeBadge(outcome)),
-    createElement("span", {}, detail, createElement("p", { class: "detail" }, "Banks ", ...links, omittedCount > 0 && ` and ${formatCount(omittedCount)} more`)));
+  const omittedCount = countBanks(ranges.slice(MAX_RANGE_COUNT));
+  return createElement("p", { class: "detail" }, "Banks ", ...links, omittedCount > 0 && ` and ${formatCount(omittedCount)} more`);
+}
+
+/** Creates one item for each outcome, the most frequent first. */
+function createOutcomeItems(number, allGroups) {
+  const outcomes = [...Map.groupBy(allGroups, (group) => group.outcome)]
+    .map(([outcome, groups]) => ({ outcome, groups, bankCount: countBanks(groups.flatMap((group) => group.banks)) }));
+  return outcomes.sort((first, second) => second.bankCount - first.bankCount).map(({ outcome, groups, bankCount }) => createElement("li", {},
+    createElement("span", {}, createElement("b", {}, formatCount(bankCount)), " ", createOutcomeBadge(outcome)),
+    createElement("div", {}, ...(groups.length > MAX_DETAIL_COUNT
+      ? ["look up a bank for its details", createBankList(number, groups)]
+      : groups.flatMap((group) => [group.detail, createBankList(number, [group])])))));
 }
 
 /** Renders round `number`. `detail` is `null` if the coordinator has no record of it. */
@@ -66,8 +78,7 @@ export function renderRoundDetail(number, detail, latestNumber) {
     ? createElement("span", { class: "refused" }, `Nothing was applied. ${describeAbort(round.abort_reason)}`)
     : round.model_hash && createElement("span", { class: "detail" }, "Model ", createElement("code", {}, round.model_hash)));
   setChildren("facts", ...listFacts(round).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
-  const groups = detail.groups.toSorted((first, second) => countBanks(second.banks) - countBanks(first.banks));
-  setChildren("groups", ...(groups.length ? groups.map((group) => createGroupItem(number, group))
+  setChildren("groups", ...(detail.groups.length ? createOutcomeItems(number, detail.groups)
     : [createEmptyItem(`This address does not show single banks. Run: proofgate status --round ${number}`)]));
 }
 

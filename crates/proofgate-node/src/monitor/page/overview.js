@@ -84,7 +84,7 @@ export function renderNodes({ nodes, voters, leader }) {
       node.site !== null && `site ${node.site}`,
       node.node === `coordinator-${leader}` && "leader",
       node.node.startsWith("coordinator") && !voters.some((id) => node.node === `coordinator-${id}`) && "not voting",
-      node.upload_count > 0 && `${formatCount(node.upload_count)} uploads`,
+      node.upload_count > 0 && `uploads: ${formatCount(node.upload_count)}`,
     ];
     const [state, className] = describeNodeState(node);
     return createElement("li", { title: node.address ?? "" },
