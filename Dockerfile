@@ -1,0 +1,29 @@
+# `docker build --tag proofgate .` gives the image of a node. docs/trial.md uses the stage `trial` too.
+
+FROM rust:1.95.0-bookworm AS binary
+WORKDIR /source
+COPY . .
+RUN cargo build --locked --release --package proofgate
+
+FROM binary AS wheel
+ENV CARGO_TARGET_DIR=/source/target
+RUN apt-get update && apt-get install --yes --no-install-recommends python3-pip
+RUN pip wheel --no-deps --wheel-dir /wheels .
+
+# The operator, the banks and the setup of the trial.
+FROM python:3.11-slim-bookworm AS trial
+COPY --from=wheel /wheels /wheels
+RUN pip install --no-cache-dir /wheels/*.whl
+COPY --from=binary /source/target/release/proofgate /usr/local/bin/
+COPY deploy/trial /opt/trial
+# A new volume takes its owner from the directory on which it is mounted.
+RUN useradd --uid 10001 proofgate && for name in operator banks coordinator-1 coordinator-2 coordinator-3 coordinator-4 \
+    verifier-1 verifier-2 verifier-3 verifier-4; do install -d -o proofgate -m 700 "/trial/$name"; done
+USER proofgate
+
+FROM debian:bookworm-slim AS node
+COPY --from=binary /source/target/release/proofgate /usr/local/bin/
+RUN useradd --uid 10001 proofgate && install -d -o proofgate -m 700 /etc/proofgate /var/lib/proofgate
+USER proofgate
+WORKDIR /etc/proofgate
+ENTRYPOINT ["proofgate"]
