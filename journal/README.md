@@ -34,6 +34,8 @@ their time; [docs/](../docs) has the current ones.
 | [bank-answers.md](bank-answers.md) | Which answers a bank may believe, and when its outcome is unknown |
 | [certificates.md](certificates.md) | How to read certificate files as users save them, and what expiry means |
 | [operations.md](operations.md) | What testing as an operator found |
+| [round-history.md](round-history.md) | Where to keep the outcomes and times that operators ask for, and what the page got wrong |
+| [installing.md](installing.md) | What a bank must install, and how far macOS and the containers were tested |
 | [baseline.md](baseline.md) | The first working version, against which speed is measured |
 | [service-speed.md](service-speed.md) | What limits the burst and the accepted updates per second |
 | [receipt-latency.md](receipt-latency.md) | Which steps of a receipt can be merged, and what made its tail |

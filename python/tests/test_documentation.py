@@ -13,6 +13,7 @@ import torch
 from credit_data import load_table
 from flwr.app import Message
 from flwr.clientapp import ClientApp
+from local_cluster import BINARY
 
 ROOT = Path(__file__).parents[2]
 
@@ -22,12 +23,37 @@ def read_guide_blocks(language):
     return re.findall(rf"```{language}\n(.*?)```", guide, re.DOTALL)
 
 
+def enroll_bank(cluster, directory):
+    """Run the guide's commands for a key and a certificate, with only Python on the path."""
+
+    def run_script(script):
+        environment = {"PATH": str(Path(sys.executable).parent)}
+        options = {"cwd": directory, "env": environment, "capture_output": True, "text": True}
+        return subprocess.run(["/bin/sh", "-ec", script], **options)
+
+    _, request, install = read_guide_blocks("sh")
+    authority = cluster.directory / "ca"
+    assert run_script(request).returncode == 0
+    sign = [BINARY, "ca", "sign", "--authority", authority, "--role=bank", "--output=."]
+    subprocess.run([*sign, "bank-17.csr"], cwd=directory, check=True)
+    for script, expected in [
+        (install, "error: ca.crt: No such file"),
+        ("python -m proofgate identity request 17", 'found "17"'),
+    ]:
+        result = run_script(script)
+        assert result.returncode == 1 and expected in result.stderr
+    shutil.copy(authority / "ca.crt", directory)
+    assert run_script(install).stdout.startswith("bank-17, key ")
+    assert run_script("python -m proofgate identity show").stdout.startswith("bank-17, key ")
+    cluster.operate("enroll", directory / "bank-17.crt")
+
+
 def test_the_bank_guide_leads_to_receipts(create_cluster, tmp_path, monkeypatch, capsys):
     network = torch.nn.Linear(1, 1)
     initial_bias = network.bias.item()
     cluster = create_cluster(network.state_dict())
     shutil.copy(cluster.directory / "consortium.toml", tmp_path)
-    shutil.copytree(cluster.get_bank_config(1).with_name("identity"), tmp_path / "identity")
+    enroll_bank(cluster, tmp_path)
     (tmp_path / "bank.toml").write_text(read_guide_blocks("toml")[0])
     app = ClientApp()
     app.train()(lambda message, context: Message(message.content, reply_to=message))
