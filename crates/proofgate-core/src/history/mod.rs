@@ -124,3 +124,71 @@ impl RoundRecord {
         groups
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(observations: impl IntoIterator<Item = Observation>) -> RoundRecord {
+        RoundRecord {
+            observations: (1..).map(CoordinatorId).zip(observations).collect(),
+            ..RoundRecord::default()
+        }
+    }
+
+    #[test]
+    fn a_reported_refusal_counts_once_and_overrides_no_logged_outcome() {
+        let outcomes = [(1, "included"), (2, "absent"), (3, "absent")];
+        let ledger = LedgerSummary {
+            groups: BankGroup::from_outcomes(
+                (outcomes.into_iter()).map(|(id, outcome)| (BankId(id), outcome, "".into())),
+            ),
+            ..LedgerSummary::default()
+        };
+        let record = create_record([vec![2], vec![1, 2]].map(|ids| Observation {
+            refusals: BTreeMap::from_iter(
+                ids.iter().map(|&id| (BankId(id), AdmissionRefusal::Late)),
+            ),
+            ..Observation::default()
+        }));
+        let groups = record.group_banks(&ledger);
+        assert_eq!(
+            [1, 2, 3, 4].map(|id| BankGroup::find_outcome(&groups, BankId(id)).0),
+            ["included", "late", "absent", "not_enrolled"]
+        );
+        assert_eq!(
+            record.count_refusals(&ledger.refusals),
+            [("late".into(), 2)].into()
+        );
+    }
+
+    #[test]
+    fn one_wrong_clock_moves_no_time_outside_those_of_the_others() {
+        for (wrong_ms, expected) in [(Some(0), 100), (Some(u64::MAX), 101), (None, 101)] {
+            let times = [wrong_ms, Some(100), Some(101), Some(102)];
+            let record = create_record(times.map(|ended_unix_ms| Observation {
+                times: RoundTimes {
+                    ended_unix_ms,
+                    ..RoundTimes::default()
+                },
+                ..Observation::default()
+            }));
+            assert_eq!(record.compute_times().ended_unix_ms, Some(expected));
+        }
+    }
+
+    #[test]
+    fn the_samples_of_a_round_are_bounded_and_keep_both_ends() {
+        let mut record = RoundRecord::default();
+        for accepted_count in 0..=10_000 {
+            let sample = ArrivalSample {
+                accepted_count,
+                ..ArrivalSample::default()
+            };
+            record.record_sample(sample, 10);
+        }
+        let counts = Vec::from_iter(record.arrivals.iter().map(|sample| sample.accepted_count));
+        assert!(counts.len() <= RoundRecord::MAX_SAMPLE_COUNT);
+        assert_eq!((counts[0], counts[counts.len() - 1]), (0, 10_000));
+    }
+}
