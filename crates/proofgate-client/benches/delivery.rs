@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use proofgate_core::{Principal, Role};
 use proofgate_dataplane::blob::{ChunkedBlob, download_blob};
-use proofgate_model::{Model, OptimizerState, TrainingSettings, apply_aggregate};
+use proofgate_model::{Model, OptimizerState, TrainingSettings, take_server_step};
 use proofgate_proto::blob::ReadBlob;
 use proofgate_transport::{BankLimits, Client, Endpoint, Identity, Router, pki, serve};
 use rustix::time::{ClockId, clock_gettime};
@@ -109,9 +109,9 @@ async fn run_banks(directory: &str, address: &str, blob: ChunkedBlob) {
     let plan = TrainingSettings::default().resolve(DIMENSION).unwrap();
     let sum = vec![0; plan.list_segments().map(|segment| segment.dimension).sum()];
     let take_step = || {
-        apply_aggregate(&model, &state, &plan, &sum, BANK_COUNT)
+        take_server_step(&model, &state, &plan, &sum, BANK_COUNT)
             .unwrap()
-            .0
+            .model
     };
     let repeat = async |work: &dyn Fn()| (0..BANK_COUNT * REPEAT_COUNT).for_each(|_| work());
     print_cpu_time("step", repeat(&|| drop(take_step()))).await;

@@ -129,20 +129,6 @@ impl Session {
         *self.0.observer.lock() = Some(observer);
     }
 
-    /// Opens the connection to every coordinator ahead of its first call. Returns the number of
-    /// open connections.
-    pub async fn connect(&self) -> usize {
-        let coordinators = self.list_coordinators(None);
-        let attempts = coordinators
-            .iter()
-            .map(|(_, endpoint)| self.0.client.connect(endpoint, CONNECT_TIMEOUT));
-        futures::future::join_all(attempts)
-            .await
-            .iter()
-            .flatten()
-            .count()
-    }
-
     /// Closes every connection. Calls in progress and later calls reconnect.
     pub fn disconnect(&self) {
         self.0.client.disconnect();

@@ -5,8 +5,8 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use proofgate_model::{
-    Model, ModelError, OptimizerKind, OptimizerState, TrainingPlan, TrainingSettings,
-    apply_aggregate, quantize, take_server_step,
+    Model, ModelError, OptimizerKind, OptimizerState, TrainingPlan, TrainingSettings, quantize,
+    take_server_step,
 };
 use rand::{Rng, RngExt};
 
@@ -83,9 +83,10 @@ fn main() -> Result<(), ModelError> {
             ..TrainingSettings::from_integer_bounds(32767, 1 << 20)
         }
         .resolve(DIMENSION)?;
-        let (_, state) = apply_aggregate(&model, &OptimizerState::default(), &plan, &sum, 3000)?;
-        report_duration(&format!("apply_aggregate, {optimizer:?}"), || {
-            apply_aggregate(&model, &state, &plan, &sum, 3000)
+        let state = take_server_step(&model, &OptimizerState::default(), &plan, &sum, 3000)?
+            .optimizer_state;
+        report_duration(&format!("take_server_step, {optimizer:?}"), || {
+            take_server_step(&model, &state, &plan, &sum, 3000)
         })?;
         let plan = TrainingPlan {
             step_bits: Some(4),

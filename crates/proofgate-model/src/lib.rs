@@ -50,6 +50,6 @@ pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, ReportPlan, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;
 pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
-pub use server_step::{StepResult, apply_aggregate, take_server_step};
+pub use server_step::{StepResult, take_server_step};
 pub use settings::{OptimizerKind, TrainingSettings};
 pub use tensor::{TensorView, read_safetensors};

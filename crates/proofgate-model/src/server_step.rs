@@ -15,18 +15,6 @@ pub struct StepResult {
     pub compact_step: Option<CompactStep>,
 }
 
-/// Returns the model and the optimizer state of [`take_server_step`].
-pub fn apply_aggregate(
-    model: &Model,
-    state: &OptimizerState,
-    plan: &TrainingPlan,
-    sum: &[i32],
-    participant_count: u32,
-) -> Result<(Model, OptimizerState), ModelError> {
-    let result = take_server_step(model, state, plan, sum, participant_count)?;
-    Ok((result.model, result.optimizer_state))
-}
-
 /// Applies the mean of `participant_count` equally weighted updates, whose integer sum is `sum`.
 /// The weights take the step of the optimizer, and the statistics the plain mean.
 ///

@@ -26,7 +26,6 @@ use proofgate_core::{
     Principal, PublicKey, Role,
     protobuf::{Convert, Message},
 };
-use serde::{Deserialize, Serialize};
 
 pub use client::Client;
 pub use download::Download;
@@ -60,7 +59,7 @@ pub trait Rpc: Sized + Send + Sync + 'static {
 }
 
 /// A server and the address at which it is reachable.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Endpoint {
     /// The principal that the certificate of the server must name.
     pub principal: Principal,

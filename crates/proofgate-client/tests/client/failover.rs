@@ -373,7 +373,10 @@ async fn a_mismatched_body_goes_to_two_nodes() {
         .await
         .unwrap();
     let targets = cluster.lock_service().list_endpoints();
-    bank.get_session().connect().await;
+    for target in &targets {
+        let client = bank.get_session().get_client();
+        _ = client.connect(target, Duration::from_secs(10)).await;
+    }
     let result = bank
         .get_session()
         .upload_body(

@@ -8,8 +8,6 @@ use std::{
     time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
-
 use super::ClusterHealth;
 use crate::{
     BlobRef, NodeRegistry, Principal, SiteId, SubmissionId,
@@ -73,7 +71,7 @@ pub struct FoldPlan {
 }
 
 /// Why a fold failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FoldError {
     /// This holder did not return its share in time, or lacks a body.
     Holder(Principal),

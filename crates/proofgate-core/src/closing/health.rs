@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     Principal, Role, SubmissionId,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
@@ -42,7 +40,7 @@ pub struct NodeHealth {
 }
 
 /// One upload from a bank, from its first message until the body is logged as stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UploadProgress {
     /// The submission.
     pub submission: SubmissionId,

@@ -7,7 +7,6 @@ use std::{
 
 use itertools::Itertools;
 use proofgate_proof::MaskClaim;
-use serde::{Deserialize, Serialize};
 
 use super::{
     Agreement, ClaimCheck, ClaimChecks, Decisions, Evidence, Finding, Judge, combine_digests,
@@ -19,7 +18,7 @@ use crate::{
 };
 
 /// The claims that one key holder is asked to check.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ClaimRequest {
     /// The subsets to check.
     pub subsets: Vec<u32>,

@@ -8,7 +8,6 @@ use std::{
 };
 
 use proofgate_proof::MaskClaim;
-use serde::{Deserialize, Serialize};
 
 use super::{
     Agreement, Assignment, Finding, Verdicts, combine_digests,
@@ -26,7 +25,7 @@ const EXPIRY_DELAY: Duration = Duration::from_millis(500);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One run of a verifier process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerifierId {
     /// The node. Verdicts count once per site.
     pub node: Principal,

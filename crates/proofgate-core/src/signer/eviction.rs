@@ -65,7 +65,7 @@ impl Statement for FrozenRecord {
 }
 
 /// A signer's answer to an [`Eviction`], with the statements whose digests it names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// What the signer had signed.
     pub record: Signed<FrozenRecord>,
@@ -76,7 +76,7 @@ pub struct Report {
 }
 
 /// The evidence from which every signer derives the same [`Settlement`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resolution {
     /// The eviction.
     pub eviction: Eviction,

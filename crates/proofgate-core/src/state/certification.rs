@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// An abort that awaits the signers' votes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AbortRequest {
     /// The reason, which goes into the certificate.
     pub reason: AbortReason,

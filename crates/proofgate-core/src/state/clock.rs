@@ -39,7 +39,7 @@ pub enum ExtensionCause {
 }
 
 /// The time of one round.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoundClock {
     pub(crate) duration_ms: u64,
     pub(crate) recovery_window_ms: u64,

@@ -31,7 +31,7 @@ impl Statement for RestartOrder {
 }
 
 /// A [`RestartOrder`] with its state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Restart {
     /// The order.
     pub order: Signed<RestartOrder>,

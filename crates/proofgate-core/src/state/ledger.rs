@@ -5,17 +5,15 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::{Deserialize, Serialize};
-
 use super::{BodyReports, Changes, Holder};
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankId, BankSigned, Commitment,
-    Digest, Endorsed, Header, Outcome, Participant, Participants, Principal, Receipt, Refusal,
-    Signed, SubmissionId, decision::Decisions,
+    Digest, Endorsed, Header, Outcome, Principal, Receipt, Refusal, Signed, SubmissionId,
+    decision::Decisions,
 };
 
 /// What the banks sent in one round, and what became of it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
     pub(crate) banks: BTreeMap<BankId, BankRecord>,
     /// The submissions with a body, in the order in which their first copies were recorded.
@@ -33,7 +31,7 @@ pub struct Ledger {
 }
 
 /// What one bank sent in a round.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct BankRecord {
     pub(crate) commitment_digest: Option<Digest>,
     /// Dropped when the round is archived.
@@ -53,7 +51,7 @@ impl BankRecord {
 }
 
 /// One header in the log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Attempt {
     /// The submission.
     pub id: SubmissionId,
@@ -79,7 +77,7 @@ impl Attempt {
 }
 
 /// The state of an [`Attempt`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum AttemptStatus {
     /// Not yet decided.
     Pending,
@@ -95,13 +93,12 @@ pub enum AttemptStatus {
 }
 
 /// The acceptances that are signed together.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Batch {
     pub(crate) endorsed: Endorsed<AcceptanceBatch>,
     pub(crate) leaves: Arc<Vec<Acceptance>>,
     /// The index of its evidence in `Ledger::decisions`; `None` in a batch of version 1.
     pub(crate) decisions_index: Option<u32>,
-    #[serde(skip)]
     pub(crate) tree: OnceLock<Arc<AcceptanceTree>>,
 }
 
@@ -167,17 +164,6 @@ impl Ledger {
             .iter()
             .skip(first_index)
             .filter_map(|&id| self.find_attempt(id))
-    }
-
-    /// Returns the public record of the accepted submissions, until the round is archived.
-    pub fn to_participants(&self) -> Participants {
-        let participants = self.banks.iter().filter_map(|(&bank, record)| {
-            Some(Participant {
-                header: self.find_accepted(bank)?.header.clone(),
-                commitment: record.commitment.clone()?,
-            })
-        });
-        Participants(participants.collect())
     }
 
     /// Returns the final answer to `attempt`. An acceptance is final once a majority has signed it.

@@ -43,7 +43,7 @@ pub struct OperationRecord {
 }
 
 /// The operators' keys, and the orders that took effect. A refused order is not part of the chain.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct OperatorChain {
     pub(crate) charter: Option<Charter>,
     /// The operators that orders have added to those of the charter.

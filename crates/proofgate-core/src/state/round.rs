@@ -31,7 +31,7 @@ pub enum Phase {
 }
 
 /// The replicated state of one round.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Round {
     /// The announcement. Round time starts once a majority has signed it.
     pub announcement: Arc<Endorsed<Announcement>>,

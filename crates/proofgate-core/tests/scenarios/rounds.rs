@@ -94,7 +94,7 @@ fn publication_needs_a_majority_of_signatures() {
     let round = cluster.get_round();
     let expected = create_publication(
         &round.announcement.statement,
-        &round.ledger.to_participants(),
+        &list_participants(&round.ledger),
         &[1],
     );
     for signers in [vec![1], vec![1, 9]] {

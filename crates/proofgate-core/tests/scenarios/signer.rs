@@ -134,7 +134,7 @@ fn new_signer_completes_a_round_that_version_1_has_published() {
     for offer in &mut round.subset_keys {
         offer.signature = ed25519_dalek::Signature::from_bytes(&[0; 64]);
     }
-    let participants = round.ledger.to_participants();
+    let participants = list_participants(&round.ledger);
     let certificate = create_publication(&round.announcement.statement, &participants, &[1]);
     (round.phase, round.certificate) = (Phase::Published, Some(Endorsed::new(certificate.clone())));
 

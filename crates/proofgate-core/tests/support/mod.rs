@@ -236,6 +236,16 @@ pub fn create_publication(
     announcement.to_certificate(state, RoundResult::Published(publication))
 }
 
+/// Returns the public record of the accepted submissions of a round that is not archived.
+pub fn list_participants(ledger: &Ledger) -> Participants {
+    let mut participants = Vec::from_iter(ledger.list_accepted(0).map(|attempt| Participant {
+        header: attempt.header.clone(),
+        commitment: ledger.get_commitment(attempt.id.bank).unwrap().clone(),
+    }));
+    participants.sort_by_key(|participant| participant.header.statement.bank);
+    Participants(participants)
+}
+
 /// Returns the command that publishes `aggregate` with the signatures of `signers`.
 pub fn create_publish_command(
     round: &Round,
@@ -244,7 +254,7 @@ pub fn create_publish_command(
 ) -> Command {
     let statement = create_publication(
         &round.announcement.statement,
-        &round.ledger.to_participants(),
+        &list_participants(&round.ledger),
         aggregate,
     );
     let sign = |signer| (signer, sign_as(signer, statement.clone()).signature);

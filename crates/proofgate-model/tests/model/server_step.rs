@@ -1,7 +1,8 @@
 //! The server step of each optimizer.
 
 use proofgate_model::{
-    Model, Optimizer, OptimizerState, TrainingPlan, TrainingSettings, apply_aggregate, quantize,
+    Model, Optimizer, OptimizerState, StepResult, TrainingPlan, TrainingSettings, quantize,
+    take_server_step,
 };
 use proptest::prelude::*;
 use rand::RngExt;
@@ -50,21 +51,21 @@ fn empty_round_and_inconsistent_aggregates_are_refused() {
     let state = OptimizerState::default();
     let plan = resolve_toml("bits = 8\noptimizer = 'fedavgm'", 2);
     assert_error_contains(
-        apply_aggregate(&model, &state, &plan, &[0, 0], 0),
+        take_server_step(&model, &state, &plan, &[0, 0], 0),
         "participant_count is 0",
     );
     assert_error_contains(
-        apply_aggregate(&model, &state, &plan, &[0], 1),
+        take_server_step(&model, &state, &plan, &[0], 1),
         "sum has 1 coordinates",
     );
     assert_error_contains(
-        apply_aggregate(&model, &state, &plan, &[254, -255], 2),
+        take_server_step(&model, &state, &plan, &[254, -255], 2),
         "-255 at index 1",
     );
 
     let other_model = Model::from_flat(&[1.0]).unwrap();
     assert_error_contains(
-        apply_aggregate(&other_model, &state, &plan, &[0, 0], 1),
+        take_server_step(&other_model, &state, &plan, &[0, 0], 1),
         "model has 1 coordinates",
     );
     let (_, other_state) = apply_rounds(
@@ -76,7 +77,7 @@ fn empty_round_and_inconsistent_aggregates_are_refused() {
         &[(&[1], 1)],
     );
     assert_error_contains(
-        apply_aggregate(&model, &other_state, &plan, &[0, 0], 1),
+        take_server_step(&model, &other_state, &plan, &[0, 0], 1),
         "optimizer state has 1",
     );
     let invalid_plan = TrainingPlan {
@@ -84,7 +85,7 @@ fn empty_round_and_inconsistent_aggregates_are_refused() {
         ..plan
     };
     assert_error_contains(
-        apply_aggregate(&model, &state, &invalid_plan, &[0, 0], 1),
+        take_server_step(&model, &state, &invalid_plan, &[0, 0], 1),
         "scale is NaN",
     );
 }
@@ -148,8 +149,11 @@ fn state_resets_only_when_the_optimizer_kind_changes() {
         let (_, state) = apply_rounds(&model, &create_plan(previous), &[(&[1000], 1)]);
         assert_eq!(state.is_empty(), previous == "fedavg");
         for next in optimizers {
-            let apply_to =
-                |state| apply_aggregate(&model, state, &create_plan(next), &[500], 1).unwrap();
+            let apply_to = |state| {
+                take_server_step(&model, state, &create_plan(next), &[500], 1)
+                    .map(|result| (result.model, result.optimizer_state))
+                    .unwrap()
+            };
             let is_reset = apply_to(&state) == apply_to(&OptimizerState::default());
             assert_eq!(
                 is_reset,
@@ -200,7 +204,7 @@ proptest! {
         for (optimizer, scale, values) in rounds {
             let plan = TrainingPlan { optimizer, scale, ..resolve_toml("", 4) };
             let sum = [values[0].into(), values[1].into(), 0, values[2].into()];
-            (model, state) = apply_aggregate(&model, &state, &plan, &sum, 2).unwrap();
+            StepResult { model, optimizer_state: state, .. } = take_server_step(&model, &state, &plan, &sum, 2).unwrap();
             prop_assert!(model.to_flat().iter().all(|weight| weight.is_finite()));
             prop_assert!(OptimizerState::decode(state.as_bytes().clone()).is_ok());
         }

@@ -4,8 +4,8 @@ use std::fmt::{Debug, Display};
 
 use half::{bf16, f16};
 use proofgate_model::{
-    Dtype, Model, ModelUpdate, OptimizerState, RoundReport, TensorView, TrainingPlan,
-    TrainingSettings, UpdateProfile, apply_aggregate, encode_update, evaluate_aggregate,
+    Dtype, Model, ModelUpdate, OptimizerState, RoundReport, StepResult, TensorView, TrainingPlan,
+    TrainingSettings, UpdateProfile, encode_update, evaluate_aggregate, take_server_step,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -83,8 +83,11 @@ pub fn apply_rounds(
     rounds.iter().fold(
         (model.clone(), OptimizerState::default()),
         |(model, state), &(sum, participant_count)| {
-            let (model, state) =
-                apply_aggregate(&model, &state, plan, sum, participant_count).unwrap();
+            let StepResult {
+                model,
+                optimizer_state: state,
+                ..
+            } = take_server_step(&model, &state, plan, sum, participant_count).unwrap();
             (
                 Model::decode(model.as_bytes().clone()).unwrap(),
                 OptimizerState::decode(state.as_bytes().clone()).unwrap(),
@@ -163,8 +166,11 @@ impl Training {
             |index: usize| updates.iter().map(|update| i32::from(update[index])).sum();
         let sum: Vec<i32> = (0..updates[0].len()).map(sum_coordinate).collect();
         let (plan, count) = (self.resolve_plan(), updates.len() as u32);
-        (self.model, self.optimizer_state) =
-            apply_aggregate(&self.model, &self.optimizer_state, &plan, &sum, count).unwrap();
+        StepResult {
+            model: self.model,
+            optimizer_state: self.optimizer_state,
+            ..
+        } = take_server_step(&self.model, &self.optimizer_state, &plan, &sum, count).unwrap();
         Model::decode(self.model.as_bytes().clone()).unwrap();
         let evaluation = evaluate_aggregate(
             &plan,

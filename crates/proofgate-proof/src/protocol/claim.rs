@@ -89,11 +89,6 @@ impl MaskClaim {
             .collect()
     }
 
-    /// The bank that made the proof.
-    pub fn get_bank(&self) -> u32 {
-        self.bank
-    }
-
     /// The index of the subset whose key checks this claim.
     pub fn get_subset(&self) -> usize {
         self.subset.into()

@@ -31,7 +31,7 @@ fn run_round(parameters: Parameters, updates: &[Vec<i16>]) {
         for (subset, claim) in result.unwrap().iter().enumerate() {
             let claim: MaskClaim =
                 postcard::from_bytes(&postcard::to_stdvec(claim).unwrap()).unwrap();
-            assert_eq!((claim.get_bank(), claim.get_subset()), (bank, subset));
+            assert_eq!((claim.bank, claim.get_subset()), (bank, subset));
             assert!(
                 claim.check(&round.context, &round.keys[subset]),
                 "{parameters:?}"

@@ -122,7 +122,14 @@ async fn bank_reconnects_after_proving_and_after_uploading() {
     let round = cluster.open_round().await;
     for proven in round.prove_honest() {
         let session = cluster.get_session(proven.bank);
-        assert!(session.connect().await > 0);
+        for coordinator in cluster.list_coordinators() {
+            let (endpoint, timeout) = (cluster.get_endpoint(coordinator), Duration::from_secs(30));
+            session
+                .get_client()
+                .connect(&endpoint, timeout)
+                .await
+                .unwrap();
+        }
         session.disconnect();
         round
             .expect_receipt(

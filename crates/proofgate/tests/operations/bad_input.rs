@@ -1,7 +1,7 @@
 //! Invalid files and arguments get an error that names the cause, and change nothing.
 
 use proofgate_core::RoundSettings;
-use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate};
+use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, take_server_step};
 
 use crate::support::{
     assert_contains,
@@ -174,9 +174,8 @@ async fn invalid_models_and_settings_are_refused() {
         Model::from_flat(&[0.0; 3]).unwrap(),
         training.resolve(3).unwrap(),
     );
-    let (_, state) =
-        apply_aggregate(&model, &OptimizerState::default(), &plan, &[1; 3], 1).unwrap();
-    shell.write_file("other.optimizer", state.as_bytes());
+    let result = take_server_step(&model, &OptimizerState::default(), &plan, &[1; 3], 1).unwrap();
+    shell.write_file("other.optimizer", result.optimizer_state.as_bytes());
     for (arguments, expected) in [
         ("operator.toml", "operator.toml: "),
         ("../model.safetensors --exclude 'bias*'", "bias*"),

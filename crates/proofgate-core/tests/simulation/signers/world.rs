@@ -236,7 +236,7 @@ impl World {
 
     /// Returns a certificate of `round` that publishes a model of the liar's choice.
     pub fn forge_publication(round: &Round) -> Certificate {
-        let participants = round.ledger.to_participants();
+        let participants = list_participants(&round.ledger);
         create_publication(&round.announcement.statement, &participants, &[666])
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use proofgate_core::{protobuf::Message, state::*, *};
-use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, apply_aggregate};
+use proofgate_model::{Model, OptimizerKind, OptimizerState, TrainingSettings, take_server_step};
 
 use super::{
     apply_edits,
@@ -137,7 +137,8 @@ pub fn check_model(input: &[u8]) -> bool {
     .resolve(4)
     .unwrap();
     let take_step = |model: &Model, state: &OptimizerState| {
-        apply_aggregate(model, state, &plan, &[1, -2, 3, 0], 2)
+        take_server_step(model, state, &plan, &[1, -2, 3, 0], 2)
+            .map(|result| (result.model, result.optimizer_state))
     };
     let (model, state) = take_step(
         &Model::from_flat(&[0.5, -1.0, 0.0, 3.0]).unwrap(),

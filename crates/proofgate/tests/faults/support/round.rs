@@ -9,7 +9,7 @@ use proofgate_core::{
     Principal, Receipt, RoundResult, Submission,
     state::{Operation, Phase},
 };
-use proofgate_model::apply_aggregate;
+use proofgate_model::take_server_step;
 use proofgate_proof::{ProvenUpdate, RoundContext, dishonest::prove_unchecked, prove};
 use proofgate_proto::bank::Progress;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -288,14 +288,17 @@ impl Round<'_> {
             })
             .collect();
         let (model, optimizer_state) = self.cluster.expected_state.borrow().clone();
-        let expected = apply_aggregate(
+        let expected = take_server_step(
             &model,
             &optimizer_state,
             &self.announcement.plan,
             &sum,
             receipts.len() as u32,
-        );
-        self.cluster.expected_state.replace(expected.unwrap());
+        )
+        .unwrap();
+        self.cluster
+            .expected_state
+            .replace((expected.model, expected.optimizer_state));
         let accepted_root =
             AcceptanceTree::build(receipts.iter().map(|receipt| receipt.acceptance)).get_root();
         let ends = submissions
