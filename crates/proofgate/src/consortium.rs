@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Session;
-use proofgate_core::{Consortium, Digest, OperatorKey, Role, state::Operation};
+use proofgate_core::{Consortium, Digest, OperatorKey, Role};
 use proofgate_proto::{get_endpoint, load_consortium, read_toml};
 use proofgate_transport::pki::CERTIFICATE_FILE;
 
@@ -97,11 +97,10 @@ async fn update_consortium(client: &ClientOptions) -> anyhow::Result<()> {
     let committees = session.get_committees();
     consortium.committee_changes = committees.get_changes_after(0).to_vec();
     if consortium.get_charter().is_none()
-        && let Some(first) = session.list_orders().await?.first()
-        && let Operation::Upgrade(upgrade) = &first.statement.operation
+        && let Some(charter) = session.find_upgrade().await?
     {
         consortium.format_version = Consortium::FORMAT_VERSION;
-        consortium.upgrade = Some(upgrade.charter.clone());
+        consortium.upgrade = Some(charter);
     }
     consortium.validate()?;
     write_file(&config.consortium, toml::to_string(&consortium)?)?;

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofgate_core::{Announcement, Header, Participants, RoundResult, Signed, state::Order};
+use proofgate_core::{
+    Announcement, Charter, Endorsed, Header, Participants, RoundResult, Signed,
+    state::{Operation, Order},
+};
 use proofgate_proof::Parameters;
 use proofgate_proto::bank::{ListOrders, ReadProof};
 use proofgate_transport::{Code, Endpoint, Status, call_hedged};
@@ -73,6 +76,26 @@ impl Session {
     pub async fn list_orders(&self) -> Result<Vec<Arc<Signed<Order>>>, Error> {
         self.call_coordinators(ListOrders, Schedule::BULK, |_| Ok(()))
             .await
+    }
+
+    /// Returns the signed charter of a cluster that was upgraded from version 1. It asks a majority, since
+    /// one coordinator may deny the upgrade.
+    pub async fn find_upgrade(&self) -> Result<Option<Endorsed<Charter>>, Error> {
+        let (coordinators, committees) = (self.list_coordinators(None), self.get_committees());
+        let attempts: Vec<_> = (coordinators.iter())
+            .map(|(_, endpoint)| {
+                (self.0.client).call(endpoint, ListOrders, self.0.timeouts.request)
+            })
+            .collect();
+        let chains = call_hedged(attempts, coordinators.len() / 2 + 1, Duration::ZERO).await;
+        let chains = chains.map_err(|status| self.convert_rejection(&status))?;
+        let find_charter = |orders: &Vec<Arc<Signed<Order>>>| {
+            let Operation::Upgrade(upgrade) = &orders.first()?.statement.operation else {
+                return None;
+            };
+            (committees.verify_charter(&upgrade.charter).ok()).map(|()| upgrade.charter.clone())
+        };
+        Ok(chains.iter().find_map(find_charter))
     }
 
     async fn fetch_proofs(

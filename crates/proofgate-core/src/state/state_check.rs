@@ -148,12 +148,7 @@ impl ClusterState {
         )?;
         // Until the upgrade, no operation of a version-1 cluster is signed.
         let Some(charter) = mandate.chain.get_charter() else {
-            let is_before = |first_round| self.get_next_round_number() <= first_round;
-            let known = consortium.get_charter();
-            return require_support(
-                "round without a charter",
-                known.is_none_or(|charter| is_before(charter.first_round)),
-            );
+            return require_kept("the charter", consortium.get_charter().is_none());
         };
         self.verify_administration(&mandate)?;
         self.verify_succession(&mandate)?;

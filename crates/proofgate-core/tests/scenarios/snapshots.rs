@@ -355,6 +355,26 @@ fn forked_ledger_is_never_archived_and_blocks_no_eviction() {
 }
 
 #[test]
+fn newcomer_of_an_upgraded_cluster_believes_no_state_without_the_charter() {
+    let mut consortium = create_consortium(3);
+    let mut charter = Endorsed::new(consortium.get_charter().unwrap());
+    charter.statement.first_round = 1;
+    for id in [1, 2].map(CoordinatorId) {
+        let signature = sign_as(id, charter.statement.clone()).signature;
+        charter.signatures.insert(id, signature);
+    }
+    (consortium.participant_floor, consortium.operators) = (None, Vec::new());
+    let own = ClusterState::new(&consortium);
+    let mut forged = own.clone();
+    forged.registry = Cluster::start().state.registry;
+    forged.check_snapshot(&consortium, &own).unwrap();
+
+    consortium.upgrade = Some(charter);
+    let error = forged.check_snapshot(&consortium, &own).unwrap_err();
+    assert!(error.to_string().contains("the charter"), "{error}");
+}
+
+#[test]
 fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
     let (consortium, own) = (create_consortium(3), create_state());
     let create_restart = |base: &ClusterState, signer| {

@@ -86,6 +86,9 @@ async fn list_orders(
     _: Peer,
     _: ListOrders,
 ) -> Result<Vec<Arc<Signed<Order>>>, Status> {
+    if crate::failpoint::trigger("list_orders") {
+        return Ok(Vec::new());
+    }
     coordinator.replica.catch_up().await?;
     Ok(coordinator
         .applied
@@ -110,6 +113,14 @@ async fn sign_charter(
         .is_some()
     {
         return Err(Status::failed_precondition("the cluster has a charter"));
+    }
+    // The operator has this number from one coordinator. No round before it is checked for evidence.
+    let next_round = coordinator.applied.read().get_next_round_number();
+    if charter.first_round > next_round {
+        return Err(Status::invalid_argument(format!(
+            "first_round of the charter is {}; expected at most {next_round}",
+            charter.first_round
+        )));
     }
     if charter.find_key(peer.principal) != Some(peer.public_key) {
         let message = format!("the charter lacks the key of {}", peer.principal);

@@ -5,7 +5,7 @@
 
 use openraft::{EntryPayload, Membership, raft::AppendEntriesRequest};
 
-use super::{DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote};
+use super::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote};
 use crate::rpc::AppendResponse;
 
 /// No honest cluster reaches this term or index, and no arithmetic on a lower one overflows.
@@ -32,6 +32,8 @@ pub(super) enum MessageError {
     UnreadableSnapshot(String),
     #[error("its snapshot lacks {0} that this coordinator holds")]
     IncompleteSnapshot(&'static str),
+    #[error("it has entries of version 1, which carry no evidence")]
+    PredatesUpgrade,
     #[error("its sender's disk belongs to another coordinator")]
     ForeignDisk,
     #[error("a term or a log index exceeds {MAX_COUNTER}")]
@@ -49,6 +51,7 @@ impl MessageError {
             self,
             UnreadableSnapshot(_)
                 | IncompleteSnapshot(_)
+                | PredatesUpgrade
                 | ForeignDisk
                 | OutOfRange
                 | ContradictsCommitted(_)
@@ -107,6 +110,18 @@ pub(super) fn check_append(
             Err(MessageError::ContradictsCommitted(commit))
         }
         _ => Ok(()),
+    }
+}
+
+/// Checks entries for a coordinator whose `consortium.toml` has the charter. An empty disk would apply
+/// those of version 1 unchecked. It gets a snapshot instead, since each replica purges them after the upgrade.
+pub(super) fn check_upgraded(
+    request: &AppendEntriesRequest<RaftTypes>,
+) -> Result<(), MessageError> {
+    let mut payloads = request.entries.iter().map(|entry| &entry.payload);
+    match payloads.any(|payload| matches!(payload, EntryPayload::Normal(CommandBatch::V1(_)))) {
+        true => Err(MessageError::PredatesUpgrade),
+        false => Ok(()),
     }
 }
 

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use anyhow::bail;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use proofgate_core::{CoordinatorId, Principal, state::Command};
+use proofgate_core::{
+    CoordinatorId, Principal,
+    state::{ClusterState, Command},
+};
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Router, Status};
 use tokio::time::sleep;
@@ -32,6 +35,7 @@ const CONCURRENT_BATCHES: usize = 3;
 pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 /// Keeps a snapshot out of the time in which banks download the model.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
+const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
@@ -191,8 +195,28 @@ impl Replica {
         }
     }
 
+    /// Waits for the upgrade from version 1, and replaces the log up to it by a snapshot.
+    async fn purge_entries_before_upgrade(&self) {
+        let find_charter = |state: &ClusterState| state.operator_chain.get_charter().map(drop);
+        self.applied.wait_for(find_charter).await;
+        let index = self.applied.get_index();
+        while self.get_snapshot_index() < index {
+            _ = self.raft.trigger().snapshot().await;
+            sleep(SNAPSHOT_POLL_INTERVAL).await;
+        }
+        _ = self.raft.trigger().purge_log(index).await;
+    }
+
+    fn get_snapshot_index(&self) -> u64 {
+        let snapshot = self.raft.metrics().borrow_watched().snapshot;
+        snapshot.map_or(0, |log_id| log_id.index)
+    }
+
     /// Compacts the log after rounds end, when the state is small and no burst is near.
     pub async fn take_snapshots(self: Arc<Self>) -> Infallible {
+        if self.node.consortium.get_founding_charter().is_none() {
+            self.purge_entries_before_upgrade().await;
+        }
         let mut certified = 0;
         loop {
             certified = self
@@ -201,13 +225,7 @@ impl Replica {
                 .await
                 .certified;
             sleep(SNAPSHOT_DELAY).await;
-            let snapshot_index = self
-                .raft
-                .metrics()
-                .borrow_watched()
-                .snapshot
-                .map_or(0, |log_id| log_id.index);
-            if self.applied.get_index() >= snapshot_index + SNAPSHOT_ENTRIES.start() {
+            if self.applied.get_index() >= self.get_snapshot_index() + SNAPSHOT_ENTRIES.start() {
                 _ = self.raft.trigger().snapshot().await;
             }
         }

@@ -12,7 +12,7 @@ use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
 use super::{
     LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
-    message_check::{MessageError, check_append, check_snapshot_meta, check_vote},
+    message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
     snapshot::{StoredState, decode_snapshot},
     write_claims::ClaimVerdict,
 };
@@ -55,6 +55,9 @@ async fn handle_append(
     RaftAppend(envelope, request): RaftAppend,
 ) -> Result<(AppendResponse, WriteClaim), Status> {
     replica.check_sender(&peer, envelope, &request.vote)?;
+    if replica.node.consortium.get_charter().is_some() {
+        check_upgraded(&request).map_err(|error| replica.refuse_message(&peer, error))?;
+    }
     let _shared = replica.snapshot_install.read().await;
     check_append(&request, replica.get_committed_for(&request.vote))
         .map_err(|error| replica.refuse_message(&peer, error))?;

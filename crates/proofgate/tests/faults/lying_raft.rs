@@ -10,8 +10,8 @@ use openraft::{
 };
 use proofgate_core::{CoordinatorId, Digest, Principal, protobuf::Message, state::ClusterState};
 use proofgate_node::rpc::{
-    AppendResponse, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes, RaftVote,
-    SnapshotMeta, Vote, WriteClaim,
+    AppendResponse, CommandBatch, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes,
+    RaftVote, SnapshotMeta, Vote, WriteClaim,
 };
 use proofgate_proto::operator::ReadState;
 use proofgate_transport::{Client, Status, split_into_chunks};
@@ -269,6 +269,23 @@ async fn false_entries_overwrite_no_committed_entry() {
     liar.wait_for_alarms().await;
     liar.restart_victims().await;
     round.finish().await;
+}
+
+/// A coordinator with an empty disk would apply them without any evidence.
+#[tokio::test]
+async fn entries_of_version_1_are_refused_once_the_charter_is_known() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    let entry = EntryOf::<RaftTypes> {
+        log_id: liar.create_log_id(1_000_001),
+        payload: EntryPayload::Normal(CommandBatch::V1(Vec::new())),
+    };
+    let previous = Some(liar.create_log_id(1_000_000));
+    let answer = liar
+        .send_entries(liar.victims[0], previous, vec![entry])
+        .await;
+    let status = answer.unwrap_err();
+    assert!(status.message().contains("version 1"), "{status}");
 }
 
 #[tokio::test]

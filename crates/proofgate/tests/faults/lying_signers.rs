@@ -197,7 +197,14 @@ async fn wrong_mask_sums_of_one_holder_only_delay_the_model() {
     cluster.arm_failpoint(liar, "wrong_release", "fail");
     // The liar signs no model, so the round needs every other coordinator's audit.
     cluster.arm_failpoint(liar, "result_stored", "fail");
-    cluster.run_rounds_until_fired(liar, "wrong_release").await;
+    // A wrong sum that was fetched is not used if the set still grows, or if the liar is slow.
+    for _ in 0..30 {
+        cluster.run_round().await;
+        let alarms = cluster.operator.get_status().await.unwrap().alarms;
+        if alarms.iter().any(|alarm| alarm.kind == "audit_failed") {
+            break;
+        }
+    }
     cluster.wait_for_alarm("audit_failed", None).await;
     cluster.assert_no_exits();
 }

@@ -1,8 +1,8 @@
 //! Opens the first version of every stored format. `tests/fixtures/create.sh` wrote the archive.
 
-use proofgate_core::{BankId, Principal, Role, state::Operation};
+use proofgate_core::{BankId, Charter, OperatorKey, Principal, Role, state::Operation};
 use proofgate_model::OptimizerState;
-use proofgate_proto::load_consortium;
+use proofgate_proto::{get_endpoint, load_consortium, operator::SignCharter};
 use proofgate_sim::{ClusterDirectory, LocalCluster};
 use proofgate_transport::pki::{Authority, issue_identity};
 
@@ -76,11 +76,40 @@ async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
     opened.unwrap()
 }
 
+/// One coordinator tells the operator the next round, and could put off the checks of evidence for good.
+async fn assert_distant_charter_is_refused(cluster: &LocalCluster) {
+    let session = cluster.open_operator().unwrap().get_session().clone();
+    let committee = session.get_committees().get_latest().clone();
+    let key = session.get_identity().get_public_key();
+    let request = SignCharter(Charter {
+        cluster_id: committee.cluster_id,
+        first_round: 1 << 60,
+        participant_floor: 2,
+        operators: vec![OperatorKey { id: 1, key }],
+    });
+    let endpoint = get_endpoint(&committee.members[0]);
+    wait_until("the refusal of the charter", async || {
+        let answer = session
+            .get_client()
+            .call(&endpoint, request.clone(), TIMEOUT);
+        answer.await.unwrap_err().message().contains("first_round")
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     let (_directory, shell) = extract_fixture();
     let cluster = open_fixture_cluster(&shell).await;
     let (verifier, _) = cluster.add_node(Role::Verifier).unwrap();
+    // The coordinator that the operator calls first denies the upgrade to `consortium update`.
+    let (liar, failpoints) = (
+        Principal::new(Role::Coordinator, 2),
+        tempfile::tempdir().unwrap(),
+    );
+    let failpoint = failpoints.path().join("list_orders");
+    std::fs::write(&failpoint, "fail").unwrap();
+    cluster.set_environment(liar, "PROOFGATE_FAILPOINTS", failpoints.path().to_str());
     for node in cluster
         .list_nodes(Role::Coordinator)
         .into_iter()
@@ -97,6 +126,8 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     );
     assert_contains(&operator.run_script("proofgate status"), "upgrade_needed");
 
+    assert_distant_charter_is_refused(&cluster).await;
+
     operator.run_script("mkdir -p sites/2; cp ../nodes/verifier-1/identity/identity.crt sites/2");
     run_guide_block(&operator, "upgrade");
     operator.expect_error("proofgate operator upgrade", "pinned already");
@@ -106,6 +137,7 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     );
     let consortium = load_consortium(&cluster.get_directory().get_consortium_path()).unwrap();
     assert_eq!(consortium.get_charter().unwrap().participant_floor, 2);
+    std::fs::remove_file(failpoint).unwrap();
     operator.expect_error(
         "echo min_participants = 1 > low.toml; proofgate operator configure low.toml",
         "participant_floor",
