@@ -149,6 +149,14 @@ pub fn compute_storage_outage_timeout(settings: &RoundSettings) -> Duration {
     (settings.duration / 2).max(MIN_STORAGE_OUTAGE_TIMEOUT)
 }
 
+/// Returns the time between a verifier's leases while a round is open and it keeps up. At 2,000,000
+/// coordinates, a lone proof costs five times as much as one in a batch. Small proofs are not delayed.
+pub fn compute_lease_interval(dimension: usize) -> Duration {
+    const COORDINATES_PER_MILLISECOND: usize = 20_000;
+    const MAX_MILLISECONDS: usize = 100;
+    Duration::from_millis((dimension / COORDINATES_PER_MILLISECOND).min(MAX_MILLISECONDS) as u64)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

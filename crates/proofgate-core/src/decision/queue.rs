@@ -66,6 +66,8 @@ pub struct LeaseQueue {
     /// Until a verifier restarts, no job is suspect, and a lease need not look at every job.
     has_seen_restart: bool,
     next_sweep: Duration,
+    /// The time of each verifier's latest lease, if that was not full.
+    partial_leases: HashMap<Principal, Duration>,
 }
 
 impl LeaseQueue {
@@ -79,6 +81,7 @@ impl LeaseQueue {
             incarnations: HashMap::new(),
             has_seen_restart: false,
             next_sweep: Duration::ZERO,
+            partial_leases: HashMap::new(),
         }
     }
 
@@ -140,6 +143,14 @@ impl LeaseQueue {
         }
         (unverifiable.iter()).for_each(|agreement| self.remove(agreement.submission));
         unverifiable
+    }
+
+    /// Returns how much longer `node` should wait, so that submissions gather and share the fixed cost of
+    /// a batch. Its leases are `interval` apart, except after a full one.
+    pub fn get_lease_delay(&self, node: Principal, interval: Duration, now: Duration) -> Duration {
+        (self.partial_leases.get(&node)).map_or(Duration::ZERO, |&time| {
+            (time + interval).saturating_sub(now)
+        })
     }
 
     /// Leases submissions to a registered verifier. `list_holders` returns the live holders of a body;
@@ -215,6 +226,11 @@ impl LeaseQueue {
             leases
                 .filter(|lease| lease.node == node && lease.expiry <= now)
                 .for_each(|lease| lease.is_solo = false);
+        }
+        if leased.len() == request.capacity {
+            self.partial_leases.remove(&node);
+        } else if !leased.is_empty() {
+            self.partial_leases.insert(node, now);
         }
         leased
     }

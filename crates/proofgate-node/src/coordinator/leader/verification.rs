@@ -7,12 +7,13 @@ use proofgate_core::{
     Body, Principal, Statement, SubmissionId,
     decision::{Agreement, Evidence, LeaseQueue, LeaseRequest, VerifierId},
     encoding,
-    state::{AttemptStatus, ClusterState, Round},
+    state::{AttemptStatus, ClusterState, Phase, Round},
+    timeouts::compute_lease_interval,
 };
 use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, mpsc},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Coordinator, Leader};
@@ -120,6 +121,22 @@ impl Leader {
         self.coordinator.applied.wait_for_ledger(follow_state).await
     }
 
+    /// Returns the time for which `node` gets no lease. After the deadline, nothing is delayed.
+    fn get_lease_delay(&self, node: Principal) -> Duration {
+        let state = self.coordinator.applied.read();
+        let open = (state.round.as_ref()).filter(|round| round.phase == Phase::Open);
+        let dimension = open.and(state.model).map_or(0, |(_, dimension)| dimension);
+        let (interval, now) = (
+            compute_lease_interval(dimension as usize),
+            self.verification.started_at.elapsed(),
+        );
+        self.verification
+            .queue
+            .lock()
+            .1
+            .get_lease_delay(node, interval, now)
+    }
+
     fn lease_submissions(&self, verifier: VerifierId) -> Option<Lease> {
         let (coordinator, now) = (&self.coordinator, self.verification.started_at.elapsed());
         let received = coordinator.leader_connection.get_state();
@@ -192,6 +209,11 @@ pub(super) async fn handle_lease(
 ) -> Result<Option<Lease>, Status> {
     let (leader, start) = (coordinator.get_leader()?, Instant::now());
     loop {
+        let delay = leader.get_lease_delay(peer.principal);
+        if !delay.is_zero() && start.elapsed() <= LEASE_WAIT {
+            sleep(delay.min(EXPIRY_CHECK_INTERVAL)).await;
+            continue;
+        }
         let work_added = leader.verification.work_added.notified();
         let lease = leader.lease_submissions(VerifierId {
             node: peer.principal,
