@@ -19,6 +19,8 @@ use tokio::{
     sync::Notify,
 };
 
+use crate::read_ahead::ReadAhead;
+
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
 const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
 
@@ -168,6 +170,7 @@ pub(crate) struct MonitoredStream {
     socket: TcpStream,
     pub activity: Arc<Activity>,
     is_send_buffer_full: bool,
+    read_ahead: ReadAhead,
 }
 
 impl MonitoredStream {
@@ -180,6 +183,7 @@ impl MonitoredStream {
             socket,
             activity,
             is_send_buffer_full: false,
+            read_ahead: ReadAhead::default(),
         }
     }
 
@@ -198,7 +202,10 @@ impl AsyncRead for MonitoredStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
-        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
+        let Self {
+            socket, read_ahead, ..
+        } = &mut *self;
+        let result = read_ahead.poll_read(socket, context, buffer);
         if result.is_ready() {
             let byte_count = (buffer.filled().len() - initial_length) as u64;
             self.activity

@@ -15,6 +15,7 @@ mod limits;
 pub mod pki;
 mod profile;
 mod proxy;
+mod read_ahead;
 mod router;
 mod runtimes;
 mod server;
