@@ -127,7 +127,7 @@ impl Session {
         };
         loop {
             tokio::select! {
-                result = send_body(&self.0.client, &plan, 1) => return result,
+                result = send_body(&self.0.client, &plan, 1) => return Ok(result?[0]),
                 () = plan.replace_silent_targets(&list_targets) => {}
             }
         }
@@ -202,6 +202,15 @@ impl BankPlan<'_> {
 }
 
 impl UploadPlan for BankPlan<'_> {
+    type Output = u64;
+
+    fn check_result(&self, _: Principal, status: UploadStatus) -> Option<u64> {
+        match status {
+            UploadStatus::Stored { log_index } => Some(log_index),
+            UploadStatus::InProgress { .. } | UploadStatus::Copied { .. } => None,
+        }
+    }
+
     fn choose_target(&self, _: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
         let state = &mut *self.state.lock();
         let mut targets = state.holders.iter().chain(&state.targets);

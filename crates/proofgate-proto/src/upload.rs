@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{BankSigned, Header};
+use proofgate_core::{BankSigned, Header, Signed, state::BodyReports};
 use proofgate_transport::Endpoint;
 
 /// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
@@ -27,7 +27,8 @@ pub struct Upload {
     pub is_restart: bool,
 }
 
-/// A response to an [`Upload`]. The last one is [`UploadStatus::Stored`].
+/// A response to an [`Upload`]. The last one is [`UploadStatus::Stored`] for a bank, and
+/// [`UploadStatus::Copied`] for a node.
 #[derive(Clone, Debug)]
 pub enum UploadStatus {
     /// The node is working on the upload, or waits for the sender.
@@ -37,10 +38,15 @@ pub enum UploadStatus {
         /// The nodes to which it forwards the body. If it fails, the upload can resume there.
         partners: Vec<Endpoint>,
     },
-    /// The body is durable on the node and, if its bank sent it, on the partners.
+    /// The body is durable on the node and on its partners.
     Stored {
         /// The index of the log entry from which the log says so.
         log_index: u64,
+    },
+    /// The body is durable on the node.
+    Copied {
+        /// The node's statement of that. The sender logs it together with its own.
+        report: Signed<BodyReports>,
     },
 }
 

@@ -32,6 +32,12 @@ pub trait BodyReader: Send {
 
 /// What to send, and where.
 pub trait UploadPlan: Sync {
+    /// What a node returns once it has stored the body.
+    type Output: Send;
+
+    /// Returns the result in the last `status` of `target`. Without a valid one, the call has failed.
+    fn check_result(&self, target: Principal, status: UploadStatus) -> Option<Self::Output>;
+
     /// Returns the next node to try. `holders` receive the body or have stored it, and `tried` includes them.
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint>;
 
@@ -50,12 +56,12 @@ pub trait UploadPlan: Sync {
     );
 }
 
-/// Sends a body until `copy_count` nodes have stored it, and returns the log index at which the log says so.
-pub async fn send_body(
+/// Sends a body until `copy_count` nodes have stored it, and returns the result of each.
+pub async fn send_body<P: UploadPlan>(
     client: &Client,
-    plan: &impl UploadPlan,
+    plan: &P,
     copy_count: usize,
-) -> Result<u64, Status> {
+) -> Result<Vec<P::Output>, Status> {
     let calls = &Mutex::new(Calls {
         copy_count,
         calls: Vec::new(),
@@ -65,8 +71,7 @@ pub async fn send_body(
         Some(run_call(client, plan, calls, (index, target), cancellation))
     });
     let triggers = stream::repeat(STALL_CHECK_INTERVAL).then(sleep);
-    let log_indexes = run_hedged(attempts, copy_count, triggers).await?;
-    Ok(log_indexes.into_iter().max().unwrap_or(0))
+    run_hedged(attempts, copy_count, triggers).await
 }
 
 /// Every call so far, in order.
@@ -129,7 +134,7 @@ impl Calls {
     /// Notes a status of call `index`. Once enough nodes answer, the other calls are cancelled.
     fn record_status(&mut self, index: usize, status: &UploadStatus) {
         let now = Instant::now();
-        let is_stored = matches!(status, UploadStatus::Stored { .. });
+        let is_stored = !matches!(status, UploadStatus::InProgress { .. });
         let call = &mut self.calls[index];
         call.stalls_at = (!is_stored).then(|| now + call.stall_timeout);
         call.has_status = true;
@@ -141,13 +146,13 @@ impl Calls {
     }
 }
 
-async fn run_call(
+async fn run_call<P: UploadPlan>(
     client: &Client,
-    plan: &impl UploadPlan,
+    plan: &P,
     calls: &Mutex<Calls>,
     (index, target): (usize, Endpoint),
     cancellation: oneshot::Receiver<()>,
-) -> Result<u64, Status> {
+) -> Result<P::Output, Status> {
     let ((request, reader), started_at) = (plan.start_call(), Instant::now());
     let (credit_sender, credits) = watch::channel(None);
     let chunks = stream_chunks(reader, request.length as usize, credits);
@@ -164,8 +169,12 @@ async fn run_call(
         result = client.exchange(&target, request, chunks, Duration::MAX, observe) => result,
     };
     let status = match result {
-        Ok(UploadStatus::Stored { log_index }) => return Ok(log_index),
-        Ok(_) => Status::unavailable(format!("{target} ended the upload without a result")),
+        Ok(status) => match plan.check_result(target.principal, status) {
+            Some(result) => return Ok(result),
+            None => {
+                Status::unavailable(format!("{target} ended the upload without a valid result"))
+            }
+        },
         Err(status) => status,
     };
     calls.lock().calls[index].cancellation = None;

@@ -171,7 +171,7 @@ impl Fixture {
         node
     }
 
-    pub async fn upload(&self, submission: &Submission, targets: &[&Node]) -> Result<u64, Status> {
+    pub async fn upload(&self, submission: &Submission, targets: &[&Node]) -> Result<(), Status> {
         let body = GatedBody::new(&submission.body, usize::MAX);
         self.upload_gated(submission, &body, targets).await
     }
@@ -181,7 +181,7 @@ impl Fixture {
         submission: &Submission,
         body: &GatedBody,
         targets: &[&Node],
-    ) -> Result<u64, Status> {
+    ) -> Result<(), Status> {
         let plan = Plan {
             upload: Upload {
                 header: submission.header.clone(),
@@ -191,7 +191,7 @@ impl Fixture {
             targets: targets.iter().map(|node| node.endpoint.clone()).collect(),
             open_reader: || body.clone(),
         };
-        send_body(&self.client, &plan, 1).await
+        send_body(&self.client, &plan, 1).await.map(drop)
     }
 
     /// Uploads the start of `body` to `node`, and disconnects once each of `holders` has written two blocks.

@@ -186,7 +186,10 @@ impl Coordinator {
         &self,
         peer: &Peer,
         Submit {
-            header, commitment, ..
+            header,
+            commitment,
+            is_uploading,
+            ..
         }: Submit,
         id: SubmissionId,
     ) -> Result<Result<(), Refusal>, Status> {
@@ -203,10 +206,13 @@ impl Coordinator {
             None => state.check_submit(&header, has_commitment).map(|_| false),
         };
         failpoint::trigger("header_received");
-        let commands = vec![Command::Submit {
+        let mut commands = vec![Command::Submit {
             header: header.clone(),
             commitment,
         }];
+        if is_uploading && is_logged(&self.applied.read()) == Ok(false) {
+            commands.extend(self.ingest.wait_for_reports(id).await);
+        }
         let logged = self.log_commands(is_logged, commands).await?;
         failpoint::trigger("header_logged");
         queued.record_logged(

@@ -2,6 +2,7 @@
 //! and dedicated nodes run nothing else.
 
 mod admission;
+mod header_entry;
 mod partial_sum;
 mod reads;
 mod replication;
@@ -26,7 +27,9 @@ pub(crate) use self::{
     admission::{check_admission, needs_upload},
     reports::log_reports,
 };
-use self::{replication::Partners, reports::Report, upload::Transfers};
+use self::{
+    header_entry::ReportCells, replication::Partners, reports::SignedReports, upload::Transfers,
+};
 use crate::{
     batcher::Batcher,
     delivery::Relay,
@@ -78,7 +81,8 @@ pub(crate) struct Ingest {
     store: Arc<BodyStore>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
-    reports: Batcher<Report, u64>,
+    reports: Batcher<Vec<SignedReports>, u64>,
+    report_cells: ReportCells,
     transfers: Transfers,
     partners: Partners,
     readers: Arc<Semaphore>,
@@ -112,6 +116,7 @@ impl Ingest {
             store,
             replica: OnceLock::new(),
             reports: start_reports(ingest.clone()),
+            report_cells: ReportCells::default(),
             transfers: Transfers::default(),
             partners: Partners::new(node),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
@@ -147,6 +152,12 @@ impl Ingest {
             copy_delays: self.partners.list_delays(),
             is_disk_failing: self.store.is_disk_failing(),
         }
+    }
+
+    /// Returns whether banks should upload to this node.
+    fn takes_bodies(&self) -> bool {
+        let placement = self.leader_connection.get_state().view.to_placement();
+        placement.list_nodes().any(|it| it == self.node.principal)
     }
 
     async fn open_round(&self, round: u64) -> Result<Arc<RoundBodies>, Status> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, state::BodyReport};
 use proofgate_dataplane::body::{
     BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
 };
@@ -18,7 +18,7 @@ use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{Client, Code, Endpoint, Status};
 use tokio::time::Instant;
 
-use super::Ingest;
+use super::{Ingest, reports::SignedReports};
 use crate::node::Node;
 
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
@@ -100,8 +100,8 @@ pub(super) struct CopyPlan {
 }
 
 impl CopyPlan {
-    /// Returns the log index at which enough other nodes are holders.
-    pub async fn send_copies(self) -> Result<u64, Status> {
+    /// Returns the reports of the other holders.
+    pub async fn send_copies(self) -> Result<Vec<SignedReports>, Status> {
         let ingest = &self.ingest;
         let connection_index = rand::random_range(0..CONNECTIONS_PER_PARTNER);
         let client = match self.bodies.get_body_length() > BLOCK_BYTES {
@@ -117,6 +117,24 @@ impl CopyPlan {
 }
 
 impl UploadPlan for CopyPlan {
+    type Output = SignedReports;
+
+    /// This node would be blamed for an invalid report that it logs.
+    fn check_result(&self, target: Principal, status: UploadStatus) -> Option<SignedReports> {
+        let UploadStatus::Copied { report } = status else {
+            return None;
+        };
+        let expected = [(
+            self.upload.header.statement.compute_id(),
+            BodyReport::Stored,
+        )];
+        let is_valid = report.signer == target
+            && report.statement.announcement == self.bodies.announcement
+            && report.statement.reports == expected
+            && self.ingest.get_registry().verify(&report).is_ok();
+        is_valid.then_some(report)
+    }
+
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
         let (received, partners) = (
             self.ingest.leader_connection.get_state(),
@@ -166,7 +184,7 @@ impl UploadPlan for CopyPlan {
                 credit: Some(credit),
                 ..
             }) => credit.written_bytes,
-            Ok(UploadStatus::Stored { .. }) => self.upload.length,
+            Ok(UploadStatus::Stored { .. } | UploadStatus::Copied { .. }) => self.upload.length,
             Err(status) => {
                 (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
                 return;

@@ -1,11 +1,11 @@
-//! Signs and logs what this node has found about its own copies.
+//! Signs what this node has found about its own copies, and logs that with its partners' reports.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use proofgate_core::{
-    Digest, Principal, Signed, SubmissionId,
-    state::{BodyReport, BodyReports, Command},
+    NodeRegistry, Principal, Signed, SubmissionId,
+    state::{BodyReport, BodyReports, Command, Holder},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
@@ -17,22 +17,42 @@ use crate::{raft::Replica, rpc::ReportBodies};
 /// A report outlasts an election, so that a leader change does not make banks upload again.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// One signature covers this many lost bodies at most.
+const MAX_LOSSES_PER_STATEMENT: usize = 256;
 
-/// A report, with the digest of its announcement.
-pub(super) type Report = (Digest, SubmissionId, BodyReport);
+pub(crate) type SignedReports = Signed<BodyReports>;
 
 impl Ingest {
-    /// Logs `report`, and returns the log index.
-    pub(super) async fn report_body(
+    pub(super) fn sign_reports(
         &self,
         bodies: &RoundBodies,
-        submission: SubmissionId,
-        report: BodyReport,
-    ) -> Result<u64, Status> {
-        (self
-            .reports
-            .submit((bodies.announcement, submission, report)))
-        .await
+        reports: Vec<(SubmissionId, BodyReport)>,
+    ) -> SignedReports {
+        self.node.sign(BodyReports {
+            announcement: bodies.announcement,
+            incarnation: self.node.incarnation,
+            reports,
+        })
+    }
+
+    /// Returns the keys against which the log checks reports.
+    pub(super) fn get_registry(&self) -> Arc<NodeRegistry> {
+        match self.replica.get() {
+            Some(replica) => replica.applied.read().registry.clone(),
+            None => self.leader_connection.get_state().view.registry.clone(),
+        }
+    }
+
+    /// Returns a log index at which the signers of `reports` hold the body `id`, if this node has applied one.
+    pub(super) fn find_logged(&self, id: SubmissionId, reports: &[SignedReports]) -> Option<u64> {
+        let applied = &self.replica.get()?.applied;
+        let state = applied.read();
+        let holders = &state.round.as_ref()?.ledger.find_attempt(id)?.holders;
+        let is_logged = |report: &SignedReports| {
+            let (node, incarnation) = (report.signer, report.statement.incarnation);
+            holders.contains(&Holder { node, incarnation })
+        };
+        reports.iter().all(is_logged).then(|| applied.get_index())
     }
 
     /// Logs that this node lacks these bodies. If that fails, the next read reports it again.
@@ -40,24 +60,19 @@ impl Ingest {
         if !submissions.is_empty()
             && let Ok(bodies) = self.open_round(round).await
         {
-            let report = |&id| self.report_body(&bodies, id, BodyReport::Lost);
-            join_all(submissions.iter().map(report)).await;
+            let report = |ids: &[SubmissionId]| {
+                let losses = ids.iter().map(|&id| (id, BodyReport::Lost)).collect();
+                (self.reports).submit(vec![self.sign_reports(&bodies, losses)])
+            };
+            join_all(submissions.chunks(MAX_LOSSES_PER_STATEMENT).map(report)).await;
         }
     }
 
-    pub(super) async fn send_reports(self: Arc<Self>, reports: Vec<Report>) -> Result<u64, Status> {
-        let mut batches = BTreeMap::<_, Vec<_>>::new();
-        for (announcement, id, report) in reports {
-            batches.entry(announcement).or_default().push((id, report));
-        }
-        let sign_batch = |(announcement, reports)| {
-            self.node.sign(BodyReports {
-                announcement,
-                incarnation: self.node.incarnation,
-                reports,
-            })
-        };
-        let request = ReportBodies(batches.into_iter().map(sign_batch).collect());
+    pub(super) async fn send_reports(
+        self: Arc<Self>,
+        reports: Vec<Vec<SignedReports>>,
+    ) -> Result<u64, Status> {
+        let request = ReportBodies(reports.concat());
         let start = Instant::now();
         loop {
             let result = match self.replica.get() {

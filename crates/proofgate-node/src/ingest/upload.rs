@@ -88,7 +88,7 @@ pub(super) async fn handle_upload(
         biased;
         // A node that is cut off cannot log a body, so it sends the sender to another node.
         () = ingest.leader_connection.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
-        log_index = open.clone().receive_body(&mut chunks) => Ok(UploadStatus::Stored { log_index: log_index? }),
+        result = open.clone().receive_body(&mut chunks) => result,
         status = open.send_statuses() => Err(status),
     }
 }
@@ -149,8 +149,11 @@ impl OpenUpload {
         }
     }
 
-    /// Returns the log index at which this node, and for a bank's upload its partners, are holders.
-    async fn receive_body(self: Arc<Self>, chunks: &mut ChunkReader) -> Result<u64, Status> {
+    /// Stores the body. For a bank's upload, it also logs this node and its partners as the holders.
+    async fn receive_body(
+        self: Arc<Self>,
+        chunks: &mut ChunkReader,
+    ) -> Result<UploadStatus, Status> {
         let (ingest, header) = (&self.ingest, &self.upload.header);
         let bodies = ingest
             .open_round(self.upload.header.statement.round)
@@ -168,10 +171,7 @@ impl OpenUpload {
         let header_logged = async move { Ok(is_logged || upload.admit_body(false).await?) }
             .boxed()
             .shared();
-        let placement = ingest.leader_connection.get_state().view.to_placement();
-        if self.origin == Origin::Bank
-            && placement.list_nodes().all(|it| it != ingest.node.principal)
-        {
+        if self.origin == Origin::Bank && !ingest.takes_bodies() {
             return Err(to_retry("this node takes no new bodies"));
         }
         if let Err(refusal) = length_check {
@@ -196,7 +196,7 @@ impl OpenUpload {
         };
         let copies = match self.origin {
             Origin::Bank => plan.send_copies().boxed().left_future(),
-            Origin::Node => future::ok(0).right_future(),
+            Origin::Node => future::ok(Vec::new()).right_future(),
         };
         let copies = copies.shared();
         // The copies are polled first, so that they follow the record before it gets its first block.
@@ -216,26 +216,40 @@ impl OpenUpload {
         };
         // A whole body is stored even if its sender disconnects.
         let finish = async move {
-            let _timer = (self.ingest.node.monitor.metrics).time_store(bodies.get_body_length());
+            let ingest = &self.ingest;
+            let _timer = ingest
+                .node
+                .monitor
+                .metrics
+                .time_store(bodies.get_body_length());
             // The commit is never cancelled, but its failure cancels the copies, which may wait for it.
             let mut store = pin!(async {
                 if !is_small {
                     header_logged.clone().await?;
                 }
                 self.commit_body(received).await?;
-                header_logged.await?;
-                (self
-                    .ingest
-                    .report_body(&bodies, self.id, BodyReport::Stored))
-                .await
+                Ok::<_, Status>(ingest.sign_reports(&bodies, vec![(self.id, BodyReport::Stored)]))
             });
-            let own_index = tokio::select! {
-                own_index = &mut store => own_index?,
+            let report = tokio::select! {
+                report = &mut store => report?,
                 _ = copies.clone() => store.await?,
             };
-            let log_index = own_index.max(copies.await?);
+            if self.origin == Origin::Node {
+                return Ok(UploadStatus::Copied { report });
+            }
+            // Without partners, this copy still counts together with those of the bank's next upload.
+            let copies = copies.await;
+            let reports = [&[report], copies.as_deref().unwrap_or_default()].concat();
+            let offer = ingest.report_cells.offer_reports(self.id, &reports);
+            header_logged.clone().await?;
+            drop(offer);
+            // For an older header, the applied state may not show yet that a holder has lost its copy.
+            let log_index = match ingest.find_logged(self.id, &reports).filter(|_| !is_logged) {
+                Some(log_index) => log_index,
+                None => ingest.reports.submit(reports).await?,
+            };
             failpoint::trigger("body_logged");
-            Ok::<_, Status>(log_index)
+            copies.map(|_| UploadStatus::Stored { log_index })
         };
         tokio::spawn(finish).map_err(to_retry).await?
     }
@@ -270,8 +284,9 @@ impl OpenUpload {
         }
         let report = async {
             self.admit_body(false).await?;
-            let (id, report) = (self.id, BodyReport::Mismatch(refusal.into()));
-            self.ingest.report_body(bodies, id, report).await
+            let reports = vec![(self.id, BodyReport::Mismatch(refusal.into()))];
+            let signed = self.ingest.sign_reports(bodies, reports);
+            self.ingest.reports.submit(vec![signed]).await
         };
         (report.await.err()).unwrap_or_else(|| Status::invalid_argument(message))
     }
