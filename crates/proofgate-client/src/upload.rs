@@ -7,7 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{BankSigned, CoordinatorId, Header, Principal, Role};
+use proofgate_core::{
+    BankSigned, CoordinatorId, Header, Principal, Role, timeouts::SMALL_BODY_STATUS_TIMEOUT,
+};
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, UploadPlan, send_body};
 use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, Endpoint, Status};
@@ -18,11 +20,8 @@ use tokio::{
 
 use crate::Session;
 
-/// The time that a node gets for its first status.
+/// The time that a node gets for its first status, except for a small body at a coordinator.
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a small body at a coordinator. Such a body follows its header to another coordinator, so this
-/// matters only if a disk stalls. In a burst, early hedges would each cost a handshake and sustain the overload.
-const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// While no node answers, the coordinators are asked for the current targets this often.
 const TARGET_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);

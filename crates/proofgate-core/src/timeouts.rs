@@ -14,6 +14,9 @@ pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of
 /// bodies no longer count. Banks check their coordinator within this time before the deadline.
 pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A bank moves a small body away from a coordinator that has sent no status for this long. In a burst,
+/// earlier hedges would each cost a handshake and sustain the overload.
+pub const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// A round that makes no progress for this long raises an alarm.
@@ -97,6 +100,10 @@ impl Timeouts {
         assert!(
             self.node_suspect < NODE_DOWN_TIMEOUT && NODE_DOWN_TIMEOUT < NODE_LOST_TIMEOUT,
             "the stages of a node's silence must be in order"
+        );
+        assert!(
+            SMALL_BODY_STATUS_TIMEOUT + self.round_trip + heartbeat_period < self.bank_silence,
+            "a bank must leave a silent coordinator before it counts as silent itself"
         );
         assert!(
             NODE_DOWN_TIMEOUT + heartbeat_period < self.bank_silence,
