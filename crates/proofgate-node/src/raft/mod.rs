@@ -16,6 +16,7 @@ mod record_file;
 mod replica;
 mod restart;
 mod routes;
+mod signatures;
 mod snapshot;
 mod state_machine;
 #[cfg(test)]

@@ -20,6 +20,7 @@ use super::{
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     network::Network,
     routes,
+    signatures::memoize_signatures,
     write_claims::{ClaimVerdict, WriteClaims},
 };
 use crate::{
@@ -145,6 +146,7 @@ impl Replica {
         sender: Principal,
         commands: &[Command],
     ) -> Result<(), Status> {
+        memoize_signatures(&self.applied, commands).await;
         let check =
             || (commands.iter()).try_for_each(|command| self.applied.read().check_command(command));
         if crate::failpoint::trigger("check_proposal") || check().is_ok() {

@@ -18,6 +18,7 @@ use proofgate_core::{
 
 use super::{
     AppliedState, CommandBatch, LogId, OpenError, RaftTypes, Snapshot, SnapshotMeta,
+    signatures::memoize_signatures,
     snapshot::{SnapshotStore, StoredState, decode_snapshot, encode_snapshot},
 };
 use crate::{failpoint, node::run_blocking};
@@ -121,10 +122,8 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         mut entries: S,
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
-            if matches!(
-                entry.payload,
-                EntryPayload::Normal(CommandBatch::Current(_))
-            ) {
+            if let EntryPayload::Normal(CommandBatch::Current(commands)) = &entry.payload {
+                memoize_signatures(&self.applied, commands).await;
                 self.publish_v1_state();
                 self.v1_state = None;
             }
