@@ -69,7 +69,7 @@ mod tests {
                     Poll::Ready(result) => result.unwrap(),
                     Poll::Pending => break,
                 }
-                received.extend(output.filled());
+                received.extend_from_slice(output.filled());
             }
             assert_eq!(received, sent);
             assert_eq!(read_ahead.unread.capacity(), 0);

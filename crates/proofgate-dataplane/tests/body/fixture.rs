@@ -285,6 +285,12 @@ impl StoreObserver for Faults {
 }
 
 impl<R: BodyReader, F: Fn() -> R + Sync> UploadPlan for Plan<F> {
+    type Output = ();
+
+    fn check_result(&self, _: Principal, status: UploadStatus) -> Option<()> {
+        matches!(status, UploadStatus::Stored { .. }).then_some(())
+    }
+
     fn choose_target(&self, _: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
         self.targets.get(tried.len()).cloned()
     }

@@ -230,11 +230,12 @@ impl OpenUpload {
                 self.commit_body(received).await?;
                 Ok::<_, Status>(ingest.sign_reports(&bodies, vec![(self.id, BodyReport::Stored)]))
             });
-            let report = tokio::select! {
+            let mut report = tokio::select! {
                 report = &mut store => report?,
                 _ = copies.clone() => store.await?,
             };
             if self.origin == Origin::Node {
+                report.statement.incarnation ^= u64::from(failpoint::trigger("forge_copy_report"));
                 return Ok(UploadStatus::Copied { report });
             }
             // Without partners, this copy still counts together with those of the bank's next upload.
