@@ -59,9 +59,12 @@ def format_round(figures: dict[str, Any], usage: dict[str, Any], times: RoundTim
     rate = 0.8 * len(receipts) / (get_percentile(receipts, 90) - get_percentile(receipts, 10))
     verifier_cpu_s = sum(node["cpu_s"] for name, node in usage.items() if "verifier" in name)
     written_bytes = sum(node["disk_written_bytes"] for node in usage.values())
+    published_ms, turnaround_ms = (
+        (figures[key] or math.inf) * 1e3 for key in ("deadline_to_publish_s", "turnaround_s")
+    )
     return (
         f"p50 {p50:.1f} p99 {p99:.1f} max {maximum:.0f} "
-        f"turnaround {(figures['turnaround_s'] or math.inf) * 1e3:.0f} ms; rate {rate:.0f}/s; "
+        f"published {published_ms:.0f} turnaround {turnaround_ms:.0f} ms; rate {rate:.0f}/s; "
         f"cpu {figures['service_cpu_s']:.1f} {verifier_cpu_s:.1f} s; "
         f"rss {figures['service_peak_rss_bytes'] / 1e6:.0f} written {written_bytes / 1e6:.0f} MB"
     )
