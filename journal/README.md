@@ -27,6 +27,7 @@ their time; [docs/](../docs) has the current ones.
 | [closing.md](closing.md) | What a round waits for after its deadline |
 | [folds.md](folds.md) | How accepted updates become a durable sum before the deadline |
 | [transport.md](transport.md) | How to serve thousands of connections and uploads in bounded memory |
+| [wire-format.md](wire-format.md) | How to encode messages and the log so that nodes upgrade one at a time |
 | [uploads.md](uploads.md) | How to stream, copy and resume bodies |
 | [model-delivery.md](model-delivery.md) | How 3,000 banks get the next model |
 | [streamed-delivery.md](streamed-delivery.md) | How to get the result to distant banks without a round trip |

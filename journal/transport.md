@@ -37,7 +37,7 @@ schema, and signing, storage and the wire use the same function. Its decoder acc
 so a signature must cover the output of the encoder, or the received bytes themselves.
 
 The cost: no generated clients for other languages, and no optional fields. A changed message needs a new
-RPC path. Python uses the Rust client.
+RPC path. Python uses the Rust client. That cost was too high, and [protobuf replaced it](wire-format.md) for everything but signed statements.
 
 ## Stack: h2 directly, not tonic on hyper
 
