@@ -198,9 +198,13 @@ impl OperatorOptions {
                 for (site, path) in sites {
                     nodes.extend(read_registrations(site, &[path])?);
                 }
-                operator
-                    .upgrade_cluster(floor.participant_floor, nodes)
-                    .await?;
+                let floor = floor.participant_floor;
+                let bank_count = operator.get_administration().await?.roster.banks.len();
+                ensure!(
+                    bank_count == 0 || floor as usize <= bank_count,
+                    "--participant-floor is {floor}, but {bank_count} banks are enrolled; every round would be aborted, and the floor can never be changed"
+                );
+                operator.upgrade_cluster(floor, nodes).await?;
                 print_line(
                     "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
                 )

@@ -129,6 +129,10 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     assert_distant_charter_is_refused(&cluster).await;
 
     operator.run_script("mkdir -p sites/2; cp ../nodes/verifier-1/identity/identity.crt sites/2");
+    operator.expect_error(
+        "proofgate operator upgrade --participant-floor 3",
+        "but 2 banks are enrolled",
+    );
     run_guide_block(&operator, "upgrade");
     operator.expect_error("proofgate operator upgrade", "pinned already");
     assert_contains(
