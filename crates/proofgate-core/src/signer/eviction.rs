@@ -256,9 +256,12 @@ impl Signer {
         loaded_model: Option<ModelState>,
     ) -> Result<Unsynced<SignedSettlement>, Denial> {
         let eviction = resolution.eviction.compute_digest();
-        let freeze = self.record.promises.freeze;
-        let mut freeze = freeze
-            .filter(|freeze| freeze.record.eviction == eviction)
+        // The settlement replaces the record, so it must follow from everything that this signer has signed.
+        let is_reported = |own: &FrozenRecord| {
+            own.eviction == eviction && resolution.list_records().contains(own)
+        };
+        let mut freeze = (self.record.promises.freeze)
+            .filter(|freeze| is_reported(&freeze.record))
             .ok_or(Denial::NotReady)?;
         // Every signer decides under the committees of the resolution, whichever others it knows.
         let mut committees = self.founding_committees.clone();

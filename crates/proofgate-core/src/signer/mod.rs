@@ -130,9 +130,14 @@ impl Signer {
 
     /// Moves to the round after the latest certificate of `state`, which erases older subset keys.
     pub fn follow_certificates(&mut self, state: &ClusterState) -> Result<(), Denial> {
+        if let Some(freeze) = &mut self.record.promises.freeze
+            && freeze.settlement.is_none()
+            && state.get_epoch() >= freeze.epoch
+        {
+            freeze.settlement = Some(Digest::default());
+        }
         let freeze = self.record.promises.freeze;
-        let is_resolved = freeze
-            .is_none_or(|freeze| freeze.settlement.is_some() || state.get_epoch() >= freeze.epoch);
+        let is_resolved = freeze.is_none_or(|freeze| freeze.settlement.is_some());
         self.rules.check(Rule::Frozen, is_resolved)?;
         let known_version = self.committees.get_latest().version;
         for change in state.committees.get_changes_after(known_version) {

@@ -46,8 +46,8 @@ pub(super) struct Freeze {
     pub sequence_number: u64,
     pub epoch: u32,
     pub record: FrozenRecord,
-    /// The digest of the signed settlement. The signer is frozen until it has one, or until the
-    /// others have completed the eviction without it.
+    /// The digest of the signed settlement, until which the signer is frozen. It is zero if the others
+    /// have completed the eviction without this signer, whose report is then out of date.
     pub settlement: Option<Digest>,
 }
 

@@ -208,3 +208,44 @@ fn released_key_decrypts_only_the_sum_of_the_sealed_set() {
         [false, false, true]
     );
 }
+
+/// Otherwise an operator could freeze the signers before a round, restart them without a resolution,
+/// and resolve that eviction after the seal. They would then seal a second set.
+#[test]
+fn reports_from_before_the_seal_erase_no_promise() {
+    let (consortium, mut cluster) = (
+        create_consortium(4),
+        Cluster::configure(&create_consortium(4)),
+    );
+    let eviction = Eviction {
+        evicted: CoordinatorId(9),
+        epoch: 0,
+        ..create_eviction(1)
+    };
+    let mut signers =
+        [1, 2, 3, 4].map(|id| create_signer(CoordinatorId(id), &consortium, Record::default()));
+    let freeze = |signer: &mut Signer| sync_output(signer.freeze(&eviction).unwrap()).0;
+    let resolution = Resolution {
+        reports: signers[..3].iter_mut().map(freeze).collect(),
+        eviction: eviction.clone(),
+        committee_changes: Vec::new(),
+        previous: None,
+        initial_model: None,
+    };
+    cluster.advance();
+    cluster.accept_banks(0..2);
+    let mut smaller = Cluster::configure(&consortium);
+    smaller.state = cluster.state.clone();
+    cluster.accept_banks(2..3);
+    cluster.close();
+    smaller.close();
+    // The first signer has reported, and the last is frozen only after its seal.
+    for index in [0, 3] {
+        let signer = &mut signers[index];
+        let (sealed, _) = sync_output(signer.sign_seal(&cluster.state).unwrap());
+        freeze(signer);
+        _ = signer.resolve(&resolution, None);
+        let (second, _) = sync_output(signer.sign_seal(&smaller.state).unwrap());
+        assert_eq!(second, sealed, "signer {index}");
+    }
+}
