@@ -35,8 +35,8 @@ pub enum RefusalError {
     /// A signature is not that of a coordinator of this cluster.
     #[error(transparent)]
     Signature(#[from] Violation),
-    /// The notices differ, or have the same signer.
-    #[error("expected the same refusal from two different coordinators")]
+    /// The notices differ, or their signers are not two members of one committee.
+    #[error("expected the same refusal from two different coordinators of one committee")]
     Unconfirmed,
 }
 
@@ -44,11 +44,12 @@ impl SignedRefusal {
     /// Checks both signatures, and returns what they cover.
     pub fn verify(&self, committees: &CommitteeChain) -> Result<&RefusalNotice, RefusalError> {
         let [first, second] = &self.notices;
-        if first.signer == second.signer || first.statement != second.statement {
-            return Err(RefusalError::Unconfirmed);
-        }
         committees.verify_refusal(first)?;
         committees.verify_refusal(second)?;
+        let is_independent = committees.share_committee([first.signer, second.signer]);
+        if !is_independent || first.statement != second.statement {
+            return Err(RefusalError::Unconfirmed);
+        }
         Ok(&first.statement)
     }
 }

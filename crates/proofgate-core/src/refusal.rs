@@ -157,6 +157,16 @@ impl Statement for RefusalNotice {
 }
 
 impl CommitteeChain {
+    /// Returns whether `signers` have been in one committee together. Otherwise they may be a
+    /// coordinator and its replacement, whose keys one site holds.
+    pub fn share_committee(&self, signers: [Principal; 2]) -> bool {
+        self.list_committees().any(|committee| {
+            let members = committee.members.iter();
+            let signing = members.filter(|member| signers.contains(&member.id.into()));
+            signing.count() == signers.len()
+        })
+    }
+
     /// Checks that a coordinator of the named round, or a current one, signed `notice`.
     pub fn verify_refusal(&self, notice: &Signed<RefusalNotice>) -> Result<(), Violation> {
         let (signer, latest) = (notice.signer, self.get_latest());

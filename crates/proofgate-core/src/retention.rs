@@ -22,9 +22,16 @@ impl From<&ClusterState> for Retention {
     fn from(state: &ClusterState) -> Self {
         let rounds = state.archive.iter();
         let with_proofs = rounds.filter(|round| round.settings.retain_proofs);
+        let certified_count = state.certificates.len() as u64;
+        // After an eviction, a snapshot may omit a round that other coordinators retain.
+        let omitted = ((1..=certified_count).rev())
+            .take(state.settings.retained_rounds as usize)
+            .filter(|&number| state.get_round(number).is_err() && state.get_epoch() > 0);
         Self {
-            certified_count: state.certificates.len() as u64,
-            proof_rounds: with_proofs.map(|round| round.get_number()).collect(),
+            certified_count,
+            proof_rounds: (with_proofs.map(|round| round.get_number()))
+                .chain(omitted)
+                .collect(),
         }
     }
 }

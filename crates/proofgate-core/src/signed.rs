@@ -52,6 +52,14 @@ pub enum SignatureError {
         /// The statement's cluster id.
         found: Digest,
     },
+    /// An announcement is that of a committee of another size than the known one.
+    #[error("the announcement has {found} subset keys; the known committee has {expected} subsets")]
+    WrongCommitteeSize {
+        /// The number of subsets of the known committee.
+        expected: usize,
+        /// The number of subset keys.
+        found: usize,
+    },
     /// A receipt's Merkle path does not lead to the signed root.
     #[error("the receipt's Merkle path does not lead to the signed root")]
     InvalidPath,

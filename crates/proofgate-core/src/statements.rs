@@ -315,11 +315,14 @@ impl CommitteeChain {
         &self,
         announcement: &Endorsed<Announcement>,
     ) -> Result<(), SignatureError> {
-        self.verify(
-            announcement,
-            announcement.statement.cluster_id,
-            announcement.statement.round,
-        )
+        let statement = &announcement.statement;
+        self.verify(announcement, statement.cluster_id, statement.round)?;
+        // After a committee has grown, a majority of the earlier one may be a liar and one other member.
+        let expected = self.get_for_round(statement.round).count_subsets();
+        match statement.subset_keys.len() {
+            found if found == expected => Ok(()),
+            found => Err(SignatureError::WrongCommitteeSize { expected, found }),
+        }
     }
 
     /// Checks that a majority of the round's committee signed `certificate`.

@@ -144,6 +144,11 @@ impl RoundKeys {
         }
     }
 
+    /// Returns the digest of the announcement that names these keys.
+    pub fn get_announcement(&self) -> Digest {
+        self.announcement
+    }
+
     /// Returns the public inputs of the round's proofs.
     pub fn get_context(&self) -> &RoundContext {
         &self.context

@@ -189,6 +189,11 @@ impl ClusterState {
 fn check_open(round: &Round) -> Result<(), Refusal> {
     let number = round.get_number();
     match round.phase {
+        // The bank may have been given another announcement, which a majority has signed.
+        Phase::Open if !round.is_endorsed(&round.announcement) => Err(Refusal::WrongRound {
+            expected: number,
+            received: number,
+        }),
         Phase::Open => Ok(()),
         Phase::Aborted if round.clock.get_remaining_ms() > 0 => {
             Err(Refusal::RoundAborted { round: number })

@@ -21,6 +21,8 @@ use crate::{
 /// What the operators' chain implies for the evidence of one round.
 pub(super) struct RoundTerms {
     pub settings: RoundSettings,
+    /// The lowest `retained_rounds` from its opening to that of the next round.
+    pub min_retained_rounds: u32,
     /// The nodes, each at the site that it had during the round.
     pub registry: NodeRegistry,
     /// The nodes that were revoked before the round opened.
@@ -67,6 +69,9 @@ impl<'a> LedgerCheck<'a> {
                 if !is_supported {
                     return Err(Violation::UnsupportedDecision(attempt.id).into());
                 }
+                let may_be_published = !self.is_archived && attempt.get_refusal().is_none();
+                let is_admitted = !may_be_published || self.is_admissible(record, &attempt.header);
+                require_support("participants", is_admitted)?;
             }
         }
         Ok(())
@@ -137,6 +142,18 @@ impl<'a> LedgerCheck<'a> {
         }
         // The key of an earlier header is compared with that of a commitment, which is checked above.
         (record.earlier_headers.iter()).try_for_each(|header| Ok(verify_bank(header, bank)?))
+    }
+
+    /// Returns whether admission takes `header`. Verifiers ignore some of the fields that an audit compares.
+    fn is_admissible(&self, record: &BankRecord, header: &BankSigned<Header>) -> bool {
+        let round = self.round;
+        let committed = record.commitment.as_ref().zip(record.commitment_digest);
+        committed.is_some_and(|(commitment, digest)| {
+            (check_model(round, header.statement.model_hash))
+                .and_then(|()| check_commitment_form(round, &commitment.statement))
+                .and_then(|()| check_committed_header(round, header, digest, commitment))
+                .is_ok()
+        })
     }
 
     fn is_refusal_supported(

@@ -28,8 +28,6 @@ pub struct Mandate {
     pub registry: NodeRegistry,
     /// The settings of the next round.
     pub settings: RoundSettings,
-    /// The lowest `retained_rounds` that has been in force.
-    pub min_retained_rounds: u32,
     /// The loaded model and its dimension, unless version 1 loaded it.
     pub initial_model: Option<(ModelState, u64)>,
     /// The most rounds that may still open; `None` is unlimited.
@@ -63,7 +61,6 @@ impl Mandate {
             exclusions: Exclusions::default(),
             registry: consortium.coordinators.iter().collect(),
             settings: RoundSettings::default(),
-            min_retained_rounds: RoundSettings::default().retained_rounds,
             initial_model: None,
             round_limit: Some(0),
             succession: (None, None),
@@ -130,7 +127,6 @@ impl Mandate {
             }
             Operation::Abort { .. } | Operation::AddOperator(_) => {}
         }
-        self.min_retained_rounds = self.min_retained_rounds.min(self.settings.retained_rounds);
     }
 
     fn order_succession(&mut self, old: Option<CoordinatorId>, new: Member) {

@@ -55,12 +55,13 @@ impl ClusterState {
             own.operator_chain.get_orders(),
         );
         require_kept("operators' orders", orders.starts_with(own_orders))?;
-        // A round that opened after `own` cannot have the roster or the settings of an earlier order.
-        let later_round = self
-            .round
-            .as_ref()
-            .filter(|round| round.get_number() >= own.get_next_round_number());
-        let head = later_round.and_then(|round| round.announcement.statement.operator_chain);
+        // Only the round that `own` has opened can have the roster and the settings of an earlier order.
+        let get_opening = |state: &Self| {
+            let announcement = &state.round.as_ref()?.announcement.statement;
+            Some((announcement.round, announcement.operator_chain?))
+        };
+        let opening = get_opening(self).filter(|&opening| Some(opening) != get_opening(own));
+        let head = opening.map(|(_, head)| head);
         let mut superseded = own_orders.iter().map(|order| order.statement.previous);
         require_kept(
             "the effect of orders",
@@ -75,6 +76,7 @@ impl ClusterState {
             !self.list_newcomers().any(is_cancelled),
         )?;
         self.check_keeps_retained(own)?;
+        self.check_keeps_round_limit(own)?;
         let is_signed = |round: &&Round| round.is_endorsed(&round.announcement);
         for own_round in own.list_rounds().filter(is_signed) {
             let number = own_round.get_number();
@@ -92,12 +94,34 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Checks that this state drops no round of `own` that the settings since then retain. Its
-    /// blobs and its proofs would be deleted.
+    /// Lists the operations in the chain of this state that follow those of `own`.
+    fn list_later_operations(&self, own: &Self) -> impl Iterator<Item = &Operation> {
+        let (orders, own_orders) = (&self.operator_chain.orders, &own.operator_chain.orders);
+        (orders.iter().skip(own_orders.len())).map(|order| &order.statement.operation)
+    }
+
+    /// Checks that this state lets no round open that `own` does not, unless an order has allowed it.
+    fn check_keeps_round_limit(&self, own: &Self) -> Result<(), StateError> {
+        let get_first_excluded = |state: &Self| {
+            let limit = state.round_limit.unwrap_or(u64::MAX);
+            limit.saturating_add(state.get_next_round_number())
+        };
+        let is_raised = self.list_later_operations(own).any(|operation| {
+            use Operation::{Evict, Resume, Upgrade};
+            matches!(operation, Resume { .. } | Evict(_) | Upgrade(_))
+        });
+        let awaits_upgrade = self.operator_chain.get_charter().is_none();
+        require_kept(
+            "the round limit",
+            get_first_excluded(self) <= get_first_excluded(own) || is_raised || awaits_upgrade,
+        )
+    }
+
+    /// Checks that this state drops no round of `own`, and no later one, that the settings since then
+    /// retain. Its blobs and its proofs would be deleted.
     fn check_keeps_retained(&self, own: &Self) -> Result<(), StateError> {
-        let known_count = own.operator_chain.get_orders().len();
-        let later_orders = self.operator_chain.get_orders().iter().skip(known_count);
-        let limits = later_orders.filter_map(|order| match &order.statement.operation {
+        let operations = self.list_later_operations(own);
+        let limits = operations.filter_map(|operation| match operation {
             Operation::Configure(settings) => Some(settings.retained_rounds),
             // Version 1 may have had any settings before.
             Operation::Upgrade(_) => Some(0),
@@ -106,7 +130,12 @@ impl ClusterState {
         let limit = limits.fold(own.settings.retained_rounds, u32::min);
         let last_dropped = (self.certificates.len() as u64).saturating_sub(limit.into());
         let numbers = own.archive.iter().map(|round| round.get_number());
-        let is_kept = numbers
+        let later = self.certificates.iter().skip(own.certificates.len());
+        // Only a later eviction can have published a round without its ledger.
+        let later = later
+            .filter(|_| self.get_epoch() == own.get_epoch())
+            .map(|certificate| certificate.statement.round);
+        let is_kept = (numbers.chain(later))
             .filter(|&number| number > last_dropped)
             .all(|number| self.get_round(number).is_ok());
         let awaits_upgrade = self.operator_chain.get_charter().is_none();
@@ -152,7 +181,12 @@ impl ClusterState {
         };
         self.verify_administration(&mandate)?;
         self.verify_succession(&mandate)?;
-        self.verify_archive(&mandate)?;
+        self.verify_archive()?;
+        // Coordinators delete the blobs of a round that is not archived. An eviction may publish a round
+        // whose ledger the evicted leader has replaced everywhere.
+        let missing = self.list_missing_rounds(charter.first_round, &terms);
+        let is_complete = missing.len() <= self.get_epoch() as usize;
+        require_support("choice of retained rounds", is_complete)?;
         self.round
             .iter()
             .try_for_each(|round| self.verify_round(round, consortium, &mandate))?;
@@ -196,10 +230,19 @@ impl ClusterState {
                     *own = registry.list_nodes().chain(own.list_nodes()).collect();
                 }
             }
+            // The latest round ends under these settings, or under those before or after them.
+            if let Some(RoundTerms {
+                min_retained_rounds: minimum,
+                ..
+            }) = terms.values_mut().next_back()
+            {
+                *minimum = mandate.settings.retained_rounds.min(*minimum);
+            }
             let numbers = numbers_by_head.get(&Some(mandate.chain.get_head()));
             for &number in numbers.into_iter().flatten() {
                 let round_terms = RoundTerms {
                     settings: mandate.settings.clone(),
+                    min_retained_rounds: mandate.settings.retained_rounds,
                     registry: registry.clone(),
                     revoked_nodes: mandate.exclusions.revoked_principals.clone(),
                 };
@@ -307,8 +350,7 @@ impl ClusterState {
         require_support("next committee", is_valid)
     }
 
-    /// Coordinators delete the blobs of a round that is not archived, so no retained one may be missing.
-    fn verify_archive(&self, mandate: &Mandate) -> Result<(), StateError> {
+    fn verify_archive(&self) -> Result<(), StateError> {
         let numbers = self.archive.iter().map(|round| round.get_number());
         require_support("order of rounds", numbers.is_sorted_by(|a, b| a < b))?;
         for round in &self.archive {
@@ -321,26 +363,21 @@ impl ClusterState {
                 && round.matches_result(statement);
             require_support("archived round", is_certified)?;
         }
+        Ok(())
+    }
+
+    /// Lists the published rounds that the archive lacks, although no setting has let it drop them.
+    fn list_missing_rounds(&self, first_round: u64, terms: &BTreeMap<u64, RoundTerms>) -> Vec<u64> {
+        let numbers = self.archive.iter().map(|round| round.get_number());
+        let dropped = numbers.filter_map(|number| {
+            number.checked_sub(terms.get(&number)?.min_retained_rounds.into())
+        });
+        let retained = (self.certificates.iter()).skip(dropped.max().unwrap_or(0) as usize);
+        let published = retained.filter(|signed| signed.statement.get_publication().is_some());
         // Version 1 may have retained fewer rounds than any signed settings say.
-        let first_round = mandate
-            .chain
-            .get_charter()
-            .map_or(0, |charter| charter.first_round);
-        let retained = self
-            .certificates
-            .iter()
-            .rev()
-            .take(mandate.min_retained_rounds as usize);
-        let missing = retained
-            .map(|certificate| &certificate.statement)
-            .filter(|certificate| {
-                certificate.round >= first_round
-                    && certificate.get_publication().is_some()
-                    && self.get_round(certificate.round).is_err()
-            });
-        // An eviction may publish a round whose ledger the evicted leader has replaced everywhere.
-        let is_complete = missing.count() <= self.get_epoch() as usize;
-        require_support("choice of retained rounds", is_complete)
+        (published.map(|signed| signed.statement.round))
+            .filter(|&number| number >= first_round && self.get_round(number).is_err())
+            .collect()
     }
 
     fn verify_round(
@@ -375,10 +412,15 @@ impl ClusterState {
             .banks
             .values()
             .flat_map(|record| &record.attempts);
-        require_support(
-            "participants",
-            attempts.all(|attempt| orders.is_enrolled(attempt.id.bank, attempt.header.key)),
-        )?;
+        let is_announced = round.is_endorsed(&round.announcement);
+        let is_admitted = |attempt: &Attempt| {
+            is_announced && orders.is_enrolled(attempt.id.bank, attempt.header.key)
+        };
+        require_support("participants", attempts.all(is_admitted))?;
+        let is_listed = self.roster.banks.iter().all(|(bank, enrollment)| {
+            enrollment.first_round > number || orders.mandate.banks.contains_key(bank)
+        });
+        require_support("roster", is_listed)?;
         if let Some(certificate) = &round.certificate {
             certificate.verify_signatures(&round.committee)?;
             // Signers sign an operator's abort even after the seal.

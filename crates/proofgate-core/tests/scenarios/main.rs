@@ -6,6 +6,7 @@ mod clock;
 mod closing;
 mod evidence;
 mod folding;
+mod forks;
 mod formats;
 mod holders;
 mod lease_queue;

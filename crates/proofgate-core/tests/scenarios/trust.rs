@@ -63,7 +63,7 @@ fn only_the_committee_of_a_round_signs_its_statements() {
             duration_ms: 1,
             bank_count: 1,
             min_participants: 1,
-            subset_keys: Vec::new(),
+            subset_keys: vec![PublicKey([8; 32]); 3],
             operator_chain: None,
         };
         let result = RoundResult::Aborted(AbortReason::DataLost { lost_count: 1 });
@@ -140,6 +140,12 @@ fn a_coordinator_of_the_round_or_a_current_one_signs_a_refusal() {
     });
     assert_eq!(verify(sign(cluster_id, 1, founder)), Ok(()));
     assert_eq!(verify(sign(cluster_id, 1, successor)), Ok(()));
+    let share_committee =
+        |ids: [u32; 2]| chain.share_committee(ids.map(|id| CoordinatorId(id).into()));
+    assert_eq!(
+        [FOUNDERS, SUCCESSORS, [1, 4], [1, 1]].map(share_committee),
+        [true, true, false, false]
+    );
     for (round, signer) in [(CHANGE_ROUND, founder), (1, get_ingest(1))] {
         assert_eq!(
             verify(sign(cluster_id, round, signer)),

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{Signed, Statement, decision::ClaimChecks};
+use proofgate_core::{Signed, decision::ClaimChecks};
 use proofgate_transport::{Peer, Status};
 use tokio::time::timeout;
 
@@ -28,12 +28,10 @@ pub(super) async fn check_claims(
     _ = timeout(ROUND_TIMEOUT, is_announced).await;
     failpoint::trigger("claims_requested");
     let keys = coordinator.get_round_keys(round)?;
-    let announcement =
-        applied.inspect_round(round, |round| round.announcement.statement.compute_digest());
     let claim_bytes = DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
     let claim_count = request.submissions.len() * request.subsets.len();
     let checks = run_computation(claim_count * claim_bytes, move || {
-        request.check_claims(announcement?, |subset, claim| {
+        request.check_claims(keys.get_announcement(), |subset, claim| {
             keys.check_claim(subset, claim)
         })
     });

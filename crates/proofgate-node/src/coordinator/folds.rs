@@ -108,8 +108,11 @@ impl FoldStore {
             let superseded: Vec<_> = (self.stored.lock())
                 .extract_if(.., |(position, _)| *position < latest)
                 .collect();
+            // A lying leader chooses the bytes of a fold, which can thus equal a certified blob.
             for (_, blob) in superseded {
-                self.coordinator.blobs.clone().remove_blob(blob).await;
+                if !self.coordinator.is_public(blob) {
+                    self.coordinator.blobs.clone().remove_blob(blob).await;
+                }
             }
         }
     }
