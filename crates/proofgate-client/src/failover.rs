@@ -5,13 +5,14 @@
 //! must not cause many: the delay grows when the coordinators or this process are slow.
 
 use std::{
+    collections::BTreeMap,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, stream};
-use proofgate_core::CoordinatorId;
+use proofgate_core::{Committee, CoordinatorId};
 use proofgate_transport::{Code, Endpoint, Status, run_hedged, split_into_chunks};
 use tokio::time::{sleep, sleep_until};
 
@@ -147,6 +148,45 @@ impl Session {
         let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
         let call = self.call_until_answered(&request, schedule, &check);
         self.run_with_timeout("request", Some(timeout), Box::pin(call))
+            .await
+    }
+
+    /// Returns the response that a majority of the coordinators gives, for one that nobody has signed.
+    pub(crate) async fn call_majority<R: Request<Response: PartialEq>>(
+        &self,
+        request: R,
+        schedule: Schedule<'_>,
+    ) -> Result<R::Response, Error> {
+        let (coordinators, request) = (self.list_coordinators(None), &request);
+        let majority = Committee::compute_majority(coordinators.len());
+        let polls = coordinators.iter().map(|(index, endpoint)| {
+            let poll = move |attempt_count: u32| async move {
+                if let Some(failure_count) = attempt_count.checked_sub(1) {
+                    sleep(schedule.hedge_delay / 4 + compute_backoff(failure_count)).await;
+                }
+                let result = self.attempt_call(endpoint, request, schedule, &|_| Ok(()));
+                Some(((*index, result.await), attempt_count + 1))
+            };
+            stream::unfold(0, poll).boxed()
+        });
+        let (mut results, mut latest) = (stream::select_all(polls), BTreeMap::new());
+        let collect = async {
+            loop {
+                let Some((index, Ok(response))) = results.next().await else {
+                    continue;
+                };
+                latest.remove(&index);
+                let equal_count = latest.values().filter(|&other| *other == response).count();
+                if equal_count + 1 >= majority {
+                    return Ok(response);
+                }
+                if equal_count < latest.len() {
+                    self.record_cause(format!("the answers to {} differ", R::PATH));
+                }
+                latest.insert(index, response);
+            }
+        };
+        self.run_with_timeout("request", Some(self.0.timeouts.request), collect)
             .await
     }
 

@@ -304,12 +304,11 @@ impl Operator {
         }
     }
 
-    /// Returns the settings, the roster and the record of operator actions.
+    /// Returns the settings, the roster and the record of operator actions. A majority must agree on
+    /// them, because orders that change settings, and the upgrade, restate them.
     pub async fn get_administration(&self) -> Result<Administration, Error> {
         self.follow_committee().await?;
-        self.0
-            .call_coordinators(GetAdministration, Schedule::BULK, |_| Ok(()))
-            .await
+        (self.0.call_majority(GetAdministration, Schedule::BULK)).await
     }
 
     /// Learns and saves committee changes, and finds a coordinator that answers.

@@ -89,7 +89,7 @@ pub struct ListBankOutcomes {
 pub struct GetAdministration;
 
 /// What operators have set up.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Administration {
     /// The settings of the next round.
     pub settings: RoundSettings,

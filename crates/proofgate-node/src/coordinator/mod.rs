@@ -85,7 +85,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let ingest = Ingest::start(&node, &leader_connection, None, &mut tasks)?;
     let replica = Replica::start(&node).await?;
     ingest.attach_replica(&replica);
-    let signer = LocalSigner::new(signer, node.clone(), replica.applied.clone());
+    let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
     let coordinator = Arc::new(Coordinator {
         id,
         node: node.clone(),

@@ -76,9 +76,11 @@ async fn find_order(
     FindOrder(id): FindOrder,
 ) -> Result<bool, Status> {
     coordinator.replica.catch_up().await?;
-    let state = coordinator.applied.read();
-    let mut orders = state.operator_chain.get_orders().iter();
-    Ok(orders.any(|order| order.statement.id == id) && !crate::failpoint::trigger("find_order"))
+    let is_applied = (coordinator.applied.read().operator_chain.get_orders())
+        .iter()
+        .any(|order| order.statement.id == id);
+    coordinator.replica.sync_applied().await?;
+    Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 
 async fn list_orders(
@@ -270,8 +272,12 @@ async fn get_administration(
 ) -> Result<Administration, Status> {
     coordinator.replica.catch_up().await?;
     let state = coordinator.applied.read();
+    let mut settings = state.settings.clone();
+    if crate::failpoint::trigger("false_settings") {
+        settings.retained_rounds = 1;
+    }
     Ok(Administration {
-        settings: state.settings.clone(),
+        settings,
         roster: state.roster.clone(),
         registry: state.registry.clone(),
         operations: state.operations.clone(),

@@ -5,7 +5,10 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context, ensure};
@@ -24,7 +27,7 @@ use crate::{
     failpoint,
     files::write_durably,
     node::{Node, run_blocking, to_retry},
-    raft::AppliedState,
+    raft::{AppliedState, Replica},
     rpc::SignLogged,
 };
 
@@ -75,6 +78,8 @@ pub(super) struct StoredSigner {
     file: File,
     /// The latest durable revision. What was read at the start may be only in the page cache.
     synced_revision: Mutex<Option<u64>>,
+    /// The number of certificates and committee changes whose log entries no crash can undo.
+    synced_history_length: AtomicUsize,
 }
 
 impl StoredSigner {
@@ -113,6 +118,7 @@ impl StoredSigner {
             signer: Mutex::new(Signer::new(keys, &node.consortium, record)),
             file,
             synced_revision: Mutex::new(None),
+            synced_history_length: AtomicUsize::new(0),
         })
     }
 
@@ -139,6 +145,8 @@ pub(super) struct LocalSigner {
     stored: Arc<StoredSigner>,
     node: Arc<Node>,
     applied: Arc<AppliedState>,
+    /// The log behind `applied`; `None` while the coordinator is suspended.
+    replica: Option<Arc<Replica>>,
     /// The coordinator whose request is being served.
     requester: Principal,
 }
@@ -150,6 +158,15 @@ impl LocalSigner {
             requester: node.principal,
             node,
             applied,
+            replica: None,
+        }
+    }
+
+    /// Creates the signer that reads the state of `replica`.
+    pub fn from_replica(stored: StoredSigner, node: Arc<Node>, replica: &Arc<Replica>) -> Self {
+        Self {
+            replica: Some(replica.clone()),
+            ..Self::new(stored, node, replica.applied.clone())
         }
     }
 
@@ -191,6 +208,7 @@ impl LocalSigner {
         step: impl FnOnce(&mut Signer, &ClusterState) -> Result<Unsynced<T>, Denial>,
     ) -> Result<T, Status> {
         let (unsynced, stored) = (self.run_step(step)?, self.stored.clone());
+        self.sync_history().await?;
         let revision = unsynced.get_revision();
         let sync = move || unsynced.sync(|record| stored.store_record(revision, record));
         run_blocking(sync).await.map_err(|error| {
@@ -198,6 +216,22 @@ impl LocalSigner {
             self.node.monitor.raise_alarm("disk_error", message.clone());
             to_retry(message)
         })
+    }
+
+    /// The record drops a certificate or a successor when it moves past it, so the log must keep that for good.
+    async fn sync_history(&self) -> Result<(), Status> {
+        let length = {
+            let state = self.applied.read();
+            state.certificates.len() + state.committees.get_latest().version as usize
+        };
+        let synced_length = &self.stored.synced_history_length;
+        if let Some(replica) = &self.replica
+            && synced_length.load(Relaxed) < length
+        {
+            replica.sync_applied().await?;
+            synced_length.fetch_max(length, Relaxed);
+        }
+        Ok(())
     }
 
     pub fn add_routes(&self, router: Router) -> Router {

@@ -164,6 +164,11 @@ impl LogStore {
         RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
     }
 
+    /// Makes the latest commit index durable, which otherwise waits for the next change.
+    pub(super) async fn sync_committed(&self) -> io::Result<()> {
+        self.write_change(Change::Append(Vec::new())).await
+    }
+
     async fn queue_change(
         &self,
         change: Change,

@@ -18,6 +18,7 @@ use super::{
     config::create_config,
     disk::Disk,
     forwarder::{Forwarder, commit_as_leader, get_read_index},
+    log_store::LogStore,
     network::Network,
     routes,
     signatures::memoize_signatures,
@@ -25,7 +26,7 @@ use super::{
 };
 use crate::{
     batcher::Batcher,
-    node::{Node, run_blocking},
+    node::{Node, run_blocking, to_retry},
     rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
 };
 
@@ -41,6 +42,7 @@ const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
+    log: LogStore,
     pub(super) node: Arc<Node>,
     pub(super) claims: Arc<WriteClaims>,
     /// Changes with every AppendEntries that this replica has handled.
@@ -67,7 +69,7 @@ impl Replica {
             claims.get_raft_id(),
             config,
             network,
-            disk.log,
+            disk.log.clone(),
             disk.state_machine,
         )
         .await?;
@@ -110,6 +112,7 @@ impl Replica {
         Ok(Arc::new(Self {
             applied,
             raft,
+            log: disk.log,
             node: node.clone(),
             claims,
             appends: tokio::sync::watch::Sender::new(()),
@@ -176,6 +179,12 @@ impl Replica {
     /// Waits until everything that was committed before the call is applied here.
     pub async fn catch_up(&self) -> Result<(), Status> {
         self.reads.submit(()).await.map(drop)
+    }
+
+    /// Waits until everything that is applied here stays applied after a crash. Before that, a restart
+    /// forgets which of the last entries were committed, and a lying leader can replace those.
+    pub async fn sync_applied(&self) -> Result<(), Status> {
+        self.log.sync_committed().await.map_err(to_retry)
     }
 
     pub fn get_raft_id(&self) -> u64 {

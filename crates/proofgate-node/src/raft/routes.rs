@@ -5,7 +5,9 @@ use std::{fmt::Display, sync::Arc};
 use bytes::Bytes;
 use openraft::{
     async_runtime::WatchReceiver,
-    raft::{AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse},
+    raft::{
+        AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse,
+    },
 };
 use proofgate_core::{Principal, state::StateError, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
@@ -17,6 +19,7 @@ use super::{
     write_claims::ClaimVerdict,
 };
 use crate::{
+    failpoint,
     node::{run_blocking, to_retry},
     rpc::{
         AppendResponse, Envelope, GetWriteClaim, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote,
@@ -104,6 +107,16 @@ async fn handle_snapshot(
         snapshot: bytes.into(),
     };
     let _exclusive = replica.snapshot_install.write().await;
+    // A leader commits without AppendEntries, and the snapshot would undo what it commits during the
+    // check. After this, the replica follows the sender, or has a higher vote and refuses the snapshot.
+    let heartbeat = AppendEntriesRequest {
+        vote,
+        prev_log_id: None,
+        entries: Vec::new(),
+        leader_commit: None,
+    };
+    check_append(&heartbeat, None).map_err(|error| replica.refuse_message(&peer, error))?;
+    _ = (replica.raft.append_entries(heartbeat).await).map_err(to_retry)?;
     let committed = replica
         .raft
         .with_raft_state(|state| state.local_committed().copied());
@@ -124,6 +137,7 @@ async fn handle_snapshot(
     run_blocking(check)
         .await
         .map_err(|error| replica.refuse_message(&peer, error))?;
+    failpoint::wait_while_armed("snapshot_checked").await;
     replica.add_claim(replica.raft.install_full_snapshot(vote, snapshot).await)
 }
 

@@ -271,6 +271,24 @@ async fn coordinator_that_drops_an_order_cannot_confirm_it() {
     assert!(cluster.has_fired(liar, "drop_order"));
 }
 
+/// `operator configure` signs the settings that it has read, with the keys of its file replaced.
+#[tokio::test]
+async fn operator_reads_no_settings_that_one_coordinator_has_made_up() {
+    let setup = create_sites(4, false);
+    let expected = setup.settings.clone();
+    let cluster = Cluster::start(setup).await;
+    // A new session of operator 1 prefers the coordinator at index 1.
+    let liar = cluster.list_coordinators()[1];
+    cluster.arm_failpoint(liar, "false_settings", "fail");
+    wait_until("the false answer", async || {
+        let operator = cluster.nodes.open_operator().unwrap();
+        let administration = operator.get_administration().await.unwrap();
+        assert_eq!(administration.settings, expected);
+        cluster.has_fired(liar, "false_settings")
+    })
+    .await;
+}
+
 /// The leader tells every node that all rounds have ended, and announces a round that nobody signed.
 #[tokio::test]
 async fn false_view_deletes_no_body_and_no_retained_proof() {

@@ -8,13 +8,18 @@ use openraft::{
     testing::log_id,
     type_config::alias::EntryOf,
 };
-use proofgate_core::{CoordinatorId, Digest, Principal, protobuf::Message, state::ClusterState};
+use proofgate_core::{
+    BankId, CoordinatorId, Digest, Principal,
+    protobuf::Message,
+    state::{ClusterState, Operation},
+};
 use proofgate_node::rpc::{
     AppendResponse, CommandBatch, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes,
     RaftVote, SnapshotMeta, Vote, WriteClaim,
 };
 use proofgate_proto::operator::ReadState;
 use proofgate_transport::{Client, Status, split_into_chunks};
+use tokio::time::timeout;
 
 use crate::support::{Cluster, Setup};
 
@@ -337,4 +342,42 @@ async fn false_snapshots_replace_no_state() {
     liar.wait_for_alarms().await;
     liar.restart_victims().await;
     round.finish().await;
+}
+
+/// The snapshot is genuine, but lacks whatever its receiver commits between its check and its installation.
+#[tokio::test]
+async fn snapshot_undoes_no_order_that_is_confirmed_during_its_check() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    let leader = cluster.wait_for_leader().await;
+    let state = liar.read_state(leader).await;
+    cluster.arm_failpoint(leader, "snapshot_checked", "fail");
+    let revoke_bank = async {
+        cluster.wait_for_failpoint(leader, "snapshot_checked").await;
+        let order = cluster.operate(Operation::Revoke(BankId(1).into()));
+        // The order succeeds only if the same coordinator leads.
+        let is_confirmed = timeout(Duration::from_secs(4), order).await.is_ok();
+        cluster.disarm_failpoint(leader, "snapshot_checked");
+        is_confirmed
+    };
+    let (result, is_confirmed) = tokio::join!(liar.send_snapshot(leader, &state), revoke_bank);
+    result.unwrap();
+    let roster = liar.read_state(leader).await.roster;
+    assert!(!(is_confirmed && roster.banks.contains_key(&BankId(1))));
+}
+
+/// A lying leader can replace any entry that a restarted coordinator does not know to be committed.
+#[tokio::test]
+async fn confirmed_order_is_applied_after_a_crash_without_a_leader() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    cluster.operate(Operation::Revoke(BankId(1).into())).await;
+    cluster.kill_nodes(&liar.victims);
+    for &victim in &liar.victims {
+        cluster.start_nodes(&[victim]);
+        cluster.wait_for_status(victim, "the start", |_| true).await;
+        let roster = liar.read_state(victim).await.roster;
+        assert!(!roster.banks.contains_key(&BankId(1)), "{victim}");
+        cluster.kill_nodes(&[victim]);
+    }
 }
