@@ -6,6 +6,7 @@ use crate::support::{
     assert_contains,
     cluster::{BANK_COUNT, TestCluster, create_settings},
     command::Shell,
+    wait_until,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -25,10 +26,14 @@ async fn a_round_with_its_proofs_is_verified_offline() {
         "proofgate audit fetch --round 1 --proofs --output ../../auditor/round.audit
         cp state/*/receipts/* ../../consortium.toml ../../auditor",
     );
-    bank_shell.expect_error(
-        "proofgate audit fetch --round 2 --proofs --output unused",
-        "retain_proofs = true",
-    );
+    // Ingest roles delete proofs at their next poll of the coordinators.
+    let fetch_proofs = "proofgate audit fetch --round 2 --proofs --output unused";
+    wait_until("the proofs of round 2 are deleted", async || {
+        let output = bank_shell.build_command(fetch_proofs).output().unwrap();
+        !output.status.success()
+    })
+    .await;
+    bank_shell.expect_error(fetch_proofs, "retain_proofs = true");
     bank_shell.expect_error(
         "proofgate audit fetch --round 3 --output unused",
         "round 3 has no certificate",
