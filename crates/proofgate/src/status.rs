@@ -135,7 +135,9 @@ pub fn format_round(round: &RoundStatus) -> String {
     let mut parts = vec![
         format_phase(round.phase, round.remaining_ms),
         match round.phase {
-            Phase::Aborted => format!("{} accepted and void", round.accepted_count),
+            Phase::Aborted if round.accepted_count > 0 => {
+                format!("{} accepted and void", round.accepted_count)
+            }
             _ => format!("{} accepted", round.accepted_count),
         },
     ];

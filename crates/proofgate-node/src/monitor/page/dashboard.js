@@ -81,8 +81,10 @@ function renderView({ status: { node, health, alarms, waits, cluster }, selectio
   for (const section of document.querySelectorAll("[data-views]")) section.hidden = !section.dataset.views.split(" ").includes(view);
   if (bank !== null) renderBank(bank, round, outcomes);
   if (round !== null) renderRoundDetail(round, detail, cluster.rounds[0]?.round ?? 0);
-  if (detail) renderArrivals(detail);
+  getElement("arrivals-card").hidden = getElement("reasons-card").hidden = !detail;
   renderRefusals(view === "overview" ? cluster.rounds.slice(0, 2) : detail ? [detail.status] : []);
+  // The chart takes its height from the refusals beside it.
+  if (detail) renderArrivals(detail);
   if (view !== "overview") return;
   const rounds = updateHistory(cluster.rounds);
   renderCurrentRound(cluster, waits);
