@@ -46,6 +46,12 @@ were compared with those of `proofgate status` for rounds 2 to 12, and were equa
 
 Round 4 differs because round time stands still during an election. The page counts from the deadline that banks were held to.
 
+## At the limit
+
+Four coordinators ran 5,694 rounds of 100 ms with 3,000 enrolled banks, none of which submitted (debug build, loaded machine, data in memory). Exactly 5,040 files remained, of 1.5 MB in all. `/rounds.json` had 2.3 MB
+and took 34 to 39 ms; one bank's 48 rounds took 2 ms. Those records are the smallest possible. Each refusal with digests in its message adds about 200 bytes, so with more than about 50 of those in every round, the 64 MiB
+end the history before five weeks. The charts over several days were looked at with synthetic data only.
+
 ## What went wrong
 
 - A late refusal was recorded only by the coordinator that answered it, and was lost with that disk: no coordinator copies its own observations back. The two coordinators that sign a refusal now both record it.
