@@ -85,14 +85,12 @@ impl Source {
             }
             pieces
         };
-        Ok((
-            (),
-            chunks
-                .rev()
-                .flat_map(list_pieces)
-                .collect::<Vec<_>>()
-                .into_iter(),
-        ))
+        let mut indices: Vec<_> = chunks.collect();
+        if !matches!(request, ReadBlob::Probe { .. }) {
+            indices.reverse();
+        }
+        let pieces: Vec<_> = indices.into_iter().flat_map(list_pieces).collect();
+        Ok(((), pieces.into_iter()))
     }
 }
 

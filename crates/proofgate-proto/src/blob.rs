@@ -11,7 +11,7 @@ use proofgate_core::{BlobRef, Certificate, Digest};
 pub enum ReadBlob {
     /// The chunks with these indices. Those past the end of the blob are ignored.
     Chunks(BlobRef, Range<usize>),
-    /// The same, from a caller whose current source is slow. A busy node answers `Aborted`.
+    /// The same in ascending order, for a caller whose current source is slow. A busy node answers `Aborted`.
     Probe {
         /// The blob.
         blob: BlobRef,

@@ -7,9 +7,8 @@ use proofgate_core::{BlobRef, Principal};
 
 use super::chunks::{ChainingValue, ChunkedBlob, count_chunks, get_byte_range, verify_chunk};
 
-/// A probe reads an eighth of what is missing, within these numbers of chunks. It cannot be verified
+/// A probe reads half of what is missing at most, within these numbers of chunks. It cannot be verified
 /// at once, so this is the most that a lying source can waste.
-const PROBE_DIVISOR: usize = 8;
 const MIN_PROBE_CHUNKS: usize = 4;
 const MAX_PROBE_CHUNKS: usize = 256;
 
@@ -97,10 +96,12 @@ impl Assembly {
         self.liars.contains(&source)
     }
 
-    /// Selects the chunks that are needed last, so that a probe duplicates nothing, unless few remain.
-    pub fn assign_probe_chunks(&mut self) -> Range<usize> {
+    /// Selects about `max_count` chunks that are needed last, so that a probe duplicates nothing, unless few remain.
+    pub fn assign_probe_chunks(&mut self, max_count: usize) -> Range<usize> {
         let missing = self.find_missing_chunks();
-        let count = (missing.len() / PROBE_DIVISOR).clamp(MIN_PROBE_CHUNKS, MAX_PROBE_CHUNKS);
+        let count = (missing.len() / 2)
+            .min(max_count)
+            .clamp(MIN_PROBE_CHUNKS, MAX_PROBE_CHUNKS);
         self.probe_end = missing.end.min(self.probe_end.max(missing.start) + count);
         missing.start.max(self.probe_end.saturating_sub(count))..self.probe_end
     }

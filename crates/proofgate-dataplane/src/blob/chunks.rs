@@ -69,19 +69,27 @@ impl ChunkedBlob {
 
     /// Returns the stream that `request` asks for.
     pub fn answer_read(self, request: ReadBlob) -> impl Iterator<Item = Bytes> + Send + use<> {
+        let is_ascending = matches!(request, ReadBlob::Probe { .. });
         let (chaining_values, indices) = match request {
             ReadBlob::Chunks(_, chunks) | ReadBlob::Probe { chunks, .. } => (None, chunks),
             ReadBlob::ChainingValues(_) => (Some(self.chaining_values.clone()), 0..0),
         };
-        chaining_values.into_iter().chain(self.list_chunks(indices))
+        (chaining_values.into_iter()).chain(self.stream_chunks(indices, is_ascending))
     }
 
     /// Returns the stream of the chunks in `indices` that exist, last first, without a copy.
     pub fn list_chunks(self, indices: Range<usize>) -> impl Iterator<Item = Bytes> + Send + use<> {
+        self.stream_chunks(indices, false)
+    }
+
+    fn stream_chunks(
+        self,
+        indices: Range<usize>,
+        is_ascending: bool,
+    ) -> impl Iterator<Item = Bytes> + Send + use<> {
         let (length, value_bytes) = (self.reference.length, size_of::<ChainingValue>());
         let indices = indices.start..indices.end.min(count_chunks(length));
-        indices
-            .rev()
+        order_chunks(indices, is_ascending)
             .enumerate()
             .flat_map(move |(position, index)| {
                 let value = self
@@ -112,6 +120,17 @@ pub fn hash_file(mut file: File) -> io::Result<BlobRef> {
     }
     let hash = Digest(value);
     Ok(BlobRef { hash, length })
+}
+
+/// Returns `indices` in the order of a stream.
+pub(super) fn order_chunks(
+    mut indices: Range<usize>,
+    is_ascending: bool,
+) -> impl Iterator<Item = usize> + Send {
+    std::iter::from_fn(move || match is_ascending {
+        true => indices.next(),
+        false => indices.next_back(),
+    })
 }
 
 /// Returns the number of chunks of a blob of `length` bytes. An empty blob has one.

@@ -1,7 +1,7 @@
-//! Downloads a blob. One source, the primary, streams all missing chunks. While it is slow, others
-//! are probed, and a better one takes over at the first missing chunk.
+//! Downloads a blob. One source, the primary, streams all missing chunks, last first. While it is slow,
+//! others are probed for chunks from the other end, and a better one takes over.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     BLOB_CHUNK_BYTES, ChunkedBlob,
     assembly::Assembly,
-    chunks::ChainingValue,
+    chunks::{ChainingValue, order_chunks},
     count_chunks,
     pace::Pace,
     schedule::{Candidate, Probe, Schedule},
@@ -26,6 +26,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The primary is examined after this many sleeps, each of which a busy process prolongs.
 const SLEEP_COUNT: u32 = 4;
 const SLEEP_DURATION: Duration = Duration::from_millis(16);
+/// A probe reads what the primary would deliver in this time, since its source may be no faster.
+const MAX_PROBE_SECONDS: f64 = 3.0;
 /// The chaining values are a 2,048th of their blob, and a second source is asked for them after this time.
 const CHAINING_VALUES_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
@@ -233,7 +235,7 @@ impl<'a> BlobDownload<'a> {
                 pace.map(|pace| self.update_pace(pace, source, byte_count))
                     .is_some()
             };
-            self.read_chunks(source, chunks, stream, update_pace)
+            self.read_chunks(source, order_chunks(chunks, false), stream, update_pace)
                 .await?;
         }
         Ok(())
@@ -254,7 +256,8 @@ impl<'a> BlobDownload<'a> {
             initial_rate,
             pace: self.start_pace(source),
         };
-        let chunks = self.assembly.lock().assign_probe_chunks();
+        let max_count = (initial_rate * MAX_PROBE_SECONDS) as usize / BLOB_CHUNK_BYTES;
+        let chunks = self.assembly.lock().assign_probe_chunks(max_count);
         let min_rate = schedule.lock().compute_min_rate(started_at) as u64;
         let stream = self.open_stream(
             source,
@@ -271,7 +274,12 @@ impl<'a> BlobDownload<'a> {
             true
         };
         let result = self
-            .read_chunks(source, chunks.clone(), stream, update_pace)
+            .read_chunks(
+                source,
+                order_chunks(chunks.clone(), true),
+                stream,
+                update_pace,
+            )
             .await;
         if result.is_err() {
             self.assembly.lock().release_probe_chunks(&chunks);
@@ -308,7 +316,7 @@ impl<'a> BlobDownload<'a> {
     async fn read_chunks(
         &self,
         source: &Endpoint,
-        chunks: Range<usize>,
+        chunks: impl Iterator<Item = usize>,
         opening: BoxFuture<'_, Result<Download, Status>>,
         mut update_pace: impl FnMut(usize) -> bool,
     ) -> Result<(), Status> {
@@ -316,7 +324,7 @@ impl<'a> BlobDownload<'a> {
             .await
             .map_err(|_| self.describe_silence(source))??;
         let (mut pieces, mut is_needed) = (BytesMut::new(), update_pace(0));
-        for index in chunks.rev() {
+        for index in chunks {
             let stream_bytes = self.assembly.lock().count_stream_bytes(index);
             while pieces.len() < stream_bytes {
                 if !is_needed {

@@ -20,10 +20,10 @@ const RETRANSMISSION_WAIT_COUNT: u32 = 2;
 /// A stream is silent once it has missed this many chunks at its average rate.
 const SILENT_CHUNK_COUNT: f64 = 4.0;
 /// A stream is slow if it will take this long in all, and `MIN_REMAINING_SECONDS` from now.
-const SLOW_SECONDS: f64 = 3.0;
-const MIN_REMAINING_SECONDS: f64 = 1.0;
+const SLOW_SECONDS: f64 = 2.0;
+const MIN_REMAINING_SECONDS: f64 = 0.6;
 /// A probe must be this many times as fast, because it gains from the burst with which a stream starts.
-pub(super) const REPLACEMENT_FACTOR: f64 = 3.0;
+pub(super) const REPLACEMENT_FACTOR: f64 = 2.0;
 
 /// The progress of one stream.
 #[derive(Clone, Copy)]
@@ -128,7 +128,7 @@ mod tests {
     fn only_a_stream_that_is_far_from_its_end_is_slow() {
         let start = Instant::now();
         let (pace, now) = (receive(start, 2.5e6, 1.0), start + Duration::from_secs(1));
-        assert!(!pace.is_slow(3 * MEGABYTE, now) && pace.is_slow(6 * MEGABYTE, now));
+        assert!(!pace.is_slow(2 * MEGABYTE, now) && pace.is_slow(3 * MEGABYTE, now));
     }
 
     #[test]

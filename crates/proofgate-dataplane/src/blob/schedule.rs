@@ -11,10 +11,12 @@ use super::pace::{Pace, REPLACEMENT_FACTOR};
 /// A source that has failed gets another turn after this time, this often.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FAILURE_COUNT: u32 = 3;
+/// A source that has declined a probe is asked again after this time.
+const DECLINED_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// On a full link, a probe may need this long for its handshake or for a chunk.
 const PROBE_STEP_DURATION: Duration = Duration::from_millis(1_500);
 /// After a probe that was no better, the next waits this many times the duration of that one.
-const PROBE_PAUSE_FACTOR: u32 = 4;
+const PROBE_PAUSE_FACTOR: u32 = 2;
 
 /// A source that is not in use.
 pub(super) struct Candidate<'s> {
@@ -101,7 +103,7 @@ impl<'s> Schedule<'s> {
         if error == Some(Code::Aborted)
             && self.primary.is_some_and(|(_, pace)| !pace.is_silent(now))
         {
-            (self.unanswered_probe_count, self.pause_end) = (0, now + RETRY_DELAY);
+            (self.unanswered_probe_count, self.pause_end) = (0, now + DECLINED_PROBE_DELAY);
             return self.candidates.push_front(candidate);
         }
         if error.is_some() {
