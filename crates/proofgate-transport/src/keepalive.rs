@@ -19,7 +19,7 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::read_ahead::ReadAhead;
+use crate::{pacing::TrafficReporter, read_ahead::ReadAhead, socket::read_sent_totals};
 
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
 const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
@@ -169,6 +169,7 @@ impl Drop for ActiveCall {
 pub(crate) struct MonitoredStream {
     socket: TcpStream,
     pub activity: Arc<Activity>,
+    pub traffic_reporter: Option<TrafficReporter>,
     is_send_buffer_full: bool,
     read_ahead: ReadAhead,
 }
@@ -182,6 +183,7 @@ impl MonitoredStream {
         Self {
             socket,
             activity,
+            traffic_reporter: None,
             is_send_buffer_full: false,
             read_ahead: ReadAhead::default(),
         }
@@ -235,6 +237,10 @@ impl AsyncWrite for MonitoredStream {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         let was_full = std::mem::replace(&mut self.is_send_buffer_full, result.is_pending());
         if let Poll::Ready(Ok(byte_count)) = result {
+            let this = &mut *self;
+            if let Some(reporter) = &mut this.traffic_reporter {
+                reporter.record_write(byte_count, || read_sent_totals(&this.socket));
+            }
             self.activity
                 .traffic
                 .sent_bytes

@@ -12,6 +12,7 @@ mod hedge;
 mod identity;
 mod keepalive;
 mod limits;
+mod pacing;
 pub mod pki;
 mod profile;
 mod proxy;

@@ -18,6 +18,7 @@ use tonic::Status;
 
 use crate::{
     ChunkReader, Peer, Rpc,
+    pacing::{PACING_QUANTUM_BYTES, Pacer},
     profile::get_profile,
     upload::get_chunk_limit,
     wire::{self, Message, MessageLimit, MessageReader},
@@ -219,12 +220,16 @@ async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), St
 pub(crate) struct Responder {
     headers: SendResponse<Message>,
     body: Option<SendStream<Message>>,
+    pacer: Option<Arc<Pacer>>,
 }
 
 impl Responder {
-    pub fn new(headers: SendResponse<Message>) -> Self {
-        let body = None;
-        Self { headers, body }
+    pub fn new(headers: SendResponse<Message>, pacer: Option<Arc<Pacer>>) -> Self {
+        Self {
+            headers,
+            body: None,
+            pacer,
+        }
     }
 
     fn open_body(&mut self) -> Result<&mut SendStream<Message>, h2::Error> {
@@ -255,6 +260,7 @@ impl Responder {
         message: Message,
         chunks: impl Iterator<Item = Bytes>,
     ) -> Result<(), h2::Error> {
+        let (pacer, mut unpaced_bytes) = (self.pacer.take(), 0);
         let body = self.open_body()?;
         let mut queued_bytes = message.remaining();
         body.send_data(message, false)?;
@@ -263,7 +269,13 @@ impl Responder {
                 wire::wait_for_capacity(body).await?;
                 queued_bytes = 0;
             }
+            if let Some(pacer) = &pacer
+                && unpaced_bytes >= PACING_QUANTUM_BYTES
+            {
+                pacer.pace_bytes(std::mem::take(&mut unpaced_bytes)).await;
+            }
             queued_bytes += chunk.len();
+            unpaced_bytes += chunk.len();
             let message = wire::frame_payload(chunk, get_chunk_limit(path));
             body.send_data(message.map_err(|_| h2::Reason::INTERNAL_ERROR)?, false)?;
         }

@@ -24,6 +24,7 @@ use crate::{
     dial::BoxError,
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
+    pacing::{Pacer, TrafficReporter},
     pki::parse_certificate,
     profile::get_profile,
     router::{Responder, Route},
@@ -51,6 +52,7 @@ struct Server {
     authorizer: Authorizer,
     handshakes_saturated: Notify,
     runtimes: Runtimes,
+    pacer: Arc<Pacer>,
 }
 
 struct Session {
@@ -59,6 +61,7 @@ struct Session {
     certificate_expiry: SystemTime,
     bank: Option<Arc<BankUsage>>,
     activity: Arc<Activity>,
+    pacer: Option<Arc<Pacer>>,
 }
 
 /// Serves `router` on `listener`. The future never completes, and dropping it closes every connection.
@@ -80,6 +83,7 @@ pub fn serve(
         authorizer,
         handshakes_saturated: Notify::new(),
         runtimes,
+        pacer: Pacer::new(),
     });
     accept_connections(listener, server, guard)
 }
@@ -160,6 +164,7 @@ impl Server {
     }
 
     async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
+        let is_remote = !socket.peer_addr()?.ip().to_canonical().is_loopback();
         let mut stream = configure_socket(socket, Arc::default())?;
         stream.move_to_runtime(&self.runtimes.handshakes)?;
         let activity = stream.activity.clone();
@@ -173,6 +178,8 @@ impl Server {
         }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
+        let pacer = (bank.is_some() && is_remote).then(|| self.pacer.clone());
+        stream.get_mut().0.traffic_reporter = pacer.clone().map(TrafficReporter::new);
 
         let profile = get_profile(peer.principal.role);
         let mut builder = h2::server::Builder::new();
@@ -197,6 +204,7 @@ impl Server {
             certificate_expiry,
             bank,
             activity,
+            pacer,
         }))
     }
 
@@ -223,7 +231,9 @@ impl Server {
     async fn accept_requests(&self, session: &mut Session) -> BoxError {
         loop {
             let (request, responder) = match session.connection.accept().await {
-                Some(Ok((request, headers))) => (request, Responder::new(headers)),
+                Some(Ok((request, headers))) => {
+                    (request, Responder::new(headers, session.pacer.clone()))
+                }
                 Some(Err(error)) => return error.into(),
                 None => return "closed by the peer".into(),
             };

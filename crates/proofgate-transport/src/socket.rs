@@ -4,7 +4,10 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::keepalive::{MonitoredStream, Traffic};
+use crate::{
+    keepalive::{MonitoredStream, Traffic},
+    pacing::Sample,
+};
 
 /// The kernel reduces this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -81,6 +84,38 @@ fn open_receive_window(socket: &TcpStream) {
             )
         };
     }
+}
+
+/// Returns how many bytes the peer of `socket` has acknowledged, and how many were sent again.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(crate) fn read_sent_totals(socket: &TcpStream) -> Sample {
+    use std::os::fd::AsRawFd;
+
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, for which zero is valid, and the call writes at most
+    // `length` bytes of it. If the call fails, the counters remain zero.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut length,
+        );
+        info
+    };
+    Sample {
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        retransmitted_bytes: info.tcpi_bytes_retrans,
+    }
+}
+
+/// Only servers ask, and they run on Linux.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_sent_totals(_: &TcpStream) -> Sample {
+    Sample::default()
 }
 
 #[cfg(all(test, target_os = "linux"))]
