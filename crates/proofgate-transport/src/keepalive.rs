@@ -19,7 +19,7 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::{pacing::TrafficReporter, read_ahead::ReadAhead, socket::read_sent_totals};
+use crate::{pacing::TrafficReporter, socket::read_sent_totals};
 
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
 const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
@@ -171,7 +171,6 @@ pub(crate) struct MonitoredStream {
     pub activity: Arc<Activity>,
     pub traffic_reporter: Option<TrafficReporter>,
     is_send_buffer_full: bool,
-    read_ahead: ReadAhead,
 }
 
 impl MonitoredStream {
@@ -185,7 +184,6 @@ impl MonitoredStream {
             activity,
             traffic_reporter: None,
             is_send_buffer_full: false,
-            read_ahead: ReadAhead::default(),
         }
     }
 
@@ -204,10 +202,7 @@ impl AsyncRead for MonitoredStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
-        let Self {
-            socket, read_ahead, ..
-        } = &mut *self;
-        let result = read_ahead.poll_read(socket, context, buffer);
+        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
         if result.is_ready() {
             let byte_count = (buffer.filled().len() - initial_length) as u64;
             self.activity

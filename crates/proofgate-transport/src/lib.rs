@@ -16,7 +16,6 @@ mod pacing;
 pub mod pki;
 mod profile;
 mod proxy;
-mod read_ahead;
 mod router;
 mod runtimes;
 mod server;
