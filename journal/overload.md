@@ -5,7 +5,7 @@
 With 30,000 banks and a limit of 20,000 open files, a run on a busy machine refused 148 honest banks as `body_missing`, and a coordinator exited.
 It reproduced on 20 cores: hedged connections had used every descriptor, so coordinators could neither accept banks nor write a blob.
 
-With that fixed, offering 10,000 updates/s still collapsed the rate to 700-2,800/s on machine A of `docs/performance.md`, where 5,000/s offered gave
+With that fixed, offering 10,000 updates/s still collapsed the rate to 700-2,800/s on machine A of [release-figures.md](release-figures.md), where 5,000/s offered gave
 4,533/s. Each cause hid the next.
 
 | Cause | How it showed | Change | Its own effect (one run each) |

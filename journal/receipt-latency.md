@@ -3,7 +3,7 @@
 ## Problem
 
 The burst's receipt p99 was 71-83 ms against a target of 50, and no better than at the baseline (`service-speed.md`). A receipt took three calls
-of the bank and six log entries, three of them signatures. A single verification took 6.6 ms on machine A of `docs/performance.md`.
+of the bank and six log entries, three of them signatures. A single verification took 6.6 ms on machine A of [release-figures.md](release-figures.md).
 
 `measure.py --stages` was built first. It showed that no stage dominates: every RPC costs 0.4 to 1 ms, and a commit 2 ms, because each message wakes an
 idle virtual core. Even after the first change below, and with one worker thread per runtime, an update caused 245 context switches, 62 TCP

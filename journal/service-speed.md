@@ -5,7 +5,7 @@ The first pass. `receipt-latency.md` and `overload.md` continue it.
 ## Problem
 
 The first burst took 110 CPU seconds per 3,000 updates and 660 MB per coordinator. The working machine had load averages of 100 to 900, so
-it served for profiles only. Times below are from the idle machine A of `docs/performance.md`, **one run each** unless stated. The first
+it served for profiles only. Times below are from the idle machine A of [release-figures.md](release-figures.md), **one run each** unless stated. The first
 run on a fresh virtual machine was often the slowest, which confounded two early comparisons of worker counts.
 
 ## Changes kept
