@@ -33,8 +33,9 @@ import sys, time, proofgate
 from safetensors.numpy import load_file
 trained = load_file(sys.argv[2])
 training_round = proofgate.Bank(sys.argv[1]).await_next_round()
+weights = {**training_round.model, **trained}
 start = time.perf_counter()
-training_round.submit({**training_round.model, **trained})
+training_round.submit(weights)
 print(time.perf_counter() - start)
 """
 

@@ -36,16 +36,17 @@ class Model(Mapping[str, NDArray[Any]]):
         # The names for which `load_into` found no counterpart, in the module and in the model.
         self._module_only_names: set[str] = set()
         self._model_only_names: set[str] = set()
-
-    @cached_property
-    def _arrays(self) -> dict[str, NDArray[Any]]:
-        return {tensor[0]: decode_tensor(*tensor) for tensor in self._native.copy_tensors()}
+        self._arrays: dict[str, NDArray[Any]] = {}
 
     @cached_property
     def _names(self) -> dict[str, None]:
         return dict.fromkeys(self.order or self._native.list_names())
 
     def __getitem__(self, name: str) -> NDArray[Any]:
+        if name not in self:
+            raise KeyError(name)
+        if name not in self._arrays:
+            self._arrays.setdefault(name, decode_tensor(*self._native.copy_tensor(name)))
         return self._arrays[name]
 
     def __contains__(self, name: object) -> bool:
@@ -174,7 +175,8 @@ class Model(Mapping[str, NDArray[Any]]):
         source = read_source(weights, self)
         matches = self._match_source(source)
         ignored_names = self._module_only_names | _list_tied_names(source, matches)
-        tensors = {name: self[name] for name in self._model_only_names}
+        kept_names = (name for name in self._model_only_names if self.get_role(name) != "frozen")
+        tensors = {name: self[name] for name in kept_names}
         for name, value in source.tensors.items():
             if name in matches or not (name in ignored_names or _is_counter(name)):
                 tensors[matches.get(name, name)] = value
@@ -184,7 +186,18 @@ class Model(Mapping[str, NDArray[Any]]):
                 "the running statistics %s were not submitted, and count as unchanged",
                 _format_names(sorted(statistics)),
             )
+        # An unknown name may be tied to a frozen tensor, which only their values can show.
+        if tensors.keys() <= self.keys():
+            tensors = {
+                name: value for name, value in tensors.items() if not self._is_ignored(name, value)
+            }
         return encode_tensors(tensors)
+
+    def _is_ignored(self, name: str, value: Any) -> bool:
+        """Return whether `value` has the shape of the frozen tensor `name`, and needs no copy."""
+        shape = getattr(value, "shape", None)
+        is_frozen = self.get_role(name) == "frozen"
+        return is_frozen and shape is not None and list(shape) == self._native.get_shape(name)
 
 
 def write_initial_model(

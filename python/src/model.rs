@@ -105,15 +105,17 @@ impl Model {
         self.0.get_ties()
     }
 
-    fn copy_tensors<'py>(&self, py: Python<'py>) -> Vec<Tensor<Bound<'py, PyByteArray>>> {
-        let copy = |tensor: TensorView| {
-            (
-                tensor.name.into_owned(),
-                tensor.dtype.to_string(),
-                tensor.shape,
-                PyByteArray::new(py, tensor.data),
-            )
-        };
-        self.0.get_tensors().into_iter().map(copy).collect()
+    fn get_shape(&self, name: &str) -> PyResult<Vec<usize>> {
+        Ok(self.0.get_tensor(name).map_err(convert_error)?.shape)
+    }
+
+    fn copy_tensor<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+    ) -> PyResult<Tensor<Bound<'py, PyByteArray>>> {
+        let tensor = self.0.get_tensor(name).map_err(convert_error)?;
+        let data = PyByteArray::new(py, tensor.data);
+        Ok((name.into(), tensor.dtype.to_string(), tensor.shape, data))
     }
 }

@@ -168,3 +168,16 @@ def test_the_initial_model_applies_exclusions_and_keeps_bfloat16_values(tmp_path
     assert not model.is_trained("frozen.table") and model["frozen.table"].tolist() == [1.5, -2]
     with pytest.raises(proofgate.InvalidTensorError, match='"frozn.*" matches no tensor'):
         proofgate.write_initial_model(tmp_path / "model", weights, exclude=["frozn.*"])
+
+
+def test_a_frozen_tensor_is_not_read_but_its_shape_is_checked(create_cluster, join_round):
+    class Unreadable:
+        shape = (2, 3)
+
+        def numpy(self):
+            raise AssertionError("the frozen tensor was copied")
+
+    training_round = join_round(create_cluster(WEIGHTS, exclude=["kernel"]))
+    with pytest.raises(proofgate.InvalidTensorError, match=r"shape \[3, 2\], expected \[2, 3\]"):
+        training_round.submit(WEIGHTS | {"kernel": np.zeros((3, 2))})
+    assert training_round.submit(WEIGHTS | {"kernel": Unreadable()}).round_number == 1

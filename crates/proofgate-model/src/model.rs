@@ -90,6 +90,11 @@ impl Model {
         entries.map(|entry| self.view_entry(entry)).collect()
     }
 
+    /// Returns the tensor called `name`.
+    pub fn get_tensor(&self, name: &str) -> Result<TensorView<'_>, ModelError> {
+        Ok(self.view_entry(&self.layout.entries[self.layout.find_index(name)?]))
+    }
+
     /// Returns the names in the framework's order, if the initial model had one.
     pub fn get_order(&self) -> Option<Vec<&str>> {
         let order = &self.layout.annotations.order;

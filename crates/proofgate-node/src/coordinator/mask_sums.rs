@@ -29,6 +29,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// How long a holder waits for its own sums before it answers "retry".
 const SUMS_TIMEOUT: Duration = Duration::from_secs(10);
+const UNSHARING_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const UNSHARING_TIMEOUT: Duration = Duration::from_millis(500);
 const MISSING_KEY: &str = "this coordinator lacks the key of a subset";
 
 /// The sums over every update that a closed round has accepted so far.
@@ -227,6 +229,13 @@ impl MaskSums {
                 .run_step(|signer, state| signer.list_additions(state, &sums))
             {
                 Ok(additions) => {
+                    // A shard that is being encrypted shares the sums, and a copy can take a gigabyte.
+                    let wait_until_unshared = async {
+                        while Arc::strong_count(&sums) > 1 {
+                            sleep(UNSHARING_POLL_INTERVAL).await;
+                        }
+                    };
+                    _ = timeout(UNSHARING_TIMEOUT, wait_until_unshared).await;
                     let add = move || Arc::unwrap_or_clone(sums).add_participants(additions);
                     sums = Arc::new(run_blocking(add).await?);
                 }

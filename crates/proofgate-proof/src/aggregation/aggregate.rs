@@ -35,16 +35,24 @@ impl Aggregate {
     /// Returns the canonical encoding: the version, one bit width per block of 256 values, the row
     /// blinders, and the zigzag-coded blocks at their minimal widths.
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = vec![FORMAT_VERSION; 1 + self.values.len().div_ceil(BLOCK_LEN)];
+        let encode_zigzag = |value: &i32| (value << 1 ^ value >> 31).cast_unsigned();
+        let select_width = |values: &[i32]| {
+            compute_width(
+                values
+                    .iter()
+                    .fold(0, |bits, value| bits | encode_zigzag(value)),
+            )
+        };
+        let widths = Vec::from_iter(self.values.chunks(BLOCK_LEN).map(select_width));
+        let mut output = [&[FORMAT_VERSION], &widths[..]].concat();
         write_scalars(&mut output, &self.row_blinders);
+        output.reserve_exact(widths.iter().copied().map(compute_block_len).sum());
         let mut buffer = [0; BLOCK_LEN];
-        for (block, values) in self.values.chunks(BLOCK_LEN).enumerate() {
+        for (values, width) in self.values.chunks(BLOCK_LEN).zip(widths) {
             let codes = &mut buffer[..values.len()];
             for (code, value) in codes.iter_mut().zip(values) {
-                *code = (value << 1 ^ value >> 31).cast_unsigned();
+                *code = encode_zigzag(value);
             }
-            let width = compute_width(find_maximum(codes));
-            output[1 + block] = width;
             let start = output.len();
             output.resize(start + compute_block_len(width), 0);
             pack_block(codes, width, &mut output[start..]);

@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock, PoisonError};
+use std::thread;
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -15,6 +16,9 @@ use crate::error::VerifyError;
 
 pub const COLUMN_LABEL: &str = "column";
 pub const BLINDING_LABEL: &str = "blinding";
+
+/// About 20 ms of work.
+const MIN_THREAD_POINT_COUNT: usize = 2048;
 
 /// Independent hash-to-group outputs, so that no discrete logarithm between them is known. Each is
 /// doubled, which gives the prover its half without a division.
@@ -36,22 +40,32 @@ impl Generators {
 }
 
 fn derive_points(label: &str, count: usize) -> Vec<RistrettoPoint> {
-    derive_generator_bytes(label)
-        .take(count)
-        .map(|bytes| RistrettoPoint::from_uniform_bytes(&bytes))
-        .map(|half| half + half)
-        .collect()
+    map_generator_bytes(label, count, |bytes| {
+        let half = RistrettoPoint::from_uniform_bytes(bytes);
+        half + half
+    })
 }
 
-/// The inputs to the ristretto255 one-way map for the generators named `label`.
-pub fn derive_generator_bytes(label: &str) -> impl Iterator<Item = [u8; 64]> + use<> {
-    let mut reader = blake3::Hasher::new_derive_key("proofgate v1 generators")
+/// Applies `map`, a ristretto255 one-way map, to the inputs of the first `count` generators named `label`.
+///
+/// It starts its own threads. A worker of the rayon pool could steal a task that waits for this result.
+pub fn map_generator_bytes<T: Send>(label: &str, count: usize, map: fn(&[u8; 64]) -> T) -> Vec<T> {
+    let mut inputs = vec![[0; 64]; count];
+    blake3::Hasher::new_derive_key("proofgate v1 generators")
         .update(label.as_bytes())
-        .finalize_xof();
-    std::iter::repeat_with(move || {
-        let mut bytes = [0; 64];
-        reader.fill(&mut bytes);
-        bytes
+        .finalize_xof()
+        .fill(inputs.as_flattened_mut());
+    let thread_count = thread::available_parallelism().map_or(1, usize::from);
+    let mut runs = inputs.chunks(count.div_ceil(thread_count).max(MIN_THREAD_POINT_COUNT));
+    let map_run = move |run: &[[u8; 64]]| Vec::from_iter(run.iter().map(map));
+    thread::scope(|scope| {
+        let own_run = runs.next().unwrap_or_default();
+        let threads = Vec::from_iter(runs.map(|run| scope.spawn(move || map_run(run))));
+        let mut points = map_run(own_run);
+        for thread in threads {
+            points.extend(thread.join().expect("the map does not panic"));
+        }
+        points
     })
 }
 

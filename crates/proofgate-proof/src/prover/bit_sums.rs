@@ -14,7 +14,7 @@ use super::prefetch::prefetch;
 use super::subset_sums::SubsetSums;
 use super::witness::Witness;
 use crate::layout::segment::SegmentParameters;
-use crate::primitives::generators::{COLUMN_LABEL, Cache, derive_generator_bytes};
+use crate::primitives::generators::{COLUMN_LABEL, Cache, map_generator_bytes};
 
 /// Up to this width, a row has too few columns to amortize buckets, and its subset sums are stored.
 const MAX_TABULATED_COLUMN_COUNT: usize = 512;
@@ -185,10 +185,7 @@ impl Buckets {
 }
 
 pub fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
-    derive_generator_bytes(label)
-        .take(count)
-        .map(|bytes| Point::one_way_map(&bytes))
-        .collect()
+    map_generator_bytes(label, count, |bytes| Point::one_way_map(bytes))
 }
 
 /// Covers the largest possible value of each row with windows of `window_len` bits.

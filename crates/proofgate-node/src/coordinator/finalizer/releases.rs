@@ -14,10 +14,7 @@ use proofgate_core::{
 use proofgate_proof::Parameters;
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Rpc, Status, call_hedged};
-use tokio::{
-    sync::OnceCell,
-    time::{sleep, timeout},
-};
+use tokio::{sync::OnceCell, time::timeout};
 
 use super::Coordinator;
 use crate::{
@@ -26,8 +23,10 @@ use crate::{
     rpc::{EncryptMaskSum, ReleaseMaskSum},
 };
 
-/// While submissions are pending, a set is fetched once it has not grown for this long.
+/// While submissions are pending, a set is fetched once it has not grown for this long, and for the
+/// time of its transfer at `PREFETCH_RATE` bytes per second, since a further acceptance voids it.
 const STABLE_DURATION: Duration = Duration::from_millis(100);
+const PREFETCH_RATE: f64 = 100e6;
 /// The shards in flight from one holder. They fill 1 Gbit/s at a round trip of 250 ms.
 const MAX_CONCURRENT_SHARDS: usize = 32;
 /// The timeout of one shard, or of a key.
@@ -75,15 +74,21 @@ impl<'a> Releases<'a> {
             let seal = set.as_ref().map(|(seal, ..)| *seal);
             let prefetch = async {
                 let (seal, subsets, is_complete) = set?;
-                if !is_complete {
-                    sleep(STABLE_DURATION).await;
-                }
                 let describe =
                     |round: &Round| (round.committee.clone(), round.to_context().parameters);
                 let (committee, parameters) = self
                     .coordinator
                     .applied
                     .inspect_round(seal.round, describe)?;
+                if !is_complete {
+                    let transfer_s = parameters.get_masked_update_len() as f64 / PREFETCH_RATE;
+                    let delay = STABLE_DURATION.max(Duration::from_secs_f64(transfer_s));
+                    let is_final = |closed: &Option<ClosedSums>| {
+                        closed.as_ref().is_some_and(|closed| closed.is_complete)
+                    };
+                    let mut latest = self.coordinator.mask_sums.subscribe();
+                    _ = timeout(delay, latest.wait_for(is_final)).await;
+                }
                 let assignment =
                     assign_releases(&committee, &subsets, &self.order_holders(&committee, seal))?;
                 let fetches = (assignment.into_iter())
