@@ -34,10 +34,8 @@ impl Executor {
         if self.thread_count == 1 || items.size_hint().1 == Some(1) {
             return items.map(run_task).collect();
         }
-        // Each item is its own job, so that an idle thread can steal it.
         Vec::from_iter(items)
             .into_par_iter()
-            .with_max_len(1)
             .map(run_task)
             .collect()
     }

@@ -12,7 +12,7 @@ use crate::arithmetic::combine::combine_rows;
 use crate::arithmetic::field::{Scalar, SecretScalars};
 use crate::arithmetic::multilinear::{bind_variable, build_equality_table, get_pair};
 use crate::arithmetic::parallel::Executor;
-use crate::arithmetic::unreduced::{WideSum, compute_word_product};
+use crate::arithmetic::unreduced::compute_word_product;
 use crate::layout::segment::SegmentParameters;
 use crate::protocol::link::LinkTests;
 use crate::protocol::lookup::LookupConstraint;
@@ -66,15 +66,15 @@ type Product = [SecretScalars; 2];
 
 /// Returns the constant and leading coefficients of the sum of `products` in variable 0.
 fn sum_pairs(products: &[Product]) -> Round {
-    let mut sums = [WideSum::default(); 2];
+    let mut sums = [Scalar::default(); 2];
     for [left, right] in products {
         for pair in 0..left.len().min(right.len()).div_ceil(2) {
             let (left, right) = (get_pair(left, pair), get_pair(right, pair));
-            sums[0].add_product(&left[0].0, &right[0].0);
-            sums[1].add_product(&(left[1] - left[0]).0, &(right[1] - right[0]).0);
+            sums[0] += left[0] * right[0];
+            sums[1] += (left[1] - left[0]) * (right[1] - right[0]);
         }
     }
-    sums.map(|sum| sum.reduce_montgomery_product())
+    sums
 }
 
 fn bind_products(products: &mut [Product], challenge: Scalar) {
