@@ -27,6 +27,7 @@ pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
 const MIN_SUM_RATE: f64 = 50e6;
 const MIN_TRANSFER_RATE: f64 = 10e6;
@@ -138,6 +139,11 @@ impl RoundTripFilter {
         let minimum = self.candidates.front();
         minimum.map_or(0, |(_, duration)| duration.as_millis() as u32)
     }
+}
+
+/// Returns the time that a coordinator gets to copy a blob of `length` bytes and make it durable.
+pub fn compute_blob_store_timeout(length: u64) -> Duration {
+    BASE_BLOB_STORE_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_TRANSFER_RATE)
 }
 
 /// Returns the most time that a body of `body_length` bytes gets after the deadline.

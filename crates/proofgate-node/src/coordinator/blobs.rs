@@ -14,7 +14,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use proofgate_core::{BlobRef, Digest, Role};
+use proofgate_core::{BlobRef, Digest, Role, timeouts::compute_blob_store_timeout};
 use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob, hash_file};
 use proofgate_proto::blob::ReadBlob;
 use proofgate_transport::{Endpoint, Peer, Status, call_hedged};
@@ -29,7 +29,6 @@ use crate::{
     rpc::StoreBlob,
 };
 
-const STORE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps maintenance out of the time in which banks download the model.
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
@@ -252,7 +251,11 @@ impl Coordinator {
         let remote = peers.iter().map(|peer| {
             self.node
                 .client
-                .call(peer, StoreBlob(blob), STORE_TIMEOUT)
+                .call(
+                    peer,
+                    StoreBlob(blob),
+                    compute_blob_store_timeout(blob.length),
+                )
                 .boxed()
         });
         let attempts: Vec<_> = [self.write_blob(blob, bytes).boxed()]
