@@ -52,3 +52,4 @@ their time; [docs/](../docs) has the current ones.
 | [machine-faults.md](machine-faults.md) | What faults on separate machines cost |
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |
+| [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
