@@ -32,7 +32,7 @@ These were found by reading, and fixed without reproducing the attack first:
 - A coordinator and its replacement, whose keys one site holds, counted as two signers of a refusal.
 - A bank that had missed the growth of the committee from 3 to 4 accepted an announcement with two signatures.
 - A key holder read its keys and the announcement in two steps, so a snapshot in between could make it sign a false mismatch. No test covers this.
-- A fold with the bytes of a certified blob had that blob deleted. No test covers this.
+- A fold with the bytes of a participant list or an aggregate of the same length had that blob deleted. No test covers this.
 
 ## What remains
 
@@ -43,9 +43,6 @@ With 4 or 6 coordinators, the review knows no further way, under the threat mode
 - An upgrade keeps whatever a leader put in the state before it.
 - A coordinator that joins does not know the latest order, and a bank that knows only an earlier, smaller committee accepts that majority on an abort or a receipt.
 - The site can see the sum of a round and then force its abort. Banks that repeat their updates in the next round give it two sums to subtract.
-
-One case is not on that page, because it concerns no certified data. A fold with the bytes of a round's participant list can have that list deleted just before the round is certified, after which it cannot be audited. The two lengths must be
-equal, which few rosters allow. It was not reproduced.
 
 ## What held
 

@@ -5,11 +5,11 @@ use std::{convert::Infallible, sync::Arc};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use proofgate_core::{
-    BlobRef,
+    BlobRef, Participants,
     closing::FoldError,
     state::{ClusterState, Round},
 };
-use proofgate_proof::Parameters;
+use proofgate_proof::{Aggregate, Parameters};
 use proofgate_transport::{Peer, Status};
 use tokio::sync::watch;
 
@@ -78,6 +78,12 @@ impl FoldStore {
             encoded = fold => encoded?,
             _ = requests.wait_for(|&latest| latest > position) => return Err(FoldError::NoMajority),
         };
+        // A lying leader chooses these bytes. Deleting them must not delete a result of this round.
+        if Participants::decode(&encoded).is_ok()
+            || Aggregate::decode(&parameters, &encoded).is_ok()
+        {
+            return Err(FoldError::NoMajority);
+        }
         let stored = coordinator.store_blob(encoded.into()).await;
         let blob = stored.map_err(|_| FoldError::NoMajority)?;
         self.stored.lock().push((position, blob));
@@ -108,7 +114,7 @@ impl FoldStore {
             let superseded: Vec<_> = (self.stored.lock())
                 .extract_if(.., |(position, _)| *position < latest)
                 .collect();
-            // A lying leader chooses the bytes of a fold, which can thus equal a certified blob.
+            // A forged fold can also equal a result of an earlier round.
             for (_, blob) in superseded {
                 if !self.coordinator.is_public(blob) {
                     self.coordinator.blobs.clone().remove_blob(blob).await;
