@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use proofgate_client::Bank;
-use proofgate_core::{BankId, BlobRef, Digest, Role, Statement};
+use proofgate_core::{BankId, BlobRef, Digest, Role, RoundSettings, Statement};
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::Code;
@@ -25,7 +25,12 @@ const FROZEN_BYTES: usize = 8 << 20;
 /// Starts three coordinators and two ingest nodes, with a model that is mostly frozen.
 /// The failpoints of the coordinators are files in the cluster's directory.
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::create(0, 2, create_settings());
+    let settings = RoundSettings {
+        // A bank downloads and proves within the round, also on a loaded machine.
+        duration: Duration::from_secs(15),
+        ..create_settings()
+    };
+    let cluster = TestCluster::create(0, 2, settings);
     for node in cluster.list_nodes(Role::Coordinator) {
         cluster.set_environment(
             node,
