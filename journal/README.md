@@ -31,6 +31,7 @@ their time; [docs/](../docs) has the current ones.
 | [uploads.md](uploads.md) | How to stream, copy and resume bodies |
 | [model-delivery.md](model-delivery.md) | How 3,000 banks get the next model |
 | [streamed-delivery.md](streamed-delivery.md) | How to get the result to distant banks without a round trip |
+| [delivery-pacing.md](delivery-pacing.md) | Why delivery lost a third of its packets, and how a node limits its rate |
 | [compact-step.md](compact-step.md) | How few bits the model's step needs, and which coordinates share a scale |
 | [bank-answers.md](bank-answers.md) | Which answers a bank may believe, and when its outcome is unknown |
 | [certificates.md](certificates.md) | How to read certificate files as users save them, and what expiry means |

@@ -61,6 +61,8 @@ All runs have 3,000 banks, 2,000,000 parameters, and 15 or 16 serving nodes of 4
 With these changes and banks 80 ms away, 99% of the banks held the model 3.5 s after publication, and they received 1.2 GB more than the minimum instead
 of 2.6. Plain TCP with a fixed assignment of banks to nodes took 4.5 s in a separate run.
 
+Pacing and larger probes came later: [delivery-pacing.md](delivery-pacing.md).
+
 ## CPU
 
 Per bank: 8.6 ms to receive and verify 5 MB, 2.0 ms for the step and 5.5 ms to hash the model; 4.4 ms on the node. SHA-256 is over half of the bank's
