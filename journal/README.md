@@ -20,6 +20,7 @@ their time; [docs/](../docs) has the current ones.
 | [statistics-encoding.md](statistics-encoding.md) | How to average running statistics under a bound |
 | [model-files.md](model-files.md) | What a model file must record to load into each framework |
 | [replicated-state.md](replicated-state.md) | What goes through the log, and what stays outside it |
+| [version-1-state.md](version-1-state.md) | How the log of release 0.1 keeps its meaning |
 | [command-evidence.md](command-evidence.md) | What each command must carry so that no coordinator can forge it |
 | [signer.md](signer.md) | What a coordinator must remember so that a lying leader gets nothing signed twice |
 | [membership-changes.md](membership-changes.md) | How to change voters and committees without losing fault tolerance |
@@ -45,6 +46,7 @@ their time; [docs/](../docs) has the current ones.
 | [release-figures.md](release-figures.md) | What release 0.1 measured on one machine, against its targets |
 | [service-cost.md](service-cost.md) | What an update costs the service, and how evidence slowed small ones |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
+| [simulated-links.md](simulated-links.md) | How to shape a bank's link without privileges, and what the floor measures |
 | [history-checker.md](history-checker.md) | How to check the promises without the service's code |
 | [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
 | [fault-testing.md](fault-testing.md) | How to crash real processes at each step |
