@@ -56,3 +56,6 @@ their time; [docs/](../docs) has the current ones.
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |
 | [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
+| [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
+| [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |
+| [user-check.md](user-check.md) | What an operator's and an ML team's use of the fixes found |

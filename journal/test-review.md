@@ -50,3 +50,8 @@ silences a node. So a node that lies about its progress can hold an upload for o
 | `invalid_addresses_are_named` | A proxy's address is checked when it is parsed, in `proxy.rs` |
 
 Fault tests that name no size still run with three coordinators, although the default is four. `PROOFGATE_TEST_COORDINATORS` selects another.
+
+## Later changes, up to `5021a40`
+
+The fault tests and the simulations changed again with protobuf, shards and evictions that miss a member. None lost strictness. `wrong_mask_sums_*` now repeats until an audit fails, as `return_wrong_sums`
+does, and `removing_any_rule_*` tries a known seed first and checks that this seed passes without the mutation.
