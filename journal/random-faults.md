@@ -26,6 +26,19 @@ The counts of updates cover published rounds. The random workloads found one slo
 defects that excluded honest banks (1, 2) came from the handwritten workloads: the generator heals every fault within 4 s and
 hits one ingest node at a time.
 
+### With sites, links and degradations
+
+The generator then also drew sites with round trips, banks' links, four upload behaviors, stutters, throttles and whole sites as targets, so the seeds above now give other workloads.
+Seeds 1 to 520 ran once each, on test builds of four successive commits, three or four at a time, at a load average of 80 to 200. Two failed:
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 34 | An `interrupted_upload` bank was `late` | The simulator. With a small body, the bank's own resets also lost its header. The behavior now logs the header first |
+| 173 | An honest bank got `body_missing` while a coordinator was paused twice | A small body waited 5 s for a silent coordinator, and the leader gives a silent bank 3 s. It now waits 2 s, and `timeouts.rs` asserts the relation. This follows from the logs and the code; the run had no trace of the bank |
+
+The fault tests ran with `PROOFGATE_TEST_COORDINATORS` from 3 to 7. Five tests failed for their own set-up: two could not run with 7, and three waited for a failpoint that a faster majority or another holder
+had made unnecessary. `upload_resumes_at_the_partner_of_a_killed_node` failed once, at a load average above 150, with the whole body sent again. 24 more runs passed, and the cause is not known.
+
 ## Defects
 
 | # | Symptom | Cause | Fix | Result |

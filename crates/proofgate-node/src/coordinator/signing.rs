@@ -258,7 +258,10 @@ impl LocalSigner {
             self.report_denial(denial);
         }
         for (subject, _) in &output.signatures {
-            failpoint::trigger(get_failpoint_name(*subject));
+            match (subject, get_failpoint_name(*subject)) {
+                (Subject::Committee(_), name) => failpoint::wait_while_armed(name).await,
+                (_, name) => _ = failpoint::trigger(name),
+            }
         }
         Ok(output.signatures)
     }

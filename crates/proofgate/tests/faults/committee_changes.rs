@@ -3,7 +3,7 @@
 use proofgate_core::{CoordinatorId, Principal, state::Operation};
 
 use self::{Change::*, Step::*};
-use crate::support::{Cluster, Setup, wait_until};
+use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Change {
@@ -111,6 +111,10 @@ async fn change_committee(
         if !is_in_round {
             cluster.arm_failpoint(scope, failpoint, action);
         }
+        // Otherwise the others can be a majority before the target has signed.
+        if step == Signing {
+            cluster.arm_failpoint(ANY_NODE, failpoint, "fail");
+        }
         // Raft stops replicating to a leaver at some time during the change of voters.
         let has_missed = async || {
             let status = cluster.nodes.get_status(members[0]).await;
@@ -123,6 +127,9 @@ async fn change_committee(
         .await;
         cluster.nodes.kill_node(target);
         cluster.disarm_failpoint(scope, failpoint);
+        if step == Signing {
+            cluster.disarm_failpoint(ANY_NODE, failpoint);
+        }
     };
     if is_in_round {
         crash_target.await;

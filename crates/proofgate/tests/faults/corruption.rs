@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use proofgate_core::{BlobRef, Principal};
+use proofgate_core::{BlobRef, Principal, Role};
 use proofgate_dataplane::blob::download_blob;
 use proofgate_node::rpc::Propose;
 use proofgate_transport::Code;
@@ -227,22 +227,28 @@ async fn leader_replaces_a_corrupt_snapshot_that_a_follower_needs() {
 }
 
 define_tests! {
-    sum_that_is_wrong_once_is_recounted: return_wrong_sums(Setup::default(), "coordinator", "fail once");
-    coordinator_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::default(), "coordinator-3", "fail");
-    ingest_node_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::new(3, 3), "ingest-2", "fail");
+    sum_that_is_wrong_once_is_recounted: return_wrong_sums(Setup::default(), Role::Coordinator, "fail once");
+    coordinator_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::default(), Role::Coordinator, "fail");
+    ingest_node_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::new(3, 3), Role::Ingest, "fail");
 }
 
 /// One coordinate is off by one, which only the audit against the commitments can notice.
 /// A wrong share may miss the sealed sum: its fold can be replaced, and two flips of one bit can cancel.
-async fn return_wrong_sums(setup: Setup, scope: &str, action: &str) {
+async fn return_wrong_sums(setup: Setup, role: Role, action: &str) {
     const MAX_ROUND_COUNT: usize = 30;
     let cluster = Cluster::start(setup).await;
+    let mut nodes = cluster.nodes.list_nodes(role);
     for _ in 0..MAX_ROUND_COUNT {
-        cluster.arm_failpoint(scope, "wrong_sum", action);
+        cluster.arm_failpoint(nodes[0], "wrong_sum", action);
         cluster.run_round().await;
         let alarms = cluster.operator.get_status().await.unwrap().alarms;
         if alarms.iter().any(|alarm| alarm.kind == "audit_failed") {
             break;
+        }
+        // A fold asks few of the holders, and may never ask this one.
+        if !cluster.has_fired(nodes[0], "wrong_sum") {
+            cluster.disarm_failpoint(nodes[0], "wrong_sum");
+            nodes.rotate_left(1);
         }
     }
     cluster.wait_for_alarm("audit_failed", None).await;
