@@ -88,9 +88,8 @@ impl Mutation {
             Self::SkipSync
             | Self::IgnoreRule(NoBatchAfterSeal | SuccessorBetweenRounds | MajorityOfReports) => 3,
             Self::IgnoreRule(SubsetKeyOffers | OwnAudit) => 4,
-            Self::IgnoreRule(AcceptanceEvidence | SignedSeal) => 5,
             Self::IgnoreRule(ExtendsHead | Frozen) => 11,
-            Self::IgnoreRule(NoEarlierRound) => 6,
+            Self::IgnoreRule(NoEarlierRound | SignedSeal) => 6,
             Self::IgnoreRule(NoEarlierCommittee) => 7,
             Self::IgnoreRule(KeepsConsent) => 8,
             Self::IgnoreRule(AbortKeepsModel) => 13,
@@ -98,6 +97,7 @@ impl Mutation {
             Self::IgnoreRule(BatchContent) => 19,
             Self::IgnoreRule(OneCertificate) => 20,
             Self::IgnoreRule(OneSuccessor) => 21,
+            Self::IgnoreRule(AcceptanceEvidence) => 22,
             Self::IgnoreRule(AcceptedCommitment) => 31,
             Self::IgnoreRule(ContinuesModel) => 36,
             Self::IgnoreRule(ParticipantFloor) => 52,
