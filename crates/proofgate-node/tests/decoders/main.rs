@@ -1,5 +1,6 @@
 //! Runs the fuzz targets on seeded random inputs. `fuzz/` runs the same targets under libFuzzer.
 
+mod frozen;
 mod samples;
 mod targets;
 

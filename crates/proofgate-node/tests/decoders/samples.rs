@@ -13,7 +13,7 @@ use prost_reflect::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Serialize, de::DeserializeOwned};
 
-static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+pub static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let directories =
         ["core", "proto", "node"].map(|name| crates.join(format!("proofgate-{name}/proto")));

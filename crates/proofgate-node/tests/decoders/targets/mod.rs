@@ -4,11 +4,11 @@ mod messages;
 mod proofs;
 mod state;
 #[path = "../../../../proofgate-core/tests/support/mod.rs"]
-mod support;
+pub mod support;
 
 pub use messages::{RPCS, Transcoder, check_message, transcode_message};
 pub use proofs::{check_body, check_proof_value};
-pub use state::{check_commands, check_model, check_snapshot};
+pub use state::{CLUSTER, check_commands, check_model, check_snapshot};
 
 /// Panics on a defect, and returns whether the input passed the decoder.
 pub type Target = fn(&[u8]) -> bool;

@@ -12,7 +12,7 @@ use super::{
 };
 
 /// A cluster whose log holds every kind of command.
-static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
+pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
     let mut cluster = Cluster::start();
     let submission = cluster.prepare_valid(2);
     cluster.apply(Command::Commit(submission.commitment.clone()));
