@@ -9,7 +9,7 @@ This is a review by reading, with a test for each finding. It is no proof and no
 No finding broke the proofs, the masks or the signer's rules against a lying leader. Nearly all are of two kinds: an unsigned answer that the operator then signs, and a state that the leader
 assembles from genuine signatures. The simulation of the signers sees neither, since it has no operator's client, no Raft storage and no sequence of snapshots.
 
-Each test failed before its fix. Those in `forks`, `signer`, `snapshots` and `trust` drive the state machine, and the others real processes.
+Each test fails without its fix. Those in `forks`, `signer` and `snapshots` drive the state machine, and the others real processes.
 
 | The site could | How | Fix | Test |
 |---|---|---|---|
@@ -61,4 +61,5 @@ Read: the signer, the state machine and its checks, and the evidence of decision
 ingest, the body store and verifiers; the role list of every RPC; the bank's, the operator's and the audit's checks; the conversion of a version-1 state; and the sums, claims, link and parameters of the proof crate.
 
 Not read: the prover, the lookup argument and the batch verifier, which [earlier reviews](lookup-review.md) cover; TLS and certificate parsing; openraft, apart from its installation of snapshots; the rules of version 1; the
-leader's scheduling, which only proposes commands; the live page; and the Python package. The reviewer wrote most of the fixes, so those have had less review than the rest.
+leader's scheduling, which only proposes commands; the live page; and the Python package. The reviewer wrote most of the fixes. The model that wrote the code then read them, except for part of
+`state_check.rs`, and found nothing wrong.
