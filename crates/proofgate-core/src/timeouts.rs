@@ -27,6 +27,7 @@ pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+const MIN_MODEL_STORE_RATE: u64 = 100_000_000;
 const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
 const MIN_SUM_RATE: f64 = 50e6;
@@ -139,6 +140,12 @@ impl RoundTripFilter {
         let minimum = self.candidates.front();
         minimum.map_or(0, |(_, duration)| duration.as_millis() as u32)
     }
+}
+
+/// Returns the time without progress after which a closed round raises an alarm. Each coordinator
+/// copies, hashes and writes the `model_length` bytes of the model before it signs.
+pub fn compute_stall_timeout(model_length: u64) -> Duration {
+    STALL_ALARM_TIMEOUT + Duration::from_secs(model_length / MIN_MODEL_STORE_RATE)
 }
 
 /// Returns the time that a coordinator gets to copy a blob of `length` bytes and make it durable.

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Principal,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
-    timeouts::{STALL_ALARM_TIMEOUT, TICK_INTERVAL},
+    timeouts::{TICK_INTERVAL, compute_stall_timeout},
 };
 
 /// Waits go to every node with every view, so only the first ones are listed.
@@ -191,7 +191,8 @@ impl RoundDriver {
             (self.progress, self.stall_time) = (progress, Duration::ZERO);
         }
         self.stall_time += interval.elapsed;
-        if self.stall_time >= STALL_ALARM_TIMEOUT {
+        let model_length = round.announcement.statement.base.model.length;
+        if self.stall_time >= compute_stall_timeout(model_length) {
             self.stall_time = Duration::ZERO;
             let wait = self.waits.first().cloned();
             self.alarms
