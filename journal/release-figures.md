@@ -51,7 +51,7 @@ commits change only the prover, hedging and the eviction of connections.
 | `standard_failover`, machine B | Slowest receipt | | 1.28-1.47 s |
 | | Turnaround | | 2.40-2.44 s |
 
-![Arrivals grow towards the deadline, and receipt latency over the same time](../docs/images/burst.png)
+![Arrivals grow towards the deadline, and receipt latency over the same time](release-burst.png)
 
 `benches/service/plot_burst.py` draws this from a history. It is the best of six rounds on machine B, where the busy host
 raised the p99 to 62-136 ms: the target needs cores that are not shared.

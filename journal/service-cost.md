@@ -53,7 +53,33 @@ The small runs had 1,500 banks at the rates of `standard_burst`. The large ones 
 Wrong guess: that two commits fewer would save a third of the CPU. Entries that are proposed together already shared their syncs and their AppendEntries.
 
 Wrong guess: that lone proofs made the verifiers expensive in the large run. They were 90% busy, so they batched anyway. The delay should matter where verifiers
-have idle threads, which was not measured.
+have idle threads, as in the result below, but was not timed alone there.
+
+## Result
+
+Three alternating runs of each commit, on one idle machine, with three coordinators unless stated. `docs/performance.md` has the method. The gains at 2,000,000 include
+the proof crate's narrower rows and faster mask sums, which were not timed apart from the changes above.
+
+| Workload | Commit | Receipt p50, ms | Receipt p99, ms | Turnaround, ms | Service CPU, s | Of that, verifiers |
+|---|---|--:|--:|--:|--:|--:|
+| `standard_burst` | `cf1131c` | 18-19 | 31-36 | 96-99 | 70-72 | 21 |
+| | `8a9482b` | 24-25 | 40-41 | 104-118 | 88-93 | 23-24 |
+| The same, four coordinators | `8a9482b` | 28-30 | 43, 44 and 55 | 111-115 | 115-121 | 24-25 |
+| `standard_spike` | `cf1131c` | 39-42 | 64-75 | 89-112 | 27-30 | 8-9 |
+| | `8a9482b` | 127-155 | 258-305 | 109-113 | 33-34 | 7 |
+| `large_burst` | `cf1131c` | 401-431 | 769-909 | 922-1,099 | 82-86 | 34-36 |
+| | `8a9482b` | 296-352 | 658-888 | 887-1,053 | 57-61 | 14 |
+
+| Target | Result |
+|---|---|
+| The standard workloads are no slower | **Missed.** The burst's median is 30% longer, and the spike's p99 four times as long |
+| Four coordinators: turnaround under 250 ms | Met |
+| Four coordinators: receipt p99 under 50 ms | Met in two runs of three |
+| Half the CPU at 2,000,000 | **Missed:** 0.71 times |
+| Half the CPU at 4,096 | **Missed:** 1.27 times in the burst, 1.15 times in the spike |
+
+The burst's CPU was 1.26 times the release's before these changes too, on a slower machine, so they show no gain there. The spike's fell from 1.42 times.
+What keeps the spike's latency up is unknown. Before the signatures left the write lock, its longest stage was from storing a body to its entry being applied.
 
 ## Tried or considered, and dropped
 

@@ -80,7 +80,7 @@ The roofline is not reached. A bank's frames are 16 KiB, each can wake the handl
 
 ## What it costs
 
-[service-cost.md](service-cost.md) has since undone this. A small body used to share its header's log entry. Now the header and each holder's report are separate, and a report must follow the header's commit, so a receipt has one
+[service-cost.md](service-cost.md) has since removed the extra commit. A small body used to share its header's log entry. Now the header and each holder's report are separate, and a report must follow the header's commit, so a receipt has one
 more commit in sequence. A coordinator syncs a small body while its header is being logged, which hides the store. With 800 banks of 4,096 parameters, both versions running at once on
 a machine with a load average of 250 to 350: p50 72 against 85 ms and 21 against 25 CPU seconds in one run, with the signatures of other changes included. In the other, the new version
 had a p50 of 273 ms and a p99 of 2.4 s against 79 ms and 0.22 s; two further runs with tracing did not repeat that, and its cause is unknown.
