@@ -55,3 +55,6 @@ Fault tests that name no size still run with three coordinators, although the de
 
 The fault tests and the simulations changed again with protobuf, shards and evictions that miss a member. None lost strictness. `wrong_mask_sums_*` now repeats until an audit fails, as `return_wrong_sums`
 does, and `removing_any_rule_*` tries a known seed first and checks that this seed passes without the mutation.
+
+A second model read the changes after that. `return_wrong_sums` moves its failpoint to a node that a fold really asks, `*_while_signing` holds the other signers until the target has
+signed, two tests cap their set-up for 7 coordinators, and `bank_reconnects_*` connects to every coordinator. All keep their assertions.
