@@ -5,21 +5,21 @@ use proofgate_model::{Model, OptimizerState};
 
 use crate::support::{
     STEP,
-    cluster::{TestCluster, create_settings},
+    cluster::{TestCluster, create_large_model_settings},
 };
 
 /// The model is too large to be inline, and so is a step of 4 bits.
 const DIMENSION: usize = 130_000;
 
 fn create_step_settings(step_bits: Option<u8>) -> RoundSettings {
-    let mut settings = create_settings();
+    let mut settings = create_large_model_settings();
     settings.training.step_bits = step_bits;
     settings
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
-    let cluster = TestCluster::create(0, 2, create_settings())
+    let cluster = TestCluster::create(0, 2, create_large_model_settings())
         .start_nodes()
         .await;
     let initial = Model::from_flat(&vec![0.0; DIMENSION]).unwrap();

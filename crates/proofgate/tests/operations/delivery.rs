@@ -8,14 +8,14 @@ use std::{
 
 use futures::future::join_all;
 use proofgate_client::Bank;
-use proofgate_core::{BankId, BlobRef, Digest, Role, RoundSettings, Statement};
+use proofgate_core::{BankId, BlobRef, Digest, Role, Statement};
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::Code;
 
 use crate::support::{
     STEP, TIMEOUT,
-    cluster::{BANK_COUNT, TestCluster, create_settings},
+    cluster::{BANK_COUNT, TestCluster, create_large_model_settings},
     wait_until,
 };
 
@@ -25,12 +25,7 @@ const FROZEN_BYTES: usize = 8 << 20;
 /// Starts three coordinators and two ingest nodes, with a model that is mostly frozen.
 /// The failpoints of the coordinators are files in the cluster's directory.
 async fn start_cluster() -> TestCluster {
-    let settings = RoundSettings {
-        // A bank downloads and proves within the round, also on a loaded machine.
-        duration: Duration::from_secs(15),
-        ..create_settings()
-    };
-    let cluster = TestCluster::create(0, 2, settings);
+    let cluster = TestCluster::create(0, 2, create_large_model_settings());
     for node in cluster.list_nodes(Role::Coordinator) {
         cluster.set_environment(
             node,

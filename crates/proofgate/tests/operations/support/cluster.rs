@@ -27,6 +27,15 @@ pub fn create_settings() -> RoundSettings {
     }
 }
 
+/// Returns settings under which a bank downloads and proves 100,000 parameters in time, also while
+/// dozens of other tests start their clusters.
+pub fn create_large_model_settings() -> RoundSettings {
+    RoundSettings {
+        duration: Duration::from_secs(15),
+        ..create_settings()
+    }
+}
+
 /// Returns settings under which a round stays open until the test aborts it.
 pub fn create_long_settings() -> RoundSettings {
     RoundSettings {
