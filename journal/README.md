@@ -16,6 +16,7 @@ their time; [docs/](../docs) has the current ones.
 | [proof-review-protocol.md](proof-review-protocol.md) | What a model's review of the proof crate found |
 | [segments.md](segments.md) | How to prove the parts of an update under separate bounds |
 | [peer-benchmarks.md](peer-benchmarks.md) | How each other proof system was configured and measured |
+| [flower-comparison.md](flower-comparison.md) | How Flower was set up, for the same job |
 | [quantization.md](quantization.md) | How to round without bias and stay within exact bounds |
 | [training-experiment.md](training-experiment.md) | Which bound to train with, and how Python passes tensors |
 | [adaptive-bound.md](adaptive-bound.md) | How the L2 bound follows the norms that banks report |

@@ -1,0 +1,31 @@
+# Measuring Flower
+
+## Problem
+
+Turnaround and CPU per update mean little without a peer. [flower-comparison.md](../docs/flower-comparison.md) has the method and the results.
+
+An earlier measurement of release 0.1, with a harness outside this repository, had 300 clients and 2,000,000 parameters on 16 cores. Turnaround was 0.84 to 0.95 s against 4.1 to 4.7 s for Flower's
+FedAvg over gRPC, and service CPU per update was 220 to 240 ms against 50 to 60 ms.
+
+## Options for Flower's set-up
+
+| Option | Verdict |
+|---|---|
+| SuperLink and SuperNodes | Not measured. They store messages and poll for them, which a stream avoids |
+| SecAgg+ over the stream, through a small `Grid` | Chosen, since the workflow needs only `send_and_receive` |
+| Several clients per process | Rejected: gRPC would share one connection among them |
+| A running sum | Kept as a mode. At 4,096 parameters it gains 0.04 s |
+
+The running sum ran alone with 300 clients and 2,000,000 parameters, on a host that withheld about 40% of the requested CPU time. These two rounds each do not rank the settings:
+
+| glibc | Turnaround | CPU per update | Server's memory |
+|---|--:|--:|--:|
+| Defaults | 7.9, 8.8 s | 70, 55 ms | 14 GB |
+| Keeps buffers of up to 32 MiB | 5.5, 11.3 s | 68, 45 ms | 15 GB |
+
+The script also sets one arena, which was not measured at this size.
+
+## What went wrong
+
+- Python 3.11's fork server does not preload `__main__`, so it now preloads the client's module by name. Before that, a small run took 1,950 CPU-seconds.
+- At 2,000,000 parameters, the simulator's run was invalid with rounds of 26 s and of 30 s: the banks prove on the same machine. The workload now has 38 s, which a machine that runs other work still missed.
