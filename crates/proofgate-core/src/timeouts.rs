@@ -52,6 +52,8 @@ pub struct Timeouts {
     pub leader_search: Duration,
     /// A bank that has been silent for this long is not awaited past the deadline.
     pub bank_silence: Duration,
+    /// Replaces `bank_silence` after a failure of the service, since a bank may call failed nodes in turn.
+    pub failover_silence: Duration,
 }
 
 impl Timeouts {
@@ -69,6 +71,7 @@ impl Timeouts {
             node_suspect: derive(500, 1),
             leader_search: derive(300, 1),
             bank_silence: derive(3_000, 2),
+            failover_silence: derive(6_000, 4),
         };
         timeouts.assert_relations();
         timeouts
@@ -110,6 +113,12 @@ impl Timeouts {
         assert!(
             NODE_DOWN_TIMEOUT + heartbeat_period < self.bank_silence,
             "a node's failure must be detected before its banks count as silent"
+        );
+        assert!(
+            // The second timeout is twice the first, and the detection of the failure restarts the silence.
+            SMALL_BODY_STATUS_TIMEOUT * 3 + heartbeat_period
+                < NODE_DOWN_TIMEOUT + self.failover_silence,
+            "a bank must leave two silent coordinators before it counts as silent itself"
         );
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     Body, Principal, SubmissionId,
     state::{AttemptStatus, Holder, Phase, Round},
     timeouts::{
-        MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, compute_lost_body_timeout,
+        MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, Timeouts, compute_lost_body_timeout,
         compute_storage_outage_timeout,
     },
 };
@@ -63,10 +63,22 @@ struct MissingBody {
     is_accepted: bool,
     /// Whether the service had the body and lost it. Its bank then gets the whole window.
     is_lost: bool,
+    /// Whether the service failed while the body was awaited. The leader does not see a bank that calls
+    /// failed nodes in turn.
+    may_be_failing_over: bool,
     /// The part of the body window that has passed.
     waited: Duration,
     silence: Duration,
     rate: UploadRate,
+}
+
+impl MissingBody {
+    fn is_silent(&self, timeouts: &Timeouts) -> bool {
+        match self.may_be_failing_over {
+            true => self.silence >= timeouts.failover_silence,
+            false => self.silence >= timeouts.bank_silence,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +122,8 @@ impl BodyWait {
         let is_queue_suspected =
             is_overloaded || self.charge_minority_pause(round, health, elapsed);
         let has_node_failed = self.detect_node_failure(health);
+        let is_service_failing =
+            is_outage || is_overloaded || has_node_failed || health.is_any_node_newly_down();
 
         let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in health.list_live_nodes() {
@@ -123,7 +137,9 @@ impl BodyWait {
                 .rate
                 .observe(streams.remove(id).unwrap_or_default(), elapsed);
             // A bank that was already given up on was not silenced by this failure.
-            let is_excused = has_node_failed && body.silence < health.timeouts.bank_silence;
+            let is_awaited = !body.is_silent(&health.timeouts);
+            let is_excused = has_node_failed && is_awaited;
+            body.may_be_failing_over |= is_service_failing && is_awaited;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
             if has_advanced || body.rate.is_blocked() || is_outage || is_excused {
                 body.silence = Duration::ZERO;
@@ -250,7 +266,7 @@ impl BodyWait {
         let window = Duration::from_millis(round.clock.get_body_window_ms());
         let lost_body_timeout = compute_lost_body_timeout(&round.settings, window);
         let until_deadline = Duration::from_millis(round.clock.get_remaining_ms());
-        let (body_length, silence_timeout) = (get_body_length(round), health.timeouts.bank_silence);
+        let (body_length, timeouts) = (get_body_length(round), health.timeouts);
         self.bodies.values().map(move |body| {
             let limit = if body.is_accepted {
                 lost_body_timeout
@@ -258,7 +274,7 @@ impl BodyWait {
                 window
             };
             let remaining = until_deadline + limit.saturating_sub(body.waited);
-            if remaining.is_zero() || (!body.is_lost && body.silence >= silence_timeout) {
+            if remaining.is_zero() || (!body.is_lost && body.is_silent(&timeouts)) {
                 Prospect::Expired
             } else if body.is_lost || body.rate.can_finish(body_length, remaining) {
                 Prospect::Awaited

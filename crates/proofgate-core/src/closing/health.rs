@@ -87,6 +87,12 @@ impl ClusterHealth {
         overloaded.len() > healthy.len()
     }
 
+    /// Returns whether a node is down and not yet lost, so that banks may still be calling it.
+    pub(super) fn is_any_node_newly_down(&self) -> bool {
+        (self.nodes.iter())
+            .any(|health| (NODE_DOWN_TIMEOUT..NODE_LOST_TIMEOUT).contains(&health.silence))
+    }
+
     /// Returns whether a node has a backlog, or went silent so recently that banks may still wait for it.
     pub(super) fn are_uploads_delayed(&self) -> bool {
         self.nodes.iter().any(|health| {

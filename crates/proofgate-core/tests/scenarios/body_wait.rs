@@ -184,7 +184,7 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 2_600), (1_000, 0)] {
+    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, 0)] {
         let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
             let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
@@ -192,6 +192,35 @@ fn failure_of_a_node_restarts_a_recent_silence_once() {
         });
         assert_eq!(waited_ms, expected_ms);
     }
+}
+
+#[test]
+fn bank_that_was_awaited_during_a_failure_of_the_service_may_be_silent_for_six_seconds() {
+    let failures: [fn(&mut TestLeader, bool); 3] = [
+        |leader, is_failing| {
+            leader.get_node(get_ingest(2)).silence = NODE_DOWN_TIMEOUT * u32::from(is_failing)
+        },
+        |leader, is_failing| {
+            (1..=2).for_each(|id| leader.get_node(get_ingest(id)).is_overloaded = is_failing)
+        },
+        |leader, is_failing| leader.health.can_store_bodies = !is_failing,
+    ];
+    for set_failure in failures {
+        let waited_ms = Scenario::start(17_000).wait_for_refusal(|leader, now_ms| {
+            set_failure(leader, (18_000..18_400).contains(&now_ms));
+            None
+        });
+        assert!((3_000..4_500).contains(&waited_ms), "waited {waited_ms} ms");
+    }
+}
+
+#[test]
+fn node_that_was_lost_long_before_the_deadline_does_not_excuse_a_silent_bank() {
+    let waited_ms = Scenario::start(17_000).wait_for_refusal(|leader, _| {
+        leader.get_node(get_ingest(2)).silence = NODE_LOST_TIMEOUT;
+        None
+    });
+    assert_eq!(waited_ms, 0);
 }
 
 #[test]
@@ -220,7 +249,8 @@ fn new_leader_restarts_the_wait() {
     scenario.leader.run_for(&mut scenario.cluster, 3_000);
     scenario.cluster.state.begin_term();
     scenario.leader.driver = RoundDriver::take_over(scenario.leader.now);
-    assert_eq!(scenario.wait_for_refusal(|_, _| None), 2_000 + 3_000);
+    let waited_ms = scenario.wait_for_refusal(|_, _| None);
+    scenario.assert_whole_window(waited_ms - 2_000);
 }
 
 #[test]

@@ -151,3 +151,32 @@ async fn loss_of_the_majority_raises_an_alarm() {
     round.finish().await;
     cluster.assert_no_exits();
 }
+
+/// The leader sees nothing of the bank for 6 s: 2 s at the first paused coordinator, and 4 s at the second.
+#[tokio::test]
+async fn bank_that_calls_two_paused_coordinators_in_turn_is_not_silent() {
+    let mut setup = Setup::new(5, 0);
+    setup.settings.duration = Duration::from_secs(5);
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[1..]).await;
+    round.send_header(&honest[0]).await;
+    let followers = &cluster.list_leader_first().await[1..];
+    let targets: Vec<_> = (followers.iter())
+        .map(|&node| cluster.get_endpoint(node))
+        .collect();
+    for &node in &followers[..2] {
+        cluster.nodes.pause_node(node);
+    }
+    cluster.release_clock();
+    let (session, submission) = (cluster.get_session(honest[0].bank), &honest[0].submission);
+    let body = submission.body.clone();
+    let upload = session.upload_body(&submission.header, body, &targets, Duration::ZERO);
+    upload.await.unwrap();
+    round
+        .expect_receipt(&honest[0], SendOptions::default())
+        .await;
+    round.expect_publication().await;
+    cluster.assert_no_exits();
+}
