@@ -28,4 +28,4 @@ The script also sets one arena, which was not measured at this size.
 ## What went wrong
 
 - Python 3.11's fork server does not preload `__main__`, so it now preloads the client's module by name. Before that, a small run took 1,950 CPU-seconds.
-- At 2,000,000 parameters, the simulator's run was invalid with rounds of 26 s and of 30 s: the banks prove on the same machine. The workload now has 38 s, which a machine that runs other work still missed.
+- At 2,000,000 parameters, the simulator's run was invalid with rounds of 26 s and of 30 s: the banks prove on the same machine. The workload now has 38 s, which a machine that runs other work missed in one of two runs.
