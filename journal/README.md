@@ -55,6 +55,7 @@ their time; [docs/](../docs) has the current ones.
 | [fault-testing.md](fault-testing.md) | How to crash real processes at each step |
 | [random-faults.md](random-faults.md) | What random faults, unusual workloads and two cores found |
 | [full-size.md](full-size.md) | What limits 3,000 banks with 2,000,000 parameters |
+| [wide-area-runs.md](wide-area-runs.md) | What the real round takes on separate machines, against release 0.1 and the targets |
 | [machine-faults.md](machine-faults.md) | What faults on separate machines cost |
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |

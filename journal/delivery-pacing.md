@@ -29,7 +29,7 @@ The chosen threshold is 7%, between the last two rows. In the first of them, one
 other 15 had 95% of their banks done after 3.3 to 3.4 s. The gain in turnaround is thus small and uncertain. The certain gains are a tenth of the loss, 2 GB less
 traffic, and a control plane that keeps working.
 
-A fixed limit did best, but the operator would have to know each link.
+[Alternating runs](wide-area-runs.md) of whole rounds later showed a gain of 0.3 to 0.9 s. A fixed limit did best, but the operator would have to know each link.
 
 ## Failures
 

@@ -58,3 +58,5 @@ does, and `removing_any_rule_*` tries a known seed first and checks that this se
 
 A second model read the changes after that. `return_wrong_sums` moves its failpoint to a node that a fold really asks, `*_while_signing` holds the other signers until the target has
 signed, two tests cap their set-up for 7 coordinators, and `bank_reconnects_*` connects to every coordinator. All keep their assertions.
+
+It also read `d4dfa69`. Two scenarios that expected 3 s of silence after a failure of the service now expect 6 s, which is the new rule, and a further one pins that an old failure excuses nothing.
