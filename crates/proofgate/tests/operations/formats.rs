@@ -1,4 +1,4 @@
-//! Opens the first version of every stored format. `tests/fixtures/create.sh` wrote the archive.
+//! Opens the stored data of every release. `tests/fixtures/create.sh` wrote the archives.
 
 use proofgate_core::{BankId, Charter, OperatorKey, Principal, Role, state::Operation};
 use proofgate_model::OptimizerState;
@@ -13,20 +13,18 @@ use crate::support::{
     read_model, wait_until,
 };
 
-fn extract_fixture() -> (tempfile::TempDir, Shell) {
+fn extract_fixture(version: u32) -> (tempfile::TempDir, Shell) {
     let directory = tempfile::tempdir().unwrap();
-    let archive = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/version-1.tar.xz"
-    );
-    Shell::new(directory.path()).run_script(&format!("tar xf '{archive}'"));
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+    Shell::new(directory.path())
+        .run_script(&format!("tar xf '{fixtures}/version-{version}.tar.xz'"));
     let shell = Shell::new(directory.path().join("cluster"));
     (directory, shell)
 }
 
 #[test]
 fn the_public_files_of_version_1_verify() {
-    let (_directory, shell) = extract_fixture();
+    let (_directory, shell) = extract_fixture(1);
     assert_contains(
         &shell.run_script("proofgate receipt verify receipt.json --consortium consortium.toml"),
         "of bank 1 in round 1",
@@ -99,7 +97,7 @@ async fn assert_distant_charter_is_refused(cluster: &LocalCluster) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
-    let (_directory, shell) = extract_fixture();
+    let (_directory, shell) = extract_fixture(1);
     let cluster = open_fixture_cluster(&shell).await;
     let (verifier, _) = cluster.add_node(Role::Verifier).unwrap();
     // The coordinator that the operator calls first denies the upgrade to `consortium update`.
@@ -201,7 +199,7 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_of_version_1_completes_its_interrupted_round() {
-    let (_directory, shell) = extract_fixture();
+    let (_directory, shell) = extract_fixture(1);
     let cluster = open_fixture_cluster(&shell).await;
     let operator = cluster.start().await.unwrap();
     let session = operator.get_session();
@@ -234,4 +232,59 @@ async fn a_cluster_of_version_1_completes_its_interrupted_round() {
         .unwrap();
     bank.await_next_round().await.unwrap();
     assert!(bank.find_receipt(3).await.is_some());
+}
+
+/// The hashes are those that release 0.2 publishes, with its own defaults.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_version_2_completes_its_interrupted_round() {
+    let (_directory, shell) = extract_fixture(2);
+    let report =
+        shell.read_json("proofgate audit verify round.audit --receipt receipt.json --json");
+    assert_eq!(report["verified_proof_count"], 2);
+    let exported = read_model(&shell.directory.join("export/models/1.safetensors"));
+    assert_eq!(
+        proofgate_core::Digest(exported.get_hash()).to_string(),
+        "2f2b80285eb9fea9f89c4b455c17e5bfe0fba66f22a62ff3a49f044115fb5bbe"
+    );
+
+    let cluster = open_fixture_cluster(&shell).await;
+    let operator = cluster.start().await.unwrap();
+    let session = operator.get_session();
+    tokio::time::timeout(TIMEOUT, session.await_certificate(3, None, None))
+        .await
+        .unwrap()
+        .unwrap();
+    let model = session.get_model(Some(3)).await.unwrap();
+    assert_eq!(
+        proofgate_core::Digest(model.get_hash()).to_string(),
+        "b74c148d6d8408d390ec1c98274fc97754d858c11fb36199df7984c75a587b85"
+    );
+    for node in cluster.list_nodes(Role::Coordinator) {
+        assert_eq!(cluster.get_status(node).await.unwrap().alarms, []);
+    }
+
+    operator
+        .operate(Operation::Resume {
+            round_limit: Some(1),
+        })
+        .await
+        .unwrap();
+    let submit = async |id| {
+        let bank = cluster.open_bank(BankId(id)).unwrap();
+        let round = bank.await_next_round().await.unwrap();
+        assert_eq!(round.get_number(), 4);
+        assert!(bank.find_receipt(3).await.is_some());
+        bank.submit(&round, vec![1_i16; 4]).await.unwrap();
+    };
+    tokio::join!(submit(1), submit(2));
+    tokio::time::timeout(TIMEOUT, session.await_certificate(4, None, None))
+        .await
+        .unwrap()
+        .unwrap();
+    for round in [1, 3, 4] {
+        shell.run_script(&format!(
+            "proofgate audit fetch --config operator/operator.toml --round {round} --proofs --output fetched.audit
+            proofgate audit verify fetched.audit"
+        ));
+    }
 }
