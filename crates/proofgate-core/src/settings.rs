@@ -42,7 +42,8 @@ pub struct RoundSettings {
     pub min_participants: Option<u32>,
     /// The number of sites that must agree on a verdict. A value of 1 counts as 2.
     pub verdict_quorum: u32,
-    /// The number of ended rounds whose outcomes, models and audit data are kept.
+    /// The number of published rounds whose models and audit data are kept, and of ended rounds whose
+    /// outcomes are kept.
     pub retained_rounds: u32,
     /// Whether ingest nodes keep the proofs of retained rounds for audits. Masked updates are never kept.
     pub retain_proofs: bool,

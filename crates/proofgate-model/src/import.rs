@@ -9,8 +9,11 @@ use wildmatch::WildMatch;
 use crate::annotations::{Annotations, Framework, Version};
 use crate::layout::{Layout, Treatment};
 use crate::normalization::{find_normalizations, is_running, list_paired_names};
-use crate::tensor::parse_safetensors;
-use crate::{Dtype, MAX_DIMENSION, Model, ModelError, Normalization, SettingsError, TensorView};
+use crate::tensor::{list_tensors, parse_header, parse_safetensors};
+use crate::{
+    Dtype, MAX_DIMENSION, MAX_MODEL_BYTES, Model, ModelError, Normalization, SettingsError,
+    TensorView,
+};
 
 /// What the caller knows about an initial model beyond the names and values of its tensors.
 #[derive(Clone, Debug, Default)]
@@ -48,14 +51,14 @@ impl Model {
         encode_model(&tensors, &options, annotations)
     }
 
-    /// Fails if the header of `safetensors` shows that [`Self::import`] would exceed
-    /// [`MAX_DIMENSION`] or [`crate::MAX_MODEL_BYTES`]. The bytes after the header are not accessed, so the
-    /// caller need not have read them yet.
-    pub fn check_limits(
-        safetensors: &[u8],
-        excluded_patterns: &[String],
-    ) -> Result<(), ModelError> {
-        let (header, mut tensors) = parse_safetensors(safetensors)?;
+    /// Fails if the header at the start of `prefix` shows that [`Self::import`] would exceed
+    /// [`MAX_DIMENSION`] or [`MAX_MODEL_BYTES`]. Otherwise returns the file length that it states.
+    pub fn check_limits(prefix: &[u8], excluded_patterns: &[String]) -> Result<u64, ModelError> {
+        let (header, file_length) = parse_header(prefix)?;
+        if file_length > MAX_MODEL_BYTES as u64 {
+            return Err(ModelError::TooLarge(file_length));
+        }
+        let mut tensors = list_tensors(&header, |_| &[]);
         let (mut options, mut annotations) =
             read_options(&header, &mut tensors, excluded_patterns)?;
         // Only their values tell whether these are statistics, which do not count as trained.
@@ -63,14 +66,14 @@ impl Model {
             list_paired_names(&tensors).filter(|name| !options.parameter_names.contains(name));
         options.excluded_names.extend(undecided_names);
         assign_treatments(&tensors, &options, &mut annotations)?;
-        match Layout::new(&tensors, annotations) {
+        match Layout::from_shapes(&tensors, annotations) {
             Err(ModelError::Settings(SettingsError::InvalidDimension(dimension)))
                 if dimension > MAX_DIMENSION =>
             {
                 Err(SettingsError::InvalidDimension(dimension).into())
             }
             Err(error @ ModelError::TooLarge(_)) => Err(error),
-            _ => Ok(()),
+            _ => Ok(file_length),
         }
     }
 

@@ -55,6 +55,15 @@ pub(crate) struct Layout {
 impl Layout {
     /// Computes the layout of `tensors`, in which only excluded tensors keep their dtype.
     pub fn new(tensors: &[TensorView], annotations: Annotations) -> Result<Self, ModelError> {
+        (tensors.iter()).try_for_each(|tensor| tensor.count_elements().map(drop))?;
+        Self::from_shapes(tensors, annotations)
+    }
+
+    /// Does the same without the data of `tensors`, whose sizes must not overflow.
+    pub fn from_shapes(
+        tensors: &[TensorView],
+        annotations: Annotations,
+    ) -> Result<Self, ModelError> {
         let mut entries = tensors
             .iter()
             .map(|tensor| create_entry(tensor, annotations.excluded.contains(&*tensor.name)))
@@ -140,9 +149,10 @@ fn create_entry(tensor: &TensorView, is_excluded: bool) -> Result<Entry, ModelEr
     if name == METADATA_KEY {
         return Err(ModelError::ReservedName { name });
     }
-    let element_count = tensor.count_elements()?;
+    let element_count: usize = tensor.shape.iter().product();
     let (treatment, dtype, byte_count) = if is_excluded {
-        (Treatment::Excluded, tensor.dtype, tensor.data.len())
+        let byte_count = element_count * tensor.dtype.bitsize() / 8;
+        (Treatment::Excluded, tensor.dtype, byte_count)
     } else {
         let byte_count = element_count * size_of::<f32>();
         (Treatment::Trained, Dtype::F32, byte_count)

@@ -1,6 +1,6 @@
 //! Borrowed tensors and conversions between floating-point dtypes.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use half::{bf16, f16};
 use safetensors::tensor::Metadata;
@@ -157,16 +157,38 @@ pub(crate) fn parse_safetensors(
         })
     })?;
     let data = &bytes[size_of::<u64>() + header_length..];
+    let tensors = list_tensors(&header, |range| &data[range]);
+    Ok((header, tensors))
+}
+
+/// Returns the header at the start of `prefix`, and the file length that it states.
+pub(crate) fn parse_header(prefix: &[u8]) -> Result<(Metadata, u64), ModelError> {
+    let parse = |(length, rest): (&[u8; 8], &[u8])| {
+        let text = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+        let header: Metadata = serde_json::from_slice(text).ok()?;
+        let file_length = (length.len() + text.len()).saturating_add(header.data_len());
+        Some((header, file_length as u64))
+    };
+    // The parser of whole files names the defect.
+    let parse_file = || Ok((parse_safetensors(prefix)?.0, prefix.len() as u64));
+    (prefix.split_first_chunk().and_then(parse)).map_or_else(parse_file, Ok)
+}
+
+/// Lists the tensors of `header`, sorted by name. `get_data` maps a range of the data section to its bytes.
+pub(crate) fn list_tensors<'a>(
+    header: &Metadata,
+    get_data: impl Fn(Range<usize>) -> &'a [u8],
+) -> Vec<TensorView<'a>> {
     let mut tensors: Vec<_> = header
         .tensors()
         .into_iter()
         .map(|(name, info)| {
             let (start, end) = info.data_offsets;
-            TensorView::new(name, info.dtype, info.shape.clone(), &data[start..end])
+            TensorView::new(name, info.dtype, info.shape.clone(), get_data(start..end))
         })
         .collect();
     tensors.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-    Ok((header, tensors))
+    tensors
 }
 
 /// Returns what `weight` becomes when it is loaded into a tensor of type `dtype`.

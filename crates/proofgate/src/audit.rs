@@ -13,6 +13,7 @@ use proofgate_proto::load_consortium;
 
 use crate::{
     client_options::ClientOptions,
+    export::verify_export,
     files::{read_bytes, write_file},
     output::{print_json, print_line},
     report::format_report,
@@ -47,6 +48,14 @@ pub enum AuditCommand {
         /// Print the report as JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Verify the certificates, models, bundles, settings and roster of an export, without a network or an identity
+    VerifyExport {
+        /// A directory from `operator export`
+        directory: PathBuf,
+        /// The cluster's root of trust
+        #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
+        consortium: PathBuf,
     },
 }
 
@@ -130,6 +139,11 @@ impl AuditCommand {
                     print_report(&report)
                 }
             }
+            Self::VerifyExport {
+                directory,
+                consortium,
+            } => verify_export(&load_consortium(&consortium)?, &directory)
+                .with_context(|| format!("the export in {} is invalid", directory.display())),
         }
     }
 }

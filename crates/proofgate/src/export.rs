@@ -1,126 +1,163 @@
 //! Exports what a consortium keeps beyond the cluster's retention, and needs to start a new cluster.
 
-use std::path::Path;
+mod layout;
+mod verify;
 
-use anyhow::{Context, ensure};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
+
+use anyhow::ensure;
 use proofgate_client::{Error, Operator, Session};
-use proofgate_core::{BlobRef, Certificate, Digest};
+use proofgate_core::{BlobRef, Certificate, Digest, Refusal, Signed, encoding, state::Order};
+use proofgate_proto::operator::Administration;
 use proofgate_transport::Endpoint;
-use serde::Deserialize;
-use serde_json::json;
+pub use verify::verify_export;
 
+use self::layout::{ExportDirectory, FORMAT_VERSION, Index, ORDERS_VERSION};
 use crate::{
     files::{read_bytes, write_file},
     output::print_line,
 };
 
-const FORMAT_VERSION: u32 = 1;
-const INDEX_FILE: &str = "certificates.json";
-
-/// The fields of `INDEX_FILE` that say whose export a directory holds.
-#[derive(Deserialize, PartialEq)]
-struct ExportOrigin {
-    format_version: u32,
-    cluster_id: Digest,
-}
-
-/// Writes the export to `directory`. `docs/operator-guide.md` lists its files.
-pub async fn export_cluster(operator: &Operator, directory: &Path) -> anyhow::Result<()> {
-    let session = operator.get_session();
+/// Writes the export to `path`. `docs/operator-guide.md` lists its files.
+pub async fn export_cluster(operator: &Operator, path: &Path) -> anyhow::Result<()> {
+    let (session, directory) = (operator.get_session(), ExportDirectory(path));
     let cluster_id = session.get_committees().get_latest().cluster_id;
-    let index_path = directory.join(INDEX_FILE);
-    check_origin(&index_path, cluster_id)?;
+    let (mut model_rounds, mut audit_rounds) = list_exported_rounds(directory, cluster_id)?;
 
-    let administration = operator.get_administration().await?;
     let sources = session.get_round().await?.sources;
     let certificates = session
         .list_certificates(1, session.get_ended_round())
         .await?;
-    let mut model_count = 0;
-    for certificate in certificates
-        .iter()
-        .rev()
-        .take(administration.settings.retained_rounds as usize)
-    {
-        match export_model(
-            session,
-            &sources,
-            &certificate.statement,
-            &directory.join("models"),
-        )
-        .await
-        {
-            Ok(()) => model_count += 1,
-            // The oldest rounds can expire during the export.
-            Err(error)
-                if model_count > 0 && matches!(error.downcast_ref(), Some(Error::NotFound(_))) =>
-            {
-                break;
-            }
-            Err(error) => return Err(error),
+    let (administration, orders) = read_administration(operator).await?;
+    let settings = &administration.settings;
+    let statements = certificates.iter().rev().map(|signed| &signed.statement);
+    // After an aborted round, the model of the latest round is an earlier one, or the initial one.
+    if let Some(latest) = statements.clone().next() {
+        export_model(session, &sources, latest, directory).await?;
+        model_rounds.insert(latest.round);
+    }
+    let published = statements.filter(|statement| statement.get_publication().is_some());
+    for certificate in published.take(settings.retained_rounds as usize) {
+        let round = certificate.round;
+        if is_retained(export_model(session, &sources, certificate, directory).await)? {
+            model_rounds.insert(round);
+        }
+        let bundle = export_bundle(session, certificate, settings.retain_proofs, directory);
+        if is_retained(bundle.await)? {
+            audit_rounds.insert(round);
         }
     }
-    write_file(
-        &directory.join("settings.toml"),
-        toml::to_string(&administration.settings)?,
-    )?;
-    write_file(
-        &directory.join("roster.json"),
-        serde_json::to_vec_pretty(&administration.roster)?,
-    )?;
-    write_file(
-        &directory.join("operations.json"),
-        serde_json::to_vec_pretty(&administration.operations)?,
-    )?;
-    let index = json!({
-        "format_version": FORMAT_VERSION,
-        "cluster_id": cluster_id,
-        "committee_changes": session.get_committees().get_changes_after(0),
-        "certificates": certificates,
-    });
-    write_file(&index_path, index.to_string())?;
+
+    write_file(&directory.get_settings_path(), toml::to_string(settings)?)?;
+    let roster = serde_json::to_vec_pretty(&administration.roster)?;
+    write_file(&directory.get_roster_path(), roster)?;
+    let operations = serde_json::to_vec_pretty(&administration.operations)?;
+    write_file(&path.join("operations.json"), operations)?;
+    let orders = encoding::encode_versioned(ORDERS_VERSION, &orders);
+    write_file(&directory.get_orders_path(), orders)?;
+    let index = Index {
+        format_version: FORMAT_VERSION,
+        cluster_id,
+        committee_changes: session.get_committees().get_changes_after(0).to_vec(),
+        certificates,
+        model_rounds,
+        audit_rounds,
+    };
+    write_file(&directory.get_index_path(), serde_json::to_vec(&index)?)?;
     print_line(format_args!(
-        "exported the certificates up to round {} and the models of the last {model_count} rounds to {}",
-        certificates.len(),
-        directory.display()
+        "exported the certificates up to round {} to {}, which holds {} models and {} audit bundles",
+        index.certificates.len(),
+        path.display(),
+        index.model_rounds.len(),
+        index.audit_rounds.len()
     ))
 }
 
-/// Round numbers repeat across clusters, so a second cluster would overwrite the models of the first.
-fn check_origin(index_path: &Path, cluster_id: Digest) -> anyhow::Result<()> {
-    if !index_path.exists() {
-        return Ok(());
+/// Returns the rounds whose models, and those whose bundles, remain of an earlier export.
+fn list_exported_rounds(
+    directory: ExportDirectory,
+    cluster_id: Digest,
+) -> anyhow::Result<(BTreeSet<u64>, BTreeSet<u64>)> {
+    if !directory.get_index_path().exists() {
+        return Ok(Default::default());
     }
-    let found: ExportOrigin = serde_json::from_slice(&read_bytes(index_path)?)
-        .with_context(|| index_path.display().to_string())?;
+    let index = directory.read_index()?;
+    // Round numbers repeat across clusters, so a second cluster would overwrite the models of the first.
     ensure!(
-        found
-            == ExportOrigin {
-                format_version: FORMAT_VERSION,
-                cluster_id
-            },
-        "{} is a version {} export of cluster {}; export cluster {cluster_id} to another directory",
-        index_path.display(),
-        found.format_version,
-        found.cluster_id
+        index.cluster_id == cluster_id,
+        "{} is an export of cluster {}; export cluster {cluster_id} to another directory",
+        directory.get_index_path().display(),
+        index.cluster_id
     );
-    Ok(())
+    let certificates = || index.certificates.iter().map(|signed| &signed.statement);
+    let with_model = certificates().filter(|certificate| directory.has_model(certificate));
+    let rounds = certificates().map(|certificate| certificate.round);
+    Ok((
+        with_model.map(|certificate| certificate.round).collect(),
+        (rounds.filter(|&round| directory.get_bundle_path(round).exists())).collect(),
+    ))
+}
+
+/// Returns the settings and the roster, with the orders that they follow from.
+async fn read_administration(
+    operator: &Operator,
+) -> anyhow::Result<(Administration, Vec<Arc<Signed<Order>>>)> {
+    let mut administration = operator.get_administration().await?;
+    loop {
+        let orders = operator.get_session().list_orders().await?;
+        let previous = std::mem::replace(&mut administration, operator.get_administration().await?);
+        if previous.operations == administration.operations {
+            return Ok((administration, orders));
+        }
+    }
+}
+
+/// Returns false if `result` says that a round has expired, which it can during the export.
+fn is_retained(result: anyhow::Result<()>) -> anyhow::Result<bool> {
+    match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        Some(Error::NotFound(_) | Error::Refused(Refusal::Expired { .. })) => Ok(false),
+        _ => result.map(|()| true),
+    }
 }
 
 async fn export_model(
     session: &Session,
     sources: &[Endpoint],
     certificate: &Certificate,
-    directory: &Path,
+    directory: ExportDirectory<'_>,
 ) -> anyhow::Result<()> {
-    for (extension, blob) in [
-        ("optimizer", certificate.state.optimizer_state),
-        ("safetensors", certificate.state.model),
-    ] {
-        let path = directory.join(format!("{}.{extension}", certificate.round));
-        if !read_bytes(&path).is_ok_and(|bytes| BlobRef::compute(&bytes) == blob) {
-            write_file(&path, session.download(sources, blob).await?)?;
-        }
+    let files = directory.list_model_files(certificate);
+    let is_intact = |(path, blob): &(_, BlobRef)| {
+        read_bytes(Path::new(path)).is_ok_and(|bytes| BlobRef::compute(&bytes) == *blob)
+    };
+    for (path, blob) in files.into_iter().filter(|file| !is_intact(file)) {
+        write_file(&path, session.download(sources, blob).await?)?;
     }
     Ok(())
+}
+
+/// With `include_proofs`, the bundle has the proofs if the round ran with `retain_proofs` too.
+async fn export_bundle(
+    session: &Session,
+    certificate: &Certificate,
+    include_proofs: bool,
+    directory: ExportDirectory<'_>,
+) -> anyhow::Result<()> {
+    let (round, path) = (
+        certificate.round,
+        directory.get_bundle_path(certificate.round),
+    );
+    if path.exists() {
+        return Ok(());
+    }
+    let bundle = match session
+        .fetch_audit_bundle(Some(round), include_proofs)
+        .await
+    {
+        Err(Error::NotFound(_)) if include_proofs => {
+            session.fetch_audit_bundle(Some(round), false).await?
+        }
+        bundle => bundle?,
+    };
+    write_file(&path, bundle.encode())
 }

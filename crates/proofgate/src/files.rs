@@ -8,44 +8,45 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use proofgate_model::{MAX_MODEL_BYTES, Model, ModelError};
+use proofgate_model::Model;
 
 /// The limit of the safetensors format.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
+/// The bytes that are read of a file in another format, to name that format.
+const FORMAT_DETECTION_BYTES: u64 = 4_096;
 
 /// Reads the file at `path`.
 pub fn read_bytes(path: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Reads the safetensors file at `path`, unless its length or its header exceeds a limit of a model.
+/// Reads the safetensors file at `path`, which may be a pipe. Memory for the tensors is allocated only
+/// after the header has shown that they are within the limits of a model.
 pub fn read_model_file(path: &Path, excluded_patterns: &[String]) -> anyhow::Result<Vec<u8>> {
     let describe_failure = || format!("cannot read {}", path.display());
-    let mut file = fs::File::open(path).with_context(describe_failure)?;
-    let length = file.metadata().with_context(describe_failure)?.len();
-    let prefix_length = size_of::<u64>();
-    // A pipe has the length 0.
-    if length < prefix_length as u64 {
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)
-            .with_context(describe_failure)?;
-        return Ok(bytes);
-    }
-    let describe_file = || path.display().to_string();
-    if length > MAX_MODEL_BYTES as u64 {
-        return Err(ModelError::TooLarge(length)).with_context(describe_file);
-    }
-    // The zeroed pages occupy no memory until they are written.
-    let mut bytes = vec![0; length as usize];
-    let mut read_bytes = |bytes: &mut [u8]| file.read_exact(bytes).with_context(describe_failure);
-    let mut prefix = [0; size_of::<u64>()];
-    read_bytes(&mut prefix)?;
-    bytes[..prefix_length].copy_from_slice(&prefix);
-    let header_length = u64::from_le_bytes(prefix).min(MAX_HEADER_BYTES) as usize;
-    let data_start = bytes.len().min(prefix_length + header_length);
-    read_bytes(&mut bytes[prefix_length..data_start])?;
-    Model::check_limits(&bytes, excluded_patterns).with_context(describe_file)?;
-    read_bytes(&mut bytes[data_start..])?;
+    let file = fs::File::open(path).with_context(describe_failure)?;
+    let append_bytes = |bytes: &mut Vec<u8>, byte_count| {
+        let result = (&file).take(byte_count).read_to_end(bytes);
+        result.with_context(describe_failure)
+    };
+    let mut bytes = Vec::new();
+    append_bytes(&mut bytes, size_of::<u64>() as u64)?;
+    let header_length = (bytes.first_chunk().copied().map(u64::from_le_bytes))
+        .filter(|&length| length <= MAX_HEADER_BYTES);
+    append_bytes(&mut bytes, header_length.unwrap_or(FORMAT_DETECTION_BYTES))?;
+    let expected = Model::check_limits(&bytes, excluded_patterns)
+        .with_context(|| path.display().to_string())?;
+    let metadata = file.metadata().with_context(describe_failure)?;
+    ensure!(
+        !metadata.is_file() || metadata.len() == expected,
+        "{}: its {} bytes are not the length that its header states, {expected}; it may be truncated",
+        path.display(),
+        metadata.len()
+    );
+    // One further byte shows that a pipe has more data than its header states.
+    let remaining_count = expected + 1 - bytes.len() as u64;
+    (bytes.try_reserve_exact(remaining_count as usize)).with_context(describe_failure)?;
+    append_bytes(&mut bytes, remaining_count)?;
     Ok(bytes)
 }
 

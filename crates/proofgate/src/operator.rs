@@ -1,6 +1,9 @@
 //! The operator's commands.
 
+mod configure;
+
 use std::{
+    collections::BTreeSet,
     num::NonZeroU64,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
@@ -10,7 +13,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, CoordinatorId, Digest, Principal, PublicKey, Registration, Role, RoundSettings, SiteId,
+    BankId, CoordinatorId, Digest, NodeRegistry, Principal, PublicKey, Registration, Role, SiteId,
     state::{Operation, OperationRecord, Roster},
 };
 use proofgate_model::{OptimizerState, TensorRole};
@@ -39,6 +42,8 @@ pub struct OperatorOptions {
 enum OperatorCommand {
     /// Set the initial model, before round 1
     LoadModel(LoadModelOptions),
+    /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
+    Configure(configure::ConfigureOptions),
     #[command(flatten)]
     Action(Action),
     /// Pin this operator's key, the nodes' sites and the floor, once, in a cluster that an earlier release founded
@@ -75,9 +80,9 @@ enum OperatorCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Save the certificate chain, the retained models, the settings, the roster and the log
+    /// Save the certificate chain, the retained models and audit bundles, the settings, the roster and the log
     Export {
-        /// The directory to write. Models that it already has are not fetched again
+        /// The directory to write. Models and bundles that it already has are not fetched again
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },
@@ -98,11 +103,6 @@ struct LoadModelOptions {
 /// The commands that map to one [`Operation`].
 #[derive(Subcommand)]
 enum Action {
-    /// Change settings, from the next round on. A missing key keeps its value; a [training] table replaces the whole table, and [training.metrics] alone only the metrics
-    Configure {
-        /// A TOML file, such as the output of `settings`
-        settings: PathBuf,
-    },
     /// Add banks, from the next round on; one invalid certificate refuses all
     Enroll {
         /// The banks' certificates, or directories of them; PEM or DER
@@ -180,15 +180,13 @@ impl OperatorOptions {
         let operator = Operator::from_session(self.client.open_session()?)?;
         match self.command {
             OperatorCommand::LoadModel(options) => options.load_model(&operator).await,
+            OperatorCommand::Configure(options) => options.run(&operator).await,
             OperatorCommand::Action(action) => {
                 let operation = action.into_operation(&operator).await?;
                 operator.operate(operation.clone()).await?;
                 match operation {
                     Operation::Enroll(banks) => {
                         print_line(format_args!("done: enroll {} banks", banks.len()))
-                    }
-                    Operation::Configure(_) => {
-                        print_line("done: configure, from the next round on")
                     }
                     operation => print_line(format_args!("done: {operation}")),
                 }
@@ -199,7 +197,9 @@ impl OperatorOptions {
                     nodes.extend(read_registrations(site, &[path])?);
                 }
                 let floor = floor.participant_floor;
-                let bank_count = operator.get_administration().await?.roster.banks.len();
+                let administration = operator.get_administration().await?;
+                check_sites(&administration.registry, &nodes)?;
+                let bank_count = administration.roster.banks.len();
                 ensure!(
                     bank_count == 0 || floor as usize <= bank_count,
                     "--participant-floor is {floor}, but {bank_count} banks are enrolled; every round would be aborted, and the floor can never be changed"
@@ -284,16 +284,15 @@ impl LoadModelOptions {
 impl Action {
     async fn into_operation(self, operator: &Operator) -> anyhow::Result<Operation> {
         Ok(match self {
-            Self::Configure { settings } => {
-                Operation::Configure(merge_settings(operator, &settings).await?)
-            }
             Self::Enroll { certificates } => {
                 let subjects = read_subjects(&certificates)?.into_iter();
                 let keys = subjects.map(|(path, subject)| get_bank_key(&path, subject));
                 Operation::Enroll(keys.collect::<Result<_, _>>()?)
             }
             Self::Register { site, certificates } => {
-                Operation::Register(read_registrations(SiteId(site), &certificates)?)
+                let nodes = read_registrations(SiteId(site), &certificates)?;
+                check_sites(&operator.get_administration().await?.registry, &nodes)?;
+                Operation::Register(nodes)
             }
             Self::AddOperator { certificate } => {
                 Operation::AddOperator(read_operator_key(&certificate)?)
@@ -319,25 +318,6 @@ impl Action {
             Self::Abort { round, reason } => Operation::Abort { round, reason },
         })
     }
-}
-
-/// Returns the current settings with the keys of the file at `path` replaced. Falling back to
-/// defaults instead could shorten the retention or loosen the bounds unnoticed.
-async fn merge_settings(operator: &Operator, path: &Path) -> anyhow::Result<RoundSettings> {
-    // Only parsing the file itself gives errors with line numbers.
-    read_toml::<RoundSettings>(path)?;
-    let mut changes: toml::Table = read_toml(path)?;
-    ensure!(!changes.is_empty(), "{} has no setting", path.display());
-    let mut settings = toml::Table::try_from(operator.get_administration().await?.settings)?;
-    if let Some(toml::Value::Table(training)) = changes.get_mut("training")
-        && training.keys().eq(["metrics"])
-        && let Some(toml::Value::Table(mut merged)) = settings.remove("training")
-    {
-        merged.extend(std::mem::take(training));
-        *training = merged;
-    }
-    settings.extend(changes);
-    Ok(settings.try_into()?)
 }
 
 fn get_bank_key(certificate: &Path, subject: Peer) -> anyhow::Result<(BankId, PublicKey)> {
@@ -376,6 +356,23 @@ fn read_registrations(
         .into_iter()
         .map(register)
         .collect())
+}
+
+/// Checks that each of `nodes` is assigned to a site that has a coordinator. A mistyped site would make one
+/// organization count as two. A coordinator among `nodes` may found the site with its own id.
+fn check_sites(registry: &NodeRegistry, nodes: &[(Principal, Registration)]) -> anyhow::Result<()> {
+    let founders = (nodes.iter().copied()).filter(|(node, entry)| node.id == entry.site.0);
+    let coordinators =
+        (registry.list_nodes().chain(founders)).filter(|(node, _)| node.role == Role::Coordinator);
+    let sites = BTreeSet::from_iter(coordinators.map(|(_, entry)| entry.site));
+    for (node, Registration { site, .. }) in nodes {
+        ensure!(
+            sites.contains(site),
+            "cannot register {node}: site {site} has no coordinator; the sites are {}. To prepare a new site, include the certificate of coordinator-{site}",
+            Vec::from_iter(sites.iter().map(ToString::to_string)).join(", ")
+        );
+    }
+    Ok(())
 }
 
 fn print_roster(roster: &Roster) -> anyhow::Result<()> {

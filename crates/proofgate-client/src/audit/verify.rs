@@ -1,11 +1,12 @@
 //! Verifies a bundle offline.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, BankId, BlobRef, Certificate, CommitteeChain, Consortium, Digest, Participant,
-    Participants, Publication, Receipt, RoundResult, Statement, state::RoundOrders,
+    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
+    Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Statement,
+    state::RoundOrders,
 };
 use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
 use proofgate_proof::{Aggregate, CommitmentSum, RoundContext, verify_bounds};
@@ -41,18 +42,9 @@ pub fn verify(
     bundle: &AuditBundle,
     receipt: Option<&Receipt>,
 ) -> Result<AuditReport, AuditError> {
-    let mut committees = CommitteeChain::new(consortium);
-    for change in consortium
-        .committee_changes
-        .iter()
-        .chain(&bundle.committee_changes)
-    {
-        let version = change.statement.version;
-        committees
-            .extend(change.clone())
-            .map_err(|cause| AuditError::InvalidCommitteeChange { version, cause })?;
-    }
-    let certificate = verify_chain(&committees, bundle)?;
+    let committees =
+        verify_certificates(consortium, &bundle.committee_changes, &bundle.certificates)?;
+    let certificate = verify_announcement(&committees, bundle)?;
     let (round, announcement) = (certificate.round, &bundle.announcement.statement);
     if let Some(receipt) = receipt {
         receipt
@@ -135,13 +127,21 @@ fn check_condition(condition: bool, error: AuditError) -> Result<(), AuditError>
     if condition { Ok(()) } else { Err(error) }
 }
 
-/// Verifies the certificates and the announcement, and returns the last certificate.
-fn verify_chain<'a>(
-    committees: &CommitteeChain,
-    bundle: &'a AuditBundle,
-) -> Result<&'a Certificate, AuditError> {
-    let (mut previous, mut last) = (None, None::<&Certificate>);
-    for certificate in &bundle.certificates {
+/// Verifies that `certificates` are a chain from round 1 on, and returns the committees that signed them.
+pub fn verify_certificates(
+    consortium: &Consortium,
+    committee_changes: &[Endorsed<Committee>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+) -> Result<CommitteeChain, AuditError> {
+    let mut committees = CommitteeChain::new(consortium);
+    for change in consortium.committee_changes.iter().chain(committee_changes) {
+        let version = change.statement.version;
+        committees
+            .extend(change.clone())
+            .map_err(|cause| AuditError::InvalidCommitteeChange { version, cause })?;
+    }
+    let mut last = None::<&Certificate>;
+    for certificate in certificates {
         let Certificate {
             round,
             previous_certificate,
@@ -158,9 +158,19 @@ fn verify_chain<'a>(
                 previous_round,
             },
         )?;
-        previous = last.replace(&certificate.statement);
+        last = Some(&certificate.statement);
     }
-    let certificate = last.ok_or(AuditError::MissingPart("certificate"))?;
+    Ok(committees)
+}
+
+/// Verifies the announcement against the verified certificates, and returns the last of them.
+fn verify_announcement<'a>(
+    committees: &CommitteeChain,
+    bundle: &'a AuditBundle,
+) -> Result<&'a Certificate, AuditError> {
+    let mut certificates = bundle.certificates.iter().map(|signed| &signed.statement);
+    let certificate = (certificates.next_back()).ok_or(AuditError::MissingPart("certificate"))?;
+    let previous = certificates.next_back();
     committees
         .verify_announcement(&bundle.announcement)
         .map_err(AuditError::InvalidAnnouncement)?;

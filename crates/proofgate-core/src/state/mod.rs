@@ -19,6 +19,7 @@ mod operation;
 mod operation_error;
 mod order;
 mod registration;
+mod retained;
 mod roster;
 mod round;
 mod round_orders;
@@ -55,9 +56,8 @@ pub use state_check::StateError;
 pub use succession::Readiness;
 
 use crate::{
-    Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium,
-    CoordinatorId, Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement,
-    Violation,
+    Announcement, BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId,
+    Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement, Violation,
     protobuf::{DecodeError, Message},
     schema,
     signer::SubsetKey,
@@ -101,6 +101,8 @@ pub struct ClusterState {
     pub round: Option<Round>,
     /// The retained certified rounds, oldest first.
     pub archive: VecDeque<Arc<Round>>,
+    /// The announcements of the published rounds that have left the archive and are still retained, oldest first.
+    pub retained_announcements: Vec<Arc<Endorsed<Announcement>>>,
     /// The certificate of every round; that of round `n` is at index `n - 1`.
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
     /// Every operator action.
@@ -124,6 +126,7 @@ impl ClusterState {
             next_subset_keys: BTreeMap::new(),
             round: None,
             archive: VecDeque::new(),
+            retained_announcements: Vec::new(),
             certificates: Vec::new(),
             operations: Vec::new(),
         }
@@ -227,27 +230,6 @@ impl ClusterState {
             .get(usize::try_from(round.checked_sub(1)?).ok()?)
     }
 
-    /// Lists the blobs that banks may read, newest first, with repetitions: the models and the
-    /// audit data of the retained rounds.
-    pub fn list_public_blobs(&self) -> impl Iterator<Item = BlobRef> {
-        let archived = self.archive.iter().rev().flat_map(|round| {
-            let publication = round
-                .certificate
-                .as_ref()
-                .and_then(|certificate| certificate.statement.get_publication());
-            let audit_data = publication.into_iter().flat_map(|publication| {
-                [publication.aggregate, publication.participants]
-                    .into_iter()
-                    .chain(publication.compact_step)
-            });
-            audit_data.chain(round.announcement.statement.base.list_blobs())
-        });
-        self.model
-            .iter()
-            .flat_map(|(state, _)| state.list_blobs())
-            .chain(archived)
-    }
-
     fn archive_certified_round(&mut self) {
         if let Some(round) = self.round.take_if(|round| round.is_certified()) {
             self.archive_round(round);
@@ -270,9 +252,7 @@ impl ClusterState {
             round.clock.clear_overrun();
         }
         self.archive.push_back(Arc::new(round));
-        while self.archive.len() > self.settings.retained_rounds as usize {
-            self.archive.pop_front();
-        }
+        self.expire_rounds();
     }
 
     fn open_round(&mut self) {

@@ -165,6 +165,7 @@ impl ClusterState {
         }
         require_support("committees", committees == self.committees)?;
         self.verify_certificates()?;
+        require_support("retained announcements", self.has_valid_announcements())?;
         let (mandate, terms) = self.replay_orders(consortium)?;
         require_support("operators' keys", mandate.chain == self.operator_chain)?;
         require_support(

@@ -192,8 +192,8 @@ fn invalid_initial_models_are_refused() {
     );
 }
 
-/// Returns a safetensors file of one-dimensional tensors, whose zeroed data occupies no memory.
-fn create_sparse_file(tensors: &[(&str, Dtype, usize)]) -> Vec<u8> {
+/// Returns the header of a safetensors file of one-dimensional tensors, and the length of its data.
+fn create_header(tensors: &[(&str, Dtype, usize)]) -> (Vec<u8>, usize) {
     let mut end = 0;
     let entries = tensors.iter().map(|&(name, dtype, length)| {
         let start = end;
@@ -204,26 +204,29 @@ fn create_sparse_file(tensors: &[(&str, Dtype, usize)]) -> Vec<u8> {
     });
     let header = format!("{{{}}}", Vec::from_iter(entries).join(","));
     let prefix = [&(header.len() as u64).to_le_bytes(), header.as_bytes()].concat();
-    let mut file = vec![0; prefix.len() + end];
-    file[..prefix.len()].copy_from_slice(&prefix);
-    file
+    (prefix, end)
 }
 
 #[test]
 fn the_header_shows_whether_a_model_exceeds_a_limit() {
-    let check = |tensors: &[_]| Model::check_limits(&create_sparse_file(tensors), &["base".into()]);
+    let check = |tensors: &[_]| Model::check_limits(&create_header(tensors).0, &["base".into()]);
     let (weights, base) = (
         ("weights", Dtype::BF16, MAX_DIMENSION),
         ("base", Dtype::F32, 1 << 30),
     );
-    assert_eq!(check(&[weights, base]), Ok(()));
+    let (header, data_length) = create_header(&[weights, base]);
+    let file_length = (header.len() + data_length) as u64;
+    assert_eq!(check(&[weights, base]), Ok(file_length));
     let pair = ["norm.mean", "norm.var"].map(|name| (name, Dtype::F32, 8));
-    assert_eq!(check(&[weights, base, pair[0], pair[1]]), Ok(()));
+    check(&[weights, base, pair[0], pair[1]]).unwrap();
     assert_error_contains(
         check(&[weights, base, pair[0]]),
         "67108872 trained coordinates",
     );
-    let too_many = create_sparse_file(&[("weights", Dtype::F32, MAX_DIMENSION + 1)]);
+    let (header, data_length) = create_header(&[("weights", Dtype::F32, MAX_DIMENSION + 1)]);
+    // The zeroed data occupies no memory.
+    let mut too_many = vec![0; header.len() + data_length];
+    too_many[..header.len()].copy_from_slice(&header);
     assert_error_contains(
         Model::import(&too_many, &[]),
         "67108865 trained coordinates",

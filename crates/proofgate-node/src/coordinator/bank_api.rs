@@ -95,11 +95,12 @@ async fn get_announcement(
 ) -> Result<Result<Arc<Endorsed<Announcement>>, Refusal>, Status> {
     coordinator.check_member(&peer).await?;
     coordinator.replica.catch_up().await?;
-    match coordinator.applied.read().get_round(request.round) {
+    let state = coordinator.applied.read();
+    match state.get_round(request.round) {
         Ok(round) if !round.is_endorsed(&round.announcement) => {
             Err(to_retry("a majority has not signed the announcement yet"))
         }
-        round => Ok(round.map(|round| round.announcement.clone())),
+        _ => Ok(state.get_announcement(request.round).cloned()),
     }
 }
 

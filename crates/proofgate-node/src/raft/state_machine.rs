@@ -55,8 +55,9 @@ impl StateMachine {
     fn restore(&mut self, meta: SnapshotMeta, state: StoredState) {
         self.meta = meta;
         match state {
-            StoredState::Current(state) => {
+            StoredState::Current(mut state) => {
                 self.v1_state = None;
+                state.merge_announcements(&self.applied.read());
                 self.applied.replace(get_index(&self.meta), state);
             }
             StoredState::V1(state) => {

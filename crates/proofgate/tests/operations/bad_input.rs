@@ -218,7 +218,13 @@ async fn invalid_models_and_settings_are_refused() {
         "windows.toml",
         "\u{feff}duration = \"7m\"\r\nmin_participants = 3\r\n",
     );
-    cluster.run_operator("configure windows.toml");
+    assert_contains(
+        &cluster.run_operator("configure windows.toml"),
+        "duration: \"5s\" -> \"7m\"\nmin_participants: 1 -> 3\n",
+    );
+    cluster.run_operator("configure --unset training --dry-run");
+    shell.write_file("conflict.toml", "training.max_l2_bound = 1");
+    shell.expect_error("proofgate operator configure conflict.toml", "--unset KEY");
     let expected = RoundSettings {
         duration: std::time::Duration::from_secs(420),
         min_participants: Some(3),
@@ -228,4 +234,49 @@ async fn invalid_models_and_settings_are_refused() {
         toml::from_str::<RoundSettings>(&cluster.run_operator("settings")).unwrap(),
         expected
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_is_registered_only_at_a_site_with_a_coordinator() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell;
+    for node in ["coordinator-4", "verifier-1", "verifier-2"] {
+        let machine = Shell::new(shell.directory.join(node));
+        cluster.issue_certificate(&machine, parse_principal(node), "1d");
+        machine.run_script(&format!("cp {node}.crt .."));
+    }
+    for arguments in [
+        "33 verifier-1.crt",
+        "4 verifier-1.crt",
+        "33 coordinator-4.crt",
+    ] {
+        shell.expect_error(
+            &format!("proofgate operator register --site {arguments}"),
+            "has no coordinator; the sites are 1, 2, 3.",
+        );
+    }
+    cluster.run_operator("register --site 4 verifier-1.crt coordinator-4.crt");
+    cluster.run_operator("register --site 4 verifier-2.crt");
+    assert_contains(&cluster.run_operator("registry"), "verifier-2 at site 4");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_model_file_is_refused_before_its_tensors_are_allocated() {
+    let cluster = TestCluster::create(0, 0, create_settings());
+    let shell = &cluster.operator_shell;
+    let header = r#"{"w":{"dtype":"F32","shape":[1000000000],"data_offsets":[0,4000000000]}}"#;
+    let header = [&(header.len() as u64).to_le_bytes(), header.as_bytes()].concat();
+    shell.write_file("large.safetensors", &header);
+    shell.run_script("truncate --size=+4000000000 large.safetensors");
+    let load = "ulimit -v 3000000; proofgate operator load-model";
+    for (script, expected) in [
+        (format!("{load} large.safetensors"), "1000000000 trained"),
+        (
+            format!("cat large.safetensors | ({load} /dev/stdin)"),
+            "1000000000 trained",
+        ),
+        (format!("{load} /dev/zero"), "invalid safetensors file"),
+    ] {
+        shell.expect_error(&script, expected);
+    }
 }

@@ -32,6 +32,8 @@ fn the_public_files_of_version_1_verify() {
     let report =
         shell.read_json("proofgate audit verify round.audit --receipt receipt.json --json");
     assert_eq!(report["verified_proof_count"], 2);
+    let verified = shell.run_script("proofgate audit verify-export export");
+    assert_contains(&verified, "not checked: the settings and the roster");
     let model = read_model(&shell.directory.join("export/models/1.safetensors"));
     assert_eq!(model.to_flat(), [0.0, 0.0, 0.0, 2.0]);
     assert_eq!(

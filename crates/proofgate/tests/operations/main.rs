@@ -15,6 +15,7 @@ mod membership;
 mod monitoring;
 mod page;
 mod releases;
+mod retention;
 mod rounds;
 mod stand_in;
 mod support;

@@ -35,6 +35,7 @@ impl Upgrade for ClusterState {
                 .model
                 .map(|(model, dimension)| (model.upgrade(), dimension)),
             archive: Vec::from(self.archive).upgrade().into(),
+            retained_announcements: Vec::new(),
             round_limit: self.round_limit,
             committees,
             next_members,

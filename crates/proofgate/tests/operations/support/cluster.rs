@@ -102,7 +102,7 @@ impl TestCluster {
     pub fn configure_rounds(&self, settings: &RoundSettings) {
         self.operator_shell
             .write_file("settings.toml", toml::to_string(settings).unwrap());
-        self.run_operator("configure settings.toml");
+        self.run_operator("configure settings.toml --unset training --unset min_participants");
     }
 
     pub fn get_bank_shell(&self, id: u32) -> Shell {

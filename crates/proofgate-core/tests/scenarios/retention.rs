@@ -1,0 +1,78 @@
+//! Which models and audit records the state keeps.
+
+use proofgate_core::{state::ClusterState, *};
+
+use crate::support::{cluster::Cluster, *};
+
+/// Ends one round for each letter of `results`: `p` publishes it, and `a` aborts it.
+fn end_rounds(cluster: &mut Cluster, results: &str) {
+    for result in results.chars() {
+        if result == 'p' {
+            cluster.accept_banks(0..2);
+            cluster.publish();
+        } else {
+            cluster.request_abort();
+            cluster.advance();
+        }
+    }
+}
+
+/// Lists the published rounds whose announcements and blobs are kept.
+fn list_auditable_rounds(state: &ClusterState) -> Vec<u64> {
+    let public = Vec::from_iter(state.list_public_blobs());
+    let is_auditable = |certificate: &&Certificate| {
+        let announcement = state.get_announcement(certificate.round).ok();
+        (announcement.zip(certificate.get_publication())).is_some_and(|(signed, publication)| {
+            let blobs = [
+                signed.statement.base.model,
+                certificate.state.model,
+                publication.aggregate,
+            ];
+            blobs.iter().all(|blob| public.contains(blob))
+        })
+    };
+    let certificates = state.certificates.iter().map(|signed| &signed.statement);
+    Vec::from_iter(
+        certificates
+            .filter(is_auditable)
+            .map(|certificate| certificate.round),
+    )
+}
+
+#[test]
+fn only_published_rounds_expire_an_audit_record() {
+    let mut cluster = Cluster::start();
+    for (results, expected) in [
+        ("ppaaaaa", [1, 2]),
+        ("pa", [2, 8]),
+        ("aap", [8, 12]),
+        ("pp", [13, 14]),
+    ] {
+        end_rounds(&mut cluster, results);
+        let state = &cluster.state;
+        assert_eq!(list_auditable_rounds(state), expected);
+        assert_eq!(state.archive.len(), 2);
+        assert!(state.retained_announcements.len() <= 2);
+        state.verify_evidence(&create_consortium(3)).unwrap();
+    }
+}
+
+#[test]
+fn snapshot_neither_drops_nor_forges_an_announcement() {
+    let mut cluster = Cluster::start();
+    end_rounds(&mut cluster, "ppa");
+    let own = cluster.state.clone();
+    end_rounds(&mut cluster, "aa");
+    let mut snapshot = cluster.state.clone();
+    snapshot.retained_announcements.clear();
+    snapshot.merge_announcements(&own);
+    assert_eq!(snapshot, cluster.state);
+
+    let forged = std::sync::Arc::make_mut(&mut snapshot.retained_announcements[0]);
+    forged.statement.bank_count += 1;
+    let error = snapshot.verify_evidence(&create_consortium(3)).unwrap_err();
+    assert!(
+        error.to_string().contains("retained announcements"),
+        "{error}"
+    );
+}
