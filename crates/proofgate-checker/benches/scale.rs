@@ -82,6 +82,7 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
                 behavior,
                 update,
                 link: None,
+                advice: None,
             }));
             kinds.push(EventKind::Answer(Answer {
                 round,

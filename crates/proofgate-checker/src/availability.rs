@@ -120,8 +120,9 @@ impl Availability {
     }
 
     fn list_overlapping(&self, start_s: f64, end_s: f64) -> impl Iterator<Item = &Downtime> {
-        self.possible
-            .iter()
+        // A node that only banks cannot reach keeps its data and its keys available to the others.
+        (self.possible.iter())
+            .filter(|downtime| downtime.action != FaultAction::BankPartition)
             .filter(move |downtime| downtime.start_s <= end_s && start_s <= downtime.end_s)
     }
 

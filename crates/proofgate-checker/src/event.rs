@@ -34,6 +34,7 @@ pub enum EventKind {
     Extension(Extension),
     Fault(Fault),
     Recovery(Recovery),
+    BankOutage(BankOutage),
     Scan(Scan),
     Resources(Resources),
     Traffic(Traffic),
@@ -143,6 +144,47 @@ pub struct Submission {
     /// What the bank's link adds, if it is slow or distant.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link: Option<LinkTimes>,
+    /// The library's advice, if the bank followed it instead of a schedule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advice: Option<Advice>,
+}
+
+/// The times of a bank that trains for as long as its library advises.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Advice {
+    /// The announced duration of the round.
+    pub round_duration_s: f64,
+    /// When the library advised to stop training.
+    pub training_deadline_s: f64,
+    /// When the bank started to prove.
+    pub proving_start_s: f64,
+}
+
+/// An outage of one bank has ended, at the event's time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BankOutage {
+    /// The round in which it started.
+    pub round: u64,
+    /// The bank.
+    pub bank: u32,
+    /// What failed.
+    pub kind: OutageKind,
+    /// When it started.
+    pub start_s: f64,
+    /// Whether a coordinator is known to have answered the bank's header for `round` before `start_s`.
+    pub is_header_logged: bool,
+}
+
+/// What fails in a [`BankOutage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutageKind {
+    /// The link drops every packet, and closes no connection.
+    PacketLoss,
+    /// The bank's process is suspended.
+    Pause,
+    /// The bank's process is killed. A new one starts with the same state directory.
+    Restart,
 }
 
 /// The effect of a bank's link on one submission.
@@ -366,12 +408,17 @@ pub enum FaultAction {
     Stutter,
     /// The node's traffic is limited to a rate.
     Throttle,
+    /// The packets between the node and the banks are dropped. Other nodes still reach it.
+    BankPartition,
 }
 
 impl FaultAction {
     /// Whether the node may work despite the fault.
     pub fn is_degradation(self) -> bool {
-        matches!(self, Self::Degrade | Self::Stutter | Self::Throttle)
+        matches!(
+            self,
+            Self::Degrade | Self::Stutter | Self::Throttle | Self::BankPartition
+        )
     }
 }
 

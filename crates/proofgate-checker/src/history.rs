@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::availability::Availability;
+use crate::timeliness::Timeline;
 use crate::*;
 
 /// An event's payload and its time.
@@ -37,7 +38,9 @@ pub(crate) struct Attempt<'a> {
     pub sent_s: f64,
     pub receipts: Vec<Timed<'a, [u32]>>,
     pub refusals: Vec<Timed<'a, str>>,
-    /// Whether sending started early enough that the header must precede the scheduled deadline.
+    /// The outages of the bank between the round's opening and the first answer, each with its end.
+    pub outages: Vec<Timed<'a, BankOutage>>,
+    /// Whether sending started early enough, or as the library advised, and no outage excuses a refusal.
     pub is_on_time: bool,
     /// Whether the update is known to exceed the round's dimension or bounds. Set by the recomputation.
     pub is_out_of_bounds: bool,
@@ -66,6 +69,7 @@ impl<'a> History<'a> {
         let run = find_run(&events)?;
         let mut rounds = BTreeMap::new();
         let mut answers = Vec::new();
+        let mut outages = BTreeMap::<_, Vec<_>>::new();
         for &Event { time_s, ref kind } in events.iter().copied() {
             match kind {
                 EventKind::Announcement(event) => get_round(&mut rounds, event.round)
@@ -87,6 +91,9 @@ impl<'a> History<'a> {
                     get_round(&mut rounds, event.round).add_submission(time_s, event)?
                 }
                 EventKind::Answer(event) => answers.push((time_s, event)),
+                EventKind::BankOutage(event) => {
+                    outages.entry(event.bank).or_default().push((time_s, event))
+                }
                 EventKind::Extension(event) => {
                     let round = get_round(&mut rounds, event.round);
                     round.extension_s = round.extension_s.max(event.extension_s);
@@ -97,21 +104,30 @@ impl<'a> History<'a> {
         for (time_s, answer) in answers {
             get_round(&mut rounds, answer.round).add_answer(time_s, answer)?;
         }
+        let availability = Availability::new(run, &events);
         for round in rounds.values_mut() {
             let deadlines = round
                 .announcements
                 .iter()
                 .map(|(_, announcement)| announcement.deadline_s);
             round.deadline_s = deadlines.reduce(f64::min).unwrap_or(f64::NAN);
-            let cutoff_s =
-                round.deadline_s - run.tolerances.transit_s - run.tolerances.clock_skew_s;
+            let timeline = Timeline {
+                opening_s: (round.announcements.first()).map_or(f64::NAN, |(time_s, _)| *time_s),
+                deadline_s: round.deadline_s,
+                tolerances: &run.tolerances,
+                availability: &availability,
+            };
             for attempt in round.banks.values_mut().flatten() {
-                attempt.is_on_time = attempt.sent_s + attempt.get_link_transit_s() <= cutoff_s
-                    && !attempt.is_link_too_slow()
-                    && attempt.submission.behavior != Behavior::Late;
+                let answer_s = attempt.get_answer_time().unwrap_or(f64::INFINITY);
+                attempt.outages = (outages.get(&attempt.submission.bank).into_iter().flatten())
+                    .filter(|(end_s, outage)| {
+                        timeline.opening_s < *end_s && outage.start_s < answer_s
+                    })
+                    .copied()
+                    .collect();
+                attempt.is_on_time = timeline.is_on_time(attempt);
             }
         }
-        let availability = Availability::new(run, &events);
         // Scans and resource measurements may be recorded long after the banks have stopped waiting.
         let is_measurement =
             |event: &Event| matches!(event.kind, EventKind::Scan(_) | EventKind::Resources(_));
@@ -180,6 +196,7 @@ impl<'a> Round<'a> {
                 sent_s,
                 receipts: Vec::new(),
                 refusals: Vec::new(),
+                outages: Vec::new(),
                 is_on_time: false,
                 is_out_of_bounds: false,
             }),

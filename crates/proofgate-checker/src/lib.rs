@@ -13,6 +13,7 @@ mod metrics;
 mod model;
 mod report;
 mod scan;
+mod timeliness;
 mod update;
 
 pub use checks::check;

@@ -19,7 +19,10 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
 
     let silent_banks: BTreeSet<_> = round
         .iter_attempts()
-        .filter(|attempt| attempt.submission.behavior == Behavior::AbandonUpload)
+        .filter(|attempt| {
+            attempt.submission.behavior == Behavior::AbandonUpload
+                || (attempt.outages.iter()).any(|(end_s, _)| *end_s > round.deadline_s)
+        })
         .map(|attempt| attempt.submission.bank)
         .collect();
     // The reads are sorted by time, so in reverse order each bank's first read is inserted last.
@@ -60,6 +63,14 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
                 attempt.is_honest() && attempt.is_link_too_slow() && !attempt.has_receipt()
             })
             .count(),
+        advised_submissions: round
+            .iter_attempts()
+            .filter(|attempt| attempt.submission.advice.is_some())
+            .count(),
+        bank_outages: round
+            .iter_attempts()
+            .map(|attempt| attempt.outages.len())
+            .sum(),
         honest_in_aggregate: aggregated
             .iter()
             .filter(|attempt| attempt.is_honest())
@@ -115,6 +126,7 @@ fn measure_latency(attempt: &Attempt) -> Option<f64> {
         | Behavior::AbandonUpload
         | Behavior::TrickleUpload => return None,
         _ if attempt.is_link_too_slow() && !attempt.has_receipt() => return None,
+        _ if !attempt.outages.is_empty() && !attempt.is_on_time => return None,
         _ if attempt.is_honest() => attempt.receipts.first().map(|receipt| receipt.0),
         _ => attempt.get_answer_time(),
     };

@@ -128,6 +128,12 @@ pub struct RoundReport {
     pub honest_on_time: usize,
     /// Honest banks that were not accepted, and whose links cannot finish within the body window.
     pub honest_too_slow: usize,
+    /// Submissions of banks that followed the library's advice.
+    #[serde(default)]
+    pub advised_submissions: usize,
+    /// Outages of banks between the opening and their first answer.
+    #[serde(default)]
+    pub bank_outages: usize,
     /// Honest banks in the published aggregate.
     pub honest_in_aggregate: usize,
     /// Submissions in the published aggregate that should have been refused.

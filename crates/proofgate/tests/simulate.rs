@@ -170,6 +170,27 @@ async fn uploads_fail_on_shaped_links() {
 }
 
 #[tokio::test]
+async fn banks_survive_each_outage_on_a_schedule_and_with_advice() {
+    let workload = "seed = 2
+        round = { duration_s = 8, min_participants = 3 }
+        banks = { count = 18, processes = 3, advised_fraction = 0.5 }
+        arrival = { margin_s = 1 }
+        outage = [
+            { kind = 'packet_loss', fraction = 0.33, duration_s = 1, end_s = -2.5 },
+            { kind = 'pause', fraction = 0.34, duration_s = 1, end_s = -2.5 },
+            { kind = 'restart', fraction = 0.33, duration_s = 1, end_s = -2.5 },
+        ]";
+    let round = &simulate_successfully(workload).await[0];
+    assert_eq!(round["honest_in_aggregate"], 18, "{round}");
+    assert_eq!(round["advised_submissions"], 9, "{round}");
+    assert!(round["bank_outages"].as_u64() >= Some(9), "{round}");
+    assert!(
+        round["receipt_latency_s"]["max"].as_f64() > Some(1.0),
+        "{round}"
+    );
+}
+
+#[tokio::test]
 async fn one_node_stutters_and_another_is_throttled() {
     let faults = [
         "round = 1, at_s = -4, action = 'stutter', target = 'follower'",
@@ -350,6 +371,10 @@ fn bad_workloads_get_an_error_that_names_the_cause() {
         ),
         ("round = { duration_s = nan }", "round.duration_s is NaN"),
         ("arrival = { margin_s = 40 }", "arrival.margin_s is 40"),
+        (
+            "outage = [{ kind = 'pause', fraction = 0.5, duration_s = 39, end_s = -1 }]",
+            "outage.end_s - outage.duration_s is -40",
+        ),
         (
             "behavior = [{ kind = 'late', fraction = 0.6 }, { kind = 'replay', fraction = 0.6 }]",
             "take 12 banks",

@@ -46,12 +46,26 @@ pub(super) fn check_honest_banks_included(history: &History, round: &Round, repo
         if let Some(attempt) = find_entitled_attempt(history, attempts) {
             let reason = attempt.refusals.first().map(|refusal| refusal.1);
             let margin_s = round.deadline_s - attempt.sent_s;
+            let conditions = describe_conditions(attempt, round.deadline_s);
             let message = format!(
-                "{attempt} was sent {margin_s:.3} s before the deadline and is not in the aggregate; refusal: {reason:?}"
+                "{attempt} was sent {margin_s:.3} s before the deadline{conditions} and is not in the aggregate; refusal: {reason:?}"
             );
             report.add_violation(Check::HonestBanksIncluded, round.number, message);
         }
     }
+}
+
+/// Describes the advice that the bank followed and its outages, with times relative to `deadline_s`.
+fn describe_conditions(attempt: &Attempt, deadline_s: f64) -> String {
+    let advice = attempt.submission.advice.map(|advice| {
+        let training_end_s = advice.training_deadline_s - deadline_s;
+        format!(" (advised to train until {training_end_s:+.3} s)")
+    });
+    let outages = attempt.outages.iter().map(|(end_s, outage)| {
+        let (start_s, end_s) = (outage.start_s - deadline_s, end_s - deadline_s);
+        format!(" ({:?} from {start_s:+.3} s to {end_s:+.3} s)", outage.kind)
+    });
+    advice.into_iter().chain(outages).collect()
 }
 
 pub(super) fn check_aborts_justified(history: &History, round: &Round, report: &mut Report) {

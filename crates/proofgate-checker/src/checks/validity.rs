@@ -89,7 +89,9 @@ fn check_schedule(history: &History, round: &Round, report: &mut Report) {
     let tolerances = &history.run.tolerances;
     // During an outage a bank may be unable to read the announcement, so its delay is not the recorder's fault.
     let attempts: Vec<&Attempt> = (round.iter_attempts())
-        .filter(|attempt| attempt.submission.behavior != Behavior::Late)
+        .filter(|attempt| {
+            attempt.submission.behavior != Behavior::Late && attempt.outages.is_empty()
+        })
         .filter(|attempt| {
             !history
                 .availability

@@ -276,6 +276,7 @@ impl Fixture {
             behavior,
             update: update.clone(),
             link: None,
+            advice: None,
         };
         if behavior == Behavior::Equivocate {
             let update = Some(describe_update(round, bank, 1, None));

@@ -7,4 +7,5 @@ mod legitimate;
 mod model;
 mod report;
 mod scanner;
+mod timeliness;
 mod violations;

@@ -36,7 +36,9 @@ fn measures_a_round() {
         "unanswered": 0, "receipt_latency_s": {"p50": 0.25, "p99": 2.0, "max": 2.0},
         "extension_s": 2.0, "deadline_to_publish_s": 1.0, "turnaround_s": 15.0,
         "accepted_per_s_peak": 2.0, "service_cpu_s": 3.0, "service_peak_rss_bytes": 10,
-        "honest_too_slow": 0, "bank_bytes_sent": 0, "bank_bytes_received": 0,
+        "honest_too_slow": 0,
+        "advised_submissions": 0,
+        "bank_outages": 0, "bank_bytes_sent": 0, "bank_bytes_received": 0,
     });
     assert_eq!(serde_json::to_value(&report.rounds[0]).unwrap(), expected);
 }

@@ -67,6 +67,12 @@ impl LocalCluster {
         self.get_network().set_isolated(node, false);
     }
 
+    /// Drops the packets between `node` and the simulated banks, or lets them pass again.
+    pub fn set_isolated_from_banks(&self, node: Principal, is_isolated: bool) {
+        self.get_network()
+            .set_isolated_from_banks(node, is_isolated);
+    }
+
     /// Limits the traffic of `node` to `mbit_s` each way, or removes the limit.
     pub fn throttle_node(&self, node: Principal, mbit_s: Option<f64>) {
         self.get_network().set_rate(node, mbit_s);

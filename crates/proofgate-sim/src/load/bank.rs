@@ -47,10 +47,19 @@ pub(super) struct SimulatedBank {
     pub shard: Arc<ShardState>,
     pub role: BankRole,
     pub bank: Bank,
-    pub link: Option<AccessLink>,
+    pub link: Option<Arc<AccessLink>>,
     pub old_proof: OnceLock<ProvenUpdate>,
+    pub progress: Arc<Mutex<BankProgress>>,
+}
+
+/// What the simulator knows of a bank, across its restarts.
+#[derive(Default)]
+pub(super) struct BankProgress {
+    finished_round_count: u32,
+    /// For a bank that may be restarted, what it has started to send in the first unfinished round.
+    pub resumable: Option<Outgoing>,
     /// By round, the submissions that were not asked for again yet, and whether each has a receipt.
-    sent: Mutex<BTreeMap<u64, BTreeMap<Digest, bool>>>,
+    sent: BTreeMap<u64, BTreeMap<Digest, bool>>,
 }
 
 type Tasks = JoinSet<anyhow::Result<()>>;
@@ -58,7 +67,26 @@ type Tasks = JoinSet<anyhow::Result<()>>;
 impl SimulatedBank {
     pub fn open(shard: &Arc<ShardState>, role: BankRole) -> anyhow::Result<Arc<Self>> {
         let link = shard.options.selection.start_link(&shard.workload, role)?;
-        let bank = shard.open_bank(role.bank, link.as_ref())?;
+        Self::new(shard, role, link.map(Arc::new), Arc::default())
+    }
+
+    /// Opens the bank as a new process would: with its state directory and no connection.
+    pub fn reopen(&self) -> anyhow::Result<Arc<Self>> {
+        Self::new(
+            &self.shard,
+            self.role,
+            self.link.clone(),
+            self.progress.clone(),
+        )
+    }
+
+    fn new(
+        shard: &Arc<ShardState>,
+        role: BankRole,
+        link: Option<Arc<AccessLink>>,
+        progress: Arc<Mutex<BankProgress>>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let bank = shard.open_bank(role.bank, link.as_deref())?;
         record_round_reads(bank.get_session(), &shard.recorder);
         Ok(Arc::new(Self {
             shard: shard.clone(),
@@ -66,18 +94,19 @@ impl SimulatedBank {
             bank,
             link,
             old_proof: OnceLock::new(),
-            sent: Mutex::default(),
+            progress,
         }))
     }
 
-    /// Takes part in every round, and then waits for the answers to its resends.
+    /// Takes part in every unfinished round, and then waits for the answers to its resends.
     pub async fn run_rounds(self: &Arc<Self>) -> anyhow::Result<()> {
         let mut background = Tasks::new();
         // Outcomes are asked for again shortly before they expire.
         let recheck_age = u64::from(RoundSettings::default().retained_rounds) - 2;
         let mut model = Arc::new(Model::from_flat(&[0.0])?);
         let mut byte_counts = (0, 0);
-        for index in 1..=self.shard.workload.rounds {
+        let first_index = self.progress.lock().finished_round_count + 1;
+        for index in first_index..=self.shard.workload.rounds {
             let opened = self.shard.follower.wait_for_opening(index).await;
             let turn = self.shard.get_turn(index, self.role.bank);
             sleep_until(
@@ -89,7 +118,14 @@ impl SimulatedBank {
                     .into(),
             )
             .await;
-            let joined = self.join_round(&opened).await?;
+            let resumable = self.progress.lock().resumable.clone();
+            let (joined, turn) = match resumable {
+                Some(outgoing) => {
+                    self.resume_submission(&opened, &outgoing).await?;
+                    (None, None)
+                }
+                None => (self.join_round(&opened).await?, turn),
+            };
             let (bank, last_old_round) = (
                 self.clone(),
                 opened.get_number().saturating_sub(recheck_age),
@@ -128,6 +164,8 @@ impl SimulatedBank {
                     sent_bytes: byte_counts.0 - earlier_counts.0,
                     received_bytes: byte_counts.1 - earlier_counts.1,
                 }));
+            let progress = &mut *self.progress.lock();
+            (progress.finished_round_count, progress.resumable) = (index, None);
             std::iter::from_fn(|| background.try_join_next()).try_for_each(|result| result?)?;
         }
         background.join_all().await.into_iter().collect()
@@ -151,7 +189,10 @@ impl SimulatedBank {
         background: &mut Tasks,
     ) -> anyhow::Result<()> {
         let (behavior, session) = (self.role.behavior, self.bank.get_session());
-        let mut scheduled = opened.to_instant(turn.send_s);
+        let mut scheduled = match self.role.is_advised {
+            true => Instant::now(),
+            false => opened.to_instant(turn.send_s),
+        };
         sleep_until(scheduled.into()).await;
         if behavior == Behavior::Late {
             self.wait_until_closed(opened).await?;
@@ -160,6 +201,9 @@ impl SimulatedBank {
         submissions
             .iter()
             .for_each(|outgoing| self.record_submission(outgoing, scheduled, opened.deadline));
+        if let Some(outage) = self.role.outage {
+            self.prepare_outage(opened, &submissions[0], outage).await?;
+        }
         if let (Behavior::CommitOnly, Payload::Unchecked(submission)) =
             (behavior, &submissions[0].payload)
         {
@@ -342,8 +386,9 @@ impl SimulatedBank {
     pub async fn recheck_outcomes(&self, last_round: u64) -> anyhow::Result<()> {
         let (recorder, bank) = (&self.shard.recorder, self.role.bank);
         let rounds: Vec<_> = self
-            .sent
+            .progress
             .lock()
+            .sent
             .extract_if(..=last_round, |_, _| true)
             .collect();
         for (round, submissions) in rounds {
@@ -380,8 +425,9 @@ impl SimulatedBank {
             outgoing.get_header().compute_digest(),
             &self.shard.recorder,
         );
-        self.sent
+        self.progress
             .lock()
+            .sent
             .entry(round)
             .or_default()
             .insert(digest, false);
@@ -390,6 +436,7 @@ impl SimulatedBank {
             .link_index
             .map(|index| self.shard.workload.links[index]);
         let margin_s = deadline.saturating_duration_since(scheduled).as_secs_f64();
+        let margin_s = (self.role.outage).map_or(margin_s, |outage| margin_s.min(-outage.end_s));
         recorder.record_event(EventKind::Submission(history::Submission {
             round,
             bank: self.role.bank.0,
@@ -397,6 +444,7 @@ impl SimulatedBank {
             scheduled_s: recorder.to_seconds(scheduled),
             behavior: self.role.behavior,
             update: outgoing.update.map(Update::Generated),
+            advice: outgoing.advice,
             link: link.map(|link| history::LinkTimes {
                 header_transit_s: link
                     .compute_transfer_s(self.shard.parameters.get_commitment_len(), 1.0),
@@ -414,7 +462,7 @@ impl SimulatedBank {
             .recorder
             .record_outcome(round, self.role.bank, digest, outcome);
         if let (Outcome::Accepted(_), Some(submissions)) =
-            (outcome, self.sent.lock().get_mut(&round))
+            (outcome, self.progress.lock().sent.get_mut(&round))
         {
             submissions.insert(digest, true);
         }

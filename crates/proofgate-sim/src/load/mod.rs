@@ -7,6 +7,7 @@ mod bank;
 mod follower;
 pub(crate) mod forgery;
 mod operator;
+mod outage;
 mod preparation;
 mod recorder;
 mod selection;
@@ -173,9 +174,11 @@ impl Shard {
     /// Runs until every bank has its answers and the last model. Dropping the future stops the banks.
     pub async fn run_rounds(&self) -> anyhow::Result<()> {
         let run_bank = |bank: Arc<SimulatedBank>| async move {
-            bank.run_rounds()
-                .await
-                .with_context(|| format!("bank {}", bank.role.bank))
+            let result = match bank.role.outage {
+                Some(outage) => bank.run_with_outages(outage).await,
+                None => bank.run_rounds().await,
+            };
+            result.with_context(|| format!("bank {}", bank.role.bank))
         };
         let mut tasks: JoinSet<_> = self.banks.iter().cloned().map(run_bank).collect();
         let banks = async {

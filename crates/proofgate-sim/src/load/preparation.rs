@@ -1,8 +1,8 @@
 //! What a simulated bank proves before its send time.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
-use proofgate_checker::{Behavior, UpdateDescriptor};
+use proofgate_checker::{Advice, Behavior, UpdateDescriptor};
 use proofgate_client::{Bank, Error, PreparedSubmission, Round, SendOptions};
 use proofgate_core::{BankId, BankSigned, Header, Outcome, Submission};
 use proofgate_proof::{ProvenUpdate, RoundContext};
@@ -27,6 +27,8 @@ pub(super) struct Outgoing {
     pub payload: Payload,
     /// The update, unless the proof is not this bank's for this round.
     pub update: Option<UpdateDescriptor>,
+    /// The library's advice, if the bank followed it.
+    pub advice: Option<Advice>,
 }
 
 impl Outgoing {
@@ -34,6 +36,13 @@ impl Outgoing {
         match &self.payload {
             Payload::Checked(prepared) => prepared.get_header(),
             Payload::Unchecked(submission) => &submission.header.statement,
+        }
+    }
+
+    pub async fn load_submission(&self) -> Result<Submission, Error> {
+        match &self.payload {
+            Payload::Checked(prepared) => prepared.load_submission().await,
+            Payload::Unchecked(submission) => Ok(submission.clone()),
         }
     }
 
@@ -60,6 +69,15 @@ impl Outgoing {
 }
 
 impl SimulatedBank {
+    /// Trains for as long as the library advises, if the bank follows the advice, and returns the end of that time.
+    async fn train_model(&self, joined: Option<&Round>) -> Option<Instant> {
+        let get_advice = |round| self.bank.get_training_deadline(round);
+        let deadline =
+            (self.role.is_advised).then(|| joined.map_or_else(Instant::now, get_advice))?;
+        tokio::time::sleep_until(deadline.into()).await;
+        Some(deadline)
+    }
+
     /// Proves what the bank sends in `opened`: two submissions if it equivocates, otherwise one.
     /// `joined` is `None` if the bank has missed the round; it then sends anyway, so that the history shows it.
     pub(super) async fn prepare_submissions(
@@ -68,7 +86,17 @@ impl SimulatedBank {
         joined: Option<&Round>,
         victim: Option<BankId>,
     ) -> anyhow::Result<Vec<Outgoing>> {
-        let _permit = self.shard.proving_permits.acquire().await?;
+        let (training_deadline, recorder) = (self.train_model(joined).await, &self.shard.recorder);
+        // A bank that is paused with a permit would delay the others.
+        let _permit = match self.role.outage {
+            None => Some(self.shard.proving_permits.acquire().await?),
+            Some(_) => None,
+        };
+        let advice = training_deadline.map(|deadline| Advice {
+            round_duration_s: opened.get_duration().as_secs_f64(),
+            training_deadline_s: recorder.to_seconds(deadline),
+            proving_start_s: recorder.to_seconds(Instant::now()),
+        });
         let (behavior, mut context) = (
             self.role.behavior,
             opened.announcement.statement.to_context()?,
@@ -81,6 +109,7 @@ impl SimulatedBank {
         let to_outgoing = |context: &RoundContext, proven: &ProvenUpdate, update| Outgoing {
             payload: Payload::Unchecked(sign_proof(&self.bank, context, proven)),
             update,
+            advice,
         };
         match (behavior, joined) {
             (Behavior::Replay, _) => {
@@ -106,6 +135,7 @@ impl SimulatedBank {
                     return Ok(vec![Outgoing {
                         payload: Payload::Checked(prepared),
                         update: Some(describe_update(0)),
+                        advice,
                     }]);
                 }
             }

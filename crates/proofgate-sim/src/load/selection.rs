@@ -1,17 +1,15 @@
 //! Which banks one process runs, and how they reach the cluster.
 
-use std::{net::Ipv4Addr, str::FromStr, time::Duration};
+use std::{net::Ipv4Addr, str::FromStr};
 
 use anyhow::{Context, ensure};
 use proofgate_checker::Behavior;
 use proofgate_core::BankId;
 
 use crate::{
-    network::AccessLink,
+    network::{AccessLink, get_bank_address},
     workload::{Workload, schedule::BankRole},
 };
-
-const FIRST_BANK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
 
 /// One of several equal parts of the banks, written `index/count` with `index` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,10 +72,8 @@ impl BankSelection {
             .collect())
     }
 
-    /// Past 14,000 connections between one pair of addresses, Linux takes milliseconds to find a port.
     pub(super) fn get_local_address(&self, bank: BankId) -> Option<Ipv4Addr> {
-        (self.is_cluster_local && cfg!(target_os = "linux"))
-            .then(|| Ipv4Addr::from_bits(FIRST_BANK_ADDRESS.to_bits() + bank.0))
+        (self.is_cluster_local && cfg!(target_os = "linux")).then(|| get_bank_address(bank))
     }
 
     /// Starts the link of a bank whose traffic is shaped or interrupted.
@@ -87,19 +83,13 @@ impl BankSelection {
         role: BankRole,
     ) -> std::io::Result<Option<AccessLink>> {
         let link = role.link_index.map(|index| workload.links[index]);
-        let is_interrupted = matches!(
-            role.behavior,
-            Behavior::AbandonUpload | Behavior::InterruptedUpload
-        );
-        let round_trip = link.map_or(Duration::ZERO, |link| link.get_round_trip());
+        let is_interrupted = role.outage.is_some()
+            || matches!(
+                role.behavior,
+                Behavior::AbandonUpload | Behavior::InterruptedUpload
+            );
         (link.is_some() || is_interrupted)
-            .then(|| {
-                AccessLink::start(
-                    link.and_then(|link| link.mbit_s),
-                    round_trip,
-                    self.get_local_address(role.bank),
-                )
-            })
+            .then(|| AccessLink::start(link.unwrap_or_default(), self.get_local_address(role.bank)))
             .transpose()
     }
 }

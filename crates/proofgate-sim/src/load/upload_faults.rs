@@ -8,7 +8,7 @@ use super::{
     bank::SimulatedBank,
     preparation::{Outgoing, Payload},
 };
-use crate::network::AccessLink;
+use crate::network::{AccessLink, Stop};
 
 impl SimulatedBank {
     /// Logs the header, sends `body_share` of the masked update, and is silent until the round has
@@ -26,9 +26,11 @@ impl SimulatedBank {
         session
             .send_header(submission, SendOptions::default())
             .await?;
-        drop(link.stop_after(
-            (self.shard.parameters.get_masked_update_len() as f64 * body_share) as usize,
-        ));
+        let length = self.shard.parameters.get_masked_update_len();
+        link.schedule_stop(Stop {
+            remaining_bytes: (length as f64 * body_share) as usize,
+            ..Stop::default()
+        });
         tokio::select! {
             // The header alone may have been refused.
             Ok(_) = outgoing.send(&self.bank, SendOptions::default()) => {}
@@ -42,15 +44,16 @@ impl SimulatedBank {
     /// A header that the bank's own link lost would be late through no fault of the service.
     pub(super) async fn interrupt_upload(&self, outgoing: &Outgoing) -> anyhow::Result<Outcome> {
         let (link, session) = (self.get_link(), self.bank.get_session());
-        let submission = match &outgoing.payload {
-            Payload::Checked(prepared) => prepared.load_submission().await?,
-            Payload::Unchecked(submission) => submission.clone(),
-        };
+        let submission = outgoing.load_submission().await?;
         (session.send_header(&submission, SendOptions::default())).await?;
         drop(submission);
         let interrupt = async {
             for _ in 0..2 {
-                link.stop_after(self.shard.get_body_length() / 3).await;
+                link.schedule_stop(Stop {
+                    remaining_bytes: self.shard.get_body_length() / 3,
+                    ..Stop::default()
+                });
+                link.wait_for_stop().await;
                 link.reset_connections();
             }
             std::future::pending().await
@@ -65,7 +68,7 @@ impl SimulatedBank {
         outcome
     }
 
-    fn get_link(&self) -> &AccessLink {
+    pub(super) fn get_link(&self) -> &AccessLink {
         self.link.as_ref().expect("a bank whose link fails has one")
     }
 }

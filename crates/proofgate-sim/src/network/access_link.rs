@@ -7,12 +7,30 @@ use std::{
     time::Duration,
 };
 
-use tokio::{net::TcpStream, sync::watch, task::JoinSet};
+use parking_lot::Mutex;
+use proofgate_core::BankId;
+use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::Instant};
 
 use super::{
     limiter::RateLimiter,
+    loss::{MIN_RETRANSMISSION_TIMEOUT, SYN_TIMEOUT, retransmit_until_delivered},
     relay::{self, Route},
 };
+use crate::workload::link::LinkShare;
+
+const FIRST_BANK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
+/// A connection that the NAT has dropped is closed after this time, which frees its sockets.
+const DROPPED_CONNECTION_LIFETIME: Duration = Duration::from_secs(120);
+
+/// Returns the address from which `bank` connects to a cluster on the loopback interface. Past 14,000
+/// connections between one pair of addresses, Linux takes milliseconds to find a port.
+pub(crate) fn get_bank_address(bank: BankId) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_BANK_ADDRESS.to_bits() + bank.0)
+}
+
+pub(super) fn is_bank_address(address: SocketAddr) -> bool {
+    address.ip() > FIRST_BANK_ADDRESS
+}
 
 /// A running proxy. Dropping it closes its connections.
 pub struct AccessLink {
@@ -26,41 +44,45 @@ struct LinkState {
     uplink: RateLimiter,
     downlink: RateLimiter,
     round_trip: Duration,
+    idle_timeout: Option<Duration>,
     /// The address from which a link on the loopback interface connects.
     local_address: Option<Ipv4Addr>,
-    outage: watch::Sender<Outage>,
+    stop: watch::Sender<Option<Stop>>,
     /// Each change closes the open connections.
     resets: watch::Sender<()>,
 }
 
-/// Stops the link in both directions once the bank has sent a number of bytes.
-#[derive(Default)]
-struct Outage {
-    remaining_bytes: Option<usize>,
+/// A time in which a link delivers nothing in either direction, and closes nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stop {
+    /// It starts once the bank has sent this many more bytes.
+    pub remaining_bytes: usize,
+    /// Without an end, it lasts until [`AccessLink::reset_connections`] or [`AccessLink::cancel_stop`].
+    pub end: Option<Instant>,
+    /// Whether packets are dropped, so that a connection continues only at its next retransmission.
+    /// Otherwise they are queued.
+    pub drops_packets: bool,
 }
 
-impl Outage {
-    fn has_started(&self) -> bool {
-        self.remaining_bytes == Some(0)
+impl Stop {
+    fn is_active(&self) -> bool {
+        self.remaining_bytes == 0 && self.end.is_none_or(|end| Instant::now() < end)
     }
 }
 
 impl AccessLink {
-    /// Starts a link of `mbit_s` each way, or without a limit. With a `local_address`, it connects
-    /// to the loopback interface from that address and simulates `round_trip`. Without one, the real
+    /// Starts a proxy with the conditions of `link`. With a `local_address`, it connects to the
+    /// loopback interface from that address and simulates the round trip. Without one, the real
     /// network has that delay.
-    pub fn start(
-        mbit_s: Option<f64>,
-        round_trip: Duration,
-        local_address: Option<Ipv4Addr>,
-    ) -> io::Result<Self> {
+    pub fn start(link: LinkShare, local_address: Option<Ipv4Addr>) -> io::Result<Self> {
         let state = Arc::new(LinkState {
-            round_trip,
+            round_trip: link.get_round_trip(),
+            idle_timeout: link.idle_timeout_s.map(Duration::from_secs_f64),
             local_address,
             ..LinkState::default()
         });
-        state.uplink.set_rate(mbit_s);
-        state.downlink.set_rate(mbit_s);
+        state.uplink.set_rate(link.mbit_s);
+        state.downlink.set_rate(link.mbit_s);
         let listener =
             relay::bind_listener((local_address.unwrap_or(Ipv4Addr::LOCALHOST), 0).into())?;
         let (address, link, mut task) = (listener.local_addr()?, state.clone(), JoinSet::new());
@@ -79,14 +101,15 @@ impl AccessLink {
         self.address
     }
 
-    /// Returns once the bank has sent `byte_count` more bytes. From then on, the link delivers
-    /// nothing and closes nothing until [`Self::reset_connections`].
-    pub fn stop_after(&self, byte_count: usize) -> impl Future<Output = ()> + use<> {
-        self.state.outage.send_replace(Outage {
-            remaining_bytes: Some(byte_count),
-        });
-        let mut outage = self.state.outage.subscribe();
-        async move { _ = outage.wait_for(Outage::has_started).await }
+    /// Replaces the stop that is due or active.
+    pub fn schedule_stop(&self, stop: Stop) {
+        self.state.stop.send_replace(Some(stop));
+    }
+
+    /// Returns once a stop is active.
+    pub async fn wait_for_stop(&self) {
+        let mut stop = self.state.stop.subscribe();
+        _ = (stop.wait_for(|stop| stop.is_some_and(|stop| stop.is_active()))).await;
     }
 
     /// Closes every connection, and lets new ones pass.
@@ -95,9 +118,9 @@ impl AccessLink {
         self.cancel_stop();
     }
 
-    /// Undoes [`Self::stop_after`].
+    /// Undoes [`Self::schedule_stop`].
     pub fn cancel_stop(&self) {
-        self.state.outage.send_replace(Outage::default());
+        self.state.stop.send_replace(None);
     }
 }
 
@@ -113,7 +136,7 @@ impl LinkState {
 
     async fn connect_and_forward(&self, mut client: TcpStream) -> anyhow::Result<()> {
         let address = relay::read_connect_request(&mut client).await?;
-        self.admit_bytes(0).await?;
+        self.wait_for_delivery(SYN_TIMEOUT).await;
         // Linux sizes a receive window by what is read in a round trip. Without a queue, the limit
         // would keep the window of a real connection far below the capacity of the link.
         let (round_trip, max_queue_delay) = match self.local_address {
@@ -147,26 +170,52 @@ impl LinkState {
             delay,
             max_queue_delay,
         };
+        let active_at = &Mutex::new(Instant::now());
         tokio::try_join!(
             uplink.forward_bytes(client_reader, server_writer, |byte_count| self
-                .admit_bytes(byte_count)),
-            downlink.forward_bytes(server_reader, client_writer, |_| self.admit_bytes(0)),
+                .admit_bytes(byte_count, active_at)),
+            downlink.forward_bytes(server_reader, client_writer, |_| self
+                .admit_bytes(0, active_at)),
         )
         .map(drop)
     }
 
-    /// Counts `sent_bytes` toward the outage, and waits while it lasts.
-    async fn admit_bytes(&self, sent_bytes: usize) -> anyhow::Result<()> {
-        self.outage.send_if_modified(|outage| {
-            outage.remaining_bytes = outage
-                .remaining_bytes
-                .map(|count| count.saturating_sub(sent_bytes));
-            outage.has_started()
+    /// Counts `sent_bytes` toward the stop, and waits until a chunk may pass. `active_at` is when
+    /// the previous chunk of its connection passed.
+    async fn admit_bytes(
+        &self,
+        sent_bytes: usize,
+        active_at: &Mutex<Instant>,
+    ) -> anyhow::Result<()> {
+        self.stop.send_if_modified(|stop| {
+            stop.as_mut().is_some_and(|stop| {
+                stop.remaining_bytes = stop.remaining_bytes.saturating_sub(sent_bytes);
+                stop.is_active()
+            })
         });
-        self.outage
-            .subscribe()
-            .wait_for(|outage| !outage.has_started())
-            .await?;
+        self.wait_for_delivery(MIN_RETRANSMISSION_TIMEOUT + self.round_trip)
+            .await;
+        let idle_time = active_at.lock().elapsed();
+        if self.idle_timeout.is_some_and(|timeout| idle_time > timeout) {
+            tokio::time::sleep(DROPPED_CONNECTION_LIFETIME).await;
+            anyhow::bail!("the connection was dropped after {idle_time:?} without traffic");
+        }
+        *active_at.lock() = Instant::now();
         Ok(())
+    }
+
+    /// Waits until a packet passes that is first retransmitted after `timeout`.
+    async fn wait_for_delivery(&self, timeout: Duration) {
+        let mut stops = self.stop.subscribe();
+        let get_active_stop = || self.stop.borrow().filter(Stop::is_active);
+        while let Some(stop) = get_active_stop() {
+            match stop.end {
+                _ if stop.drops_packets => {
+                    retransmit_until_delivered(timeout, || get_active_stop().is_some()).await
+                }
+                Some(end) => _ = tokio::time::timeout_at(end, stops.changed()).await,
+                None => _ = stops.changed().await,
+            }
+        }
     }
 }

@@ -6,7 +6,10 @@ use std::{
     convert::Infallible,
     io,
     net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,7 +19,9 @@ use proofgate_core::Principal;
 use tokio::{net::TcpStream, sync::watch, task::JoinSet};
 
 use super::{
+    access_link::is_bank_address,
     limiter::RateLimiter,
+    loss::{MIN_RETRANSMISSION_TIMEOUT, SYN_TIMEOUT, retransmit_until_delivered},
     relay::{self, Route},
 };
 use crate::workload::Topology;
@@ -27,6 +32,7 @@ struct Interface {
     listen_address: Option<SocketAddr>,
     inbound: RateLimiter,
     outbound: RateLimiter,
+    drops_bank_packets: AtomicBool,
 }
 
 struct NetworkState {
@@ -59,7 +65,7 @@ impl ServiceNetwork {
     }
 
     /// Starts the proxy of `node`, and returns its address. If the node does not listen on its
-    /// `advertised_address`, a relay does, so that a throttle applies to banks too.
+    /// `advertised_address`, a relay does, so that faults apply to the traffic of banks too.
     pub fn start_proxy(
         &self,
         node: Principal,
@@ -71,6 +77,7 @@ impl ServiceNetwork {
             listen_address,
             inbound: RateLimiter::default(),
             outbound: RateLimiter::default(),
+            drops_bank_packets: AtomicBool::new(false),
         });
         self.state.interfaces.lock().insert(node, interface.clone());
         let server = advertised_address.map(|address| (address, interface.clone()));
@@ -102,6 +109,10 @@ impl ServiceNetwork {
         });
     }
 
+    pub fn set_isolated_from_banks(&self, node: Principal, is_isolated: bool) {
+        (self.state.interfaces.lock()[&node].drops_bank_packets).store(is_isolated, Relaxed);
+    }
+
     pub fn set_rate(&self, node: Principal, mbit_s: Option<f64>) {
         let interface = &self.state.interfaces.lock()[&node];
         interface.inbound.set_rate(mbit_s);
@@ -116,6 +127,9 @@ impl Interface {
     }
 
     async fn relay_external_client(self: Arc<Self>, mut client: TcpStream) -> anyhow::Result<()> {
+        let is_bank = is_bank_address(client.peer_addr()?);
+        let is_dropped = || is_bank && self.drops_bank_packets.load(Relaxed);
+        retransmit_until_delivered(SYN_TIMEOUT, is_dropped).await;
         let mut server = self.open_connection().await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());
@@ -129,7 +143,10 @@ impl Interface {
             delay: Duration::ZERO,
             max_queue_delay: Duration::ZERO,
         };
-        let admit_bytes = |_| std::future::ready(Ok(()));
+        let admit_bytes = |_| async {
+            retransmit_until_delivered(MIN_RETRANSMISSION_TIMEOUT, is_dropped).await;
+            Ok(())
+        };
         tokio::try_join!(
             inbound.forward_bytes(client_reader, server_writer, admit_bytes),
             outbound.forward_bytes(server_reader, client_writer, admit_bytes),

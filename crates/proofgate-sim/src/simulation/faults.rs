@@ -306,6 +306,7 @@ impl<'a> FaultInjector<'a> {
             match action {
                 FaultAction::Partition => self.cluster.partition_node(node),
                 FaultAction::Throttle => self.cluster.throttle_node(node, Some(fault.get_mbit_s())),
+                FaultAction::BankPartition => self.cluster.set_isolated_from_banks(node, true),
                 FaultAction::Stutter => {}
                 _ => self.cluster.pause_node(node),
             }
@@ -343,6 +344,9 @@ impl<'a> FaultInjector<'a> {
                 Some(action) if faults.has_action(&[action]) => {}
                 Some(FaultAction::Partition) => self.cluster.heal_node(node),
                 Some(FaultAction::Throttle) => self.cluster.throttle_node(node, None),
+                Some(FaultAction::BankPartition) => {
+                    self.cluster.set_isolated_from_banks(node, false)
+                }
                 _ => {}
             }
             if !faults.is_stopped() {

@@ -69,14 +69,16 @@ pub async fn simulate(
             .iter()
             .filter(move |fault| fault.action == action)
     };
+    let list_bank_faults =
+        || list_faults(FaultAction::Throttle).chain(list_faults(FaultAction::BankPartition));
     let is_network_needed = workload.cluster.site_round_trip_ms > 0.0
         || list_faults(FaultAction::Partition)
-            .chain(list_faults(FaultAction::Throttle))
+            .chain(list_bank_faults())
             .next()
             .is_some();
     if is_network_needed {
         cluster.enable_network(workload.cluster.clone(), |node| {
-            list_faults(FaultAction::Throttle).any(|fault| {
+            list_bank_faults().any(|fault| {
                 fault
                     .target
                     .list_roles(&workload.cluster)

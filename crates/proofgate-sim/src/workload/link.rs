@@ -17,7 +17,7 @@ const PROTOCOL_OVERHEAD: f64 = 0.01;
 const UPLOAD_ROUND_TRIP_COUNT: f64 = 5.0;
 
 /// The banks that have one kind of link.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkShare {
     /// Their share of all banks.
@@ -27,6 +27,8 @@ pub struct LinkShare {
     /// The round-trip time to every node.
     #[serde(default)]
     pub round_trip_ms: f64,
+    /// A NAT silently drops a connection that has been idle for this long; never by default.
+    pub idle_timeout_s: Option<f64>,
 }
 
 impl LinkShare {

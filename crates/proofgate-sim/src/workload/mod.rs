@@ -3,6 +3,7 @@
 //! `docs/simulation.md` describes every key.
 
 pub mod link;
+pub mod outage;
 mod random;
 pub mod schedule;
 mod validation;
@@ -15,7 +16,7 @@ use proofgate_model::TrainingSettings;
 use proofgate_proto::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
 
-use self::link::LinkShare;
+use self::{link::LinkShare, outage::OutageShare};
 
 /// One workload file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +47,9 @@ pub struct Workload {
     /// The banks that are not plainly honest.
     #[serde(default, rename = "behavior", skip_serializing_if = "Vec::is_empty")]
     pub behaviors: Vec<BehaviorShare>,
+    /// The outages of honest banks.
+    #[serde(default, rename = "outage", skip_serializing_if = "Vec::is_empty")]
+    pub outages: Vec<OutageShare>,
     /// The faults.
     #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
@@ -153,6 +157,10 @@ pub struct Banks {
     /// The probability that a bank takes part in a round.
     #[serde(default = "get_one")]
     pub participation: f64,
+    /// The share of the banks without a behavior that train for as long as the library advises,
+    /// instead of sending on the schedule.
+    #[serde(default)]
+    pub advised_fraction: f64,
 }
 
 /// The distribution of send times.

@@ -64,6 +64,7 @@ fn draw_links(generator: &mut ChaCha8Rng) -> Vec<LinkShare> {
         fraction: choose(generator, &[0.1, 0.3, 0.5]),
         mbit_s: choose(generator, &[None, Some(5.0), Some(25.0), Some(1_000.0)]),
         round_trip_ms: choose(generator, &[0.0, 10.0, 40.0, 80.0]),
+        idle_timeout_s: None,
     };
     let link_count = generator.random_range(0..=2);
     (0..link_count).map(|_| draw_link(generator)).collect()
@@ -118,6 +119,7 @@ impl Workload {
                 processes: Some(generator.random_range(2..=8)),
                 update: UpdateKind::Mixed,
                 participation: choose(generator, &[1.0, 1.0, 0.8]),
+                advised_fraction: 0.0,
             },
             arrival: Arrival {
                 burst_window_s: draw_seconds(generator, 0.5..2.0),
@@ -133,6 +135,7 @@ impl Workload {
             },
             links: draw_links(generator),
             behaviors,
+            outages: Vec::new(),
             faults: Vec::new(),
         };
         for _ in 0..generator.random_range(1..=4) {

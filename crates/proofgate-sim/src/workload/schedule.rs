@@ -8,7 +8,7 @@ use rand::{
     RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::ChaCha8Rng, seq::SliceRandom,
 };
 
-use super::{BurstShape, Workload};
+use super::{BurstShape, Workload, outage::OutageShare};
 use crate::CORE_COUNT;
 
 /// A negative share means that no byte of the body is sent.
@@ -32,14 +32,38 @@ pub struct BankRole {
     pub upload_s: f64,
     /// The index of its link in the workload, if its traffic is shaped.
     pub link_index: Option<usize>,
+    /// Whether it trains for as long as the library advises, instead of sending on the schedule.
+    pub is_advised: bool,
+    /// Its outage.
+    pub outage: Option<OutageShare>,
+}
+
+impl BankRole {
+    /// Returns the role of an honest bank with no link and no outage, which sends on the schedule.
+    pub fn new(bank: BankId) -> Self {
+        Self {
+            bank,
+            behavior: Behavior::Honest,
+            upload_s: 0.0,
+            link_index: None,
+            is_advised: false,
+            outage: None,
+        }
+    }
+
+    /// Returns whether nothing but the library may prepare and send the bank's submission, since
+    /// the run tests the library's timing.
+    fn is_library_tested(&self) -> bool {
+        self.is_advised || self.outage.is_some()
+    }
 }
 
 /// One bank's part in one round. Times count from the round's opening.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Turn {
-    /// The start of proving.
+    /// The start of proving, or of training for an advised bank.
     pub prove_s: f64,
-    /// The start of sending.
+    /// The start of sending. An advised bank ignores it.
     pub send_s: f64,
     /// The number of identical resends.
     pub resend_count: u32,
@@ -65,10 +89,8 @@ impl Workload {
     /// Returns the role of every bank, in id order.
     pub fn assign_roles(&self) -> Vec<BankRole> {
         let create_role = |(id, link_index)| BankRole {
-            bank: BankId(id),
-            behavior: Behavior::Honest,
-            upload_s: 0.0,
             link_index,
+            ..BankRole::new(BankId(id))
         };
         let mut roles: Vec<_> = (1..).zip(self.assign_links()).map(create_role).collect();
         let mut indices = self
@@ -86,6 +108,7 @@ impl Workload {
                 }
             }
         }
+        self.assign_advice_and_outages(&mut roles);
         roles
     }
 
@@ -130,7 +153,7 @@ impl Workload {
     }
 
     /// Returns the earliest and the latest send time. The earliest leaves time to fetch the model and prove.
-    fn get_send_window(&self) -> (f64, f64) {
+    pub(super) fn get_send_window(&self) -> (f64, f64) {
         let last_send_s = self.round.duration_s - self.arrival.margin_s;
         let preparation_s = 2.0 + self.round.dimension as f64 * 1e-5;
         (preparation_s.min(last_send_s / 2.0), last_send_s)
@@ -161,6 +184,9 @@ impl Workload {
         let mut arrivals: Vec<_> = (participants.iter().enumerate())
             .map(|(rank, &index)| {
                 let send_s = self.compute_send_time(rank < burst_count, generator.random());
+                let send_s = self
+                    .compute_interrupted_send_s(roles[index])
+                    .map_or(send_s, |send_s| send_s.max(first_send_s));
                 match roles[index].behavior {
                     Behavior::TrickleUpload => (last_send_s, index),
                     _ => (send_s.min(last_send_s - roles[index].upload_s), index),
@@ -173,7 +199,9 @@ impl Workload {
             .iter()
             .map(|&index| roles[index])
             .filter(|role| {
-                role.behavior.is_honest() && role.behavior != Behavior::ExitAfterReceipt
+                role.behavior.is_honest()
+                    && role.behavior != Behavior::ExitAfterReceipt
+                    && !role.is_library_tested()
             });
         let honest_banks: Vec<_> = honest_roles.map(|role| role.bank).collect();
         // Proofs start in send order, so that early senders on a busy machine do not wait for late ones.
@@ -181,8 +209,10 @@ impl Workload {
         let mut share_generator = self.create_generator("body shares", round_index);
         for (rank, &(send_s, index)) in arrivals.iter().enumerate() {
             let send_quantile = (send_s - first_send_s) / (last_send_s - first_send_s);
-            let prove_s =
-                self.compute_proving_start(send_quantile.min(rank as f64 / arrivals.len() as f64));
+            let prove_s = self.compute_proving_start(match roles[index].is_advised {
+                true => 0.0,
+                false => send_quantile.min(rank as f64 / arrivals.len() as f64),
+            });
             let is_thief =
                 roles[index].behavior == Behavior::StolenProof && !honest_banks.is_empty();
             let victim = is_thief.then(|| honest_banks[index % honest_banks.len()]);
@@ -222,7 +252,10 @@ impl Workload {
         generator: &mut ChaCha8Rng,
     ) {
         let mut senders = self.shuffle_indices(&mut self.create_generator("resends", 0));
-        senders.retain(|&index| turns[index].is_some() && roles[index].behavior.can_resend());
+        senders.retain(|&index| {
+            let role = roles[index];
+            turns[index].is_some() && role.behavior.can_resend() && !role.is_library_tested()
+        });
         let weights =
             (1..=senders.len()).map(|rank| (rank as f64).powf(-self.retries.zipf_exponent));
         let Ok(ranks) = WeightedIndex::new(weights) else {

@@ -27,6 +27,15 @@ fn check_range<T: PartialOrd + Debug>(
     Ok(())
 }
 
+fn check_fraction_sum(tables: &str, fractions: impl Iterator<Item = f64>) -> anyhow::Result<()> {
+    let sum: f64 = fractions.sum();
+    ensure!(
+        sum <= 1.0 + 1e-9,
+        "the fractions of the {tables} sum to {sum}; expected at most 1"
+    );
+    Ok(())
+}
+
 impl Topology {
     /// Returns the number of coordinators that can fail while a majority remains.
     pub fn count_tolerated_failures(&self) -> u32 {
@@ -88,6 +97,7 @@ impl Workload {
         check_range("banks.count", banks.count, 1..=1_000_000)?;
         check_range("banks.processes", banks.processes.unwrap_or(1), 1..=10_000)?;
         check_range("banks.participation", banks.participation, 0.0..=1.0)?;
+        check_range("banks.advised_fraction", banks.advised_fraction, 0.0..=1.0)?;
         check_range("arrival.burst_fraction", arrival.burst_fraction, 0.0..=1.0)?;
         check_range(
             "arrival.burst_window_s",
@@ -109,6 +119,7 @@ impl Workload {
         check_range("retries.zipf_exponent", retries.zipf_exponent, 0.0..=100.0)?;
         self.validate_links()?;
         self.validate_behaviors()?;
+        self.validate_outages()?;
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault)
                 .with_context(|| format!("fault {}", index + 1))?;
@@ -119,6 +130,11 @@ impl Workload {
     fn validate_links(&self) -> anyhow::Result<()> {
         for link in &self.links {
             check_range("link.fraction", link.fraction, 0.0..=1.0)?;
+            check_range(
+                "link.idle_timeout_s",
+                link.idle_timeout_s.unwrap_or(1.0),
+                0.1..=MAX_SECONDS,
+            )?;
             check_range("link.mbit_s", link.mbit_s.unwrap_or(1.0), RATES_MBIT_S)?;
             check_range(
                 "link.round_trip_ms",
@@ -126,12 +142,22 @@ impl Workload {
                 0.0..=MAX_ROUND_TRIP_MS,
             )?;
         }
-        let covered_share: f64 = self.links.iter().map(|link| link.fraction).sum();
-        ensure!(
-            covered_share <= 1.0 + 1e-9,
-            "the fractions of the links sum to {covered_share}; expected at most 1"
-        );
-        Ok(())
+        check_fraction_sum("links", self.links.iter().map(|link| link.fraction))
+    }
+
+    fn validate_outages(&self) -> anyhow::Result<()> {
+        let (first_send_s, _) = self.get_send_window();
+        for outage in &self.outages {
+            check_range("outage.fraction", outage.fraction, 0.0..=1.0)?;
+            check_range("outage.duration_s", outage.duration_s, 0.0..=MAX_SECONDS)?;
+            let start_s = outage.end_s - outage.duration_s;
+            let earliest_s = first_send_s - self.round.duration_s;
+            ensure!(
+                (earliest_s..=0.0).contains(&start_s),
+                "outage.end_s - outage.duration_s is {start_s}; expected a start from the first send, at {earliest_s}, to the deadline, at 0"
+            );
+        }
+        check_fraction_sum("outages", self.outages.iter().map(|outage| outage.fraction))
     }
 
     fn validate_behaviors(&self) -> anyhow::Result<()> {
@@ -143,10 +169,8 @@ impl Workload {
             );
             self.describe_update(
                 BankRole {
-                    bank: BankId(1),
                     behavior: share.kind,
-                    upload_s: 0.0,
-                    link_index: None,
+                    ..BankRole::new(BankId(1))
                 },
                 1,
                 0,
