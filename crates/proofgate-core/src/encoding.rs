@@ -62,6 +62,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
         .expect("every sequence in a proofgate type has a known length")
 }
 
+/// Returns the length of the encoding of `value`.
+pub fn count_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every sequence in a proofgate type has a known length")
+}
+
 /// Decodes a value that occupies all of `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {

@@ -19,6 +19,8 @@ pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
 pub const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval at which each coordinator compares round time with its own clock.
+pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after the deadline during which the service's backlog can pause the body window.

@@ -25,4 +25,8 @@ pub enum Violation {
     UnsupportedDecision(SubmissionId),
     #[error("round {0} has not opened")]
     UnopenedRound(u64),
+    #[error("it has {length} bytes; the limit is {limit}")]
+    TooLong { length: usize, limit: usize },
+    #[error("only the leader's own process may propose it")]
+    ReservedCommand,
 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use proofgate_core::{Principal, Signed, Statement, Violation, state::ClusterState};
 use proofgate_proto::status::{Alarm, NodeStatus};
+use proofgate_transport::Status;
 
 use crate::{monitor::Monitor, node::Node};
 
@@ -19,6 +20,14 @@ impl Monitor {
     pub fn report_violation(&self, source: impl Display, violation: &Violation) {
         let message = format!("{source} sent an invalid command: {violation}");
         self.raise_alarm("invalid_command", message);
+    }
+}
+
+/// Returns the answer to a request with `violation`.
+pub(crate) fn to_rejection(violation: &Violation) -> Status {
+    match violation {
+        Violation::TooLong { .. } => Status::out_of_range(violation.to_string()),
+        _ => Status::invalid_argument(violation.to_string()),
     }
 }
 

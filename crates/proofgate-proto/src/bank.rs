@@ -9,6 +9,7 @@ use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankSigned, Certificate, Commitment, Committee, Digest, Endorsed, Header,
     Outcome, Refusal, RefusalNotice, Signed, SubmissionId,
+    state::MAX_COMMITMENT_MESSAGE_BYTES,
     state::{Order, Phase},
 };
 use proofgate_transport::Endpoint;
@@ -26,7 +27,6 @@ pub const MAX_WAIT_MS: u32 = 30_000;
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
 /// The most certificates that [`ListCertificates`] returns.
 pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
-const MAX_COMMITMENT_MESSAGE_BYTES: usize = 128 * 1_024;
 
 define_rpcs! {
     GetRound -> RoundInfo, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;

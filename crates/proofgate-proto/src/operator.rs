@@ -20,7 +20,7 @@ pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
 define_rpcs! {
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FindOrder -> bool, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    Operate -> OrderOutcome, [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
+    Operate -> OrderOutcome, [Operator], proofgate_core::state::MAX_ORDER_BYTES, SMALL_MESSAGE_BYTES;
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;

@@ -4,6 +4,7 @@
 //! durations since an arbitrary instant of the leader's monotonic clock.
 
 mod body_wait;
+mod clock_check;
 mod deadline;
 mod driver;
 mod folding;
@@ -11,6 +12,7 @@ mod health;
 mod upload_rate;
 mod waits;
 
+pub use clock_check::{ClockCheck, FastClock};
 pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
 pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};

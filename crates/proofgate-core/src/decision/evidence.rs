@@ -9,7 +9,11 @@ use super::{ClaimChecks, Finding, Verdicts};
 use crate::{
     Committee, Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, SiteId,
     Statement, SubmissionId, Violation,
+    state::{MAX_STATEMENT_BYTES, check_size},
 };
+
+/// The limit on the [`Decisions`] that another node proposes.
+pub const MAX_DECISIONS_BYTES: usize = 256 << 10;
 
 /// Signed statements on submissions of one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +121,7 @@ impl Evidence {
 }
 
 fn check_context<T: Statement>(signed: &Signed<T>, is_current: bool) -> Result<(), Violation> {
+    check_size(signed, MAX_STATEMENT_BYTES)?;
     is_current.then_some(()).ok_or(Violation::WrongContext {
         signer: signed.signer,
         domain: T::DOMAIN,

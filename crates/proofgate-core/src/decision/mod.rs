@@ -10,7 +10,7 @@ mod queue;
 use std::sync::Arc;
 
 pub use claims::{ClaimRequest, ClaimTally};
-pub use evidence::{Decisions, Evidence, Judge};
+pub use evidence::{Decisions, Evidence, Judge, MAX_DECISIONS_BYTES};
 pub use job::Assignment;
 use proofgate_proof::{MaskClaim, VerifyError};
 pub use queue::{LeaseQueue, LeaseRequest, Recorded, VerifierId};

@@ -67,6 +67,16 @@ impl RoundClock {
         self.duration_ms + self.extension_ms - self.elapsed_ms
     }
 
+    /// Returns the round time so far, which starts at the time that the cadence has taken from the round.
+    pub fn get_elapsed(&self) -> Duration {
+        Duration::from_millis(self.elapsed_ms)
+    }
+
+    /// Returns the most time that the cadence can take from the round.
+    pub fn get_max_shortening(&self) -> Duration {
+        Duration::from_millis(self.duration_ms / MAX_SHORTENING_DIVISOR)
+    }
+
     /// Returns whether ticks and extensions can have led to this clock.
     pub(super) fn is_consistent(&self) -> bool {
         let end_ms = self.duration_ms.checked_add(self.extension_ms);

@@ -7,6 +7,7 @@ impl ClusterState {
     /// Checks the evidence of `command`. A command that passes in one state passes in every later
     /// one, so a leader that checks before it logs is never blamed for a race.
     pub fn check_command(&self, command: &Command) -> Result<(), Violation> {
+        command.check_size()?;
         match command {
             Command::Operate(order)
                 if matches!(order.statement.operation, super::Operation::Evict(_)) =>

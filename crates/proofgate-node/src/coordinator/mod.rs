@@ -113,6 +113,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn_fallible(coordinator.clone().maintain_vote());
     tasks.spawn_fallible(coordinator.clone().lead_when_elected());
     tasks.spawn(replica.clone().watch_leader());
+    tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(coordinator.clone().offer_subset_keys());
     tasks.spawn(coordinator.mask_sums.clone().sum_rounds());

@@ -1,6 +1,7 @@
 //! The replicated log: openraft with its storage and transport.
 
 mod applied;
+mod clock_watch;
 mod config;
 mod conversions;
 mod disk;

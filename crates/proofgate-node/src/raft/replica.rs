@@ -26,6 +26,7 @@ use super::{
 };
 use crate::{
     batcher::Batcher,
+    evidence::to_rejection,
     node::{Node, run_blocking, to_retry},
     rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
 };
@@ -142,16 +143,16 @@ impl Replica {
             })
     }
 
-    /// Checks the evidence of the `commands` that `sender` wants logged, and raises an alarm that
-    /// names it if that is invalid. Once logged, they would be blamed on this coordinator.
+    /// Checks the `commands` that `sender` proposes, and raises an alarm that names it if one is
+    /// invalid. Once logged, they would be blamed on this coordinator.
     pub async fn check_commands(
         &self,
         sender: Principal,
         commands: &[Command],
     ) -> Result<(), Status> {
         memoize_signatures(&self.applied, commands).await;
-        let check =
-            || (commands.iter()).try_for_each(|command| self.applied.read().check_command(command));
+        let check_command = |command| self.applied.read().check_proposal(sender, command);
+        let check = || commands.iter().try_for_each(check_command);
         if crate::failpoint::trigger("check_proposal") || check().is_ok() {
             return Ok(());
         }
@@ -161,7 +162,7 @@ impl Replica {
             if let Some(monitor) = self.applied.monitor.get() {
                 monitor.report_violation(sender, &violation);
             }
-            Status::invalid_argument(violation.to_string())
+            to_rejection(&violation)
         })
     }
 

@@ -18,13 +18,13 @@ use crate::{
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Describes `site_count` sites, each with a coordinator and a verifier, and with an ingest node if `has_ingest_nodes`.
-fn create_sites(site_count: u32, has_ingest_nodes: bool) -> Setup {
+pub fn create_sites(site_count: u32, has_ingest_nodes: bool) -> Setup {
     let mut setup = Setup::new(site_count, site_count * u32::from(has_ingest_nodes));
     (setup.topology.sites, setup.topology.verifiers) = (site_count, site_count);
     setup
 }
 
-fn sign_as<T: Statement>(
+pub fn sign_as<T: Statement>(
     cluster: &Cluster,
     key_owner: Principal,
     signer: Principal,
@@ -162,7 +162,7 @@ async fn send_forgeries(cluster: &Cluster, round: &Round<'_>, liar: Principal, c
 }
 
 /// Waits for an alarm of `kind` that names one of `culprits`, from a coordinator that it does not name.
-async fn wait_for_accusation(cluster: &Cluster, kind: &str, culprits: &[Principal]) {
+pub async fn wait_for_accusation(cluster: &Cluster, kind: &str, culprits: &[Principal]) {
     wait_until(&format!("the alarm {kind} for {culprits:?}"), async || {
         let alarms = cluster.operator.get_status().await.unwrap().alarms;
         alarms.iter().any(|alarm| {

@@ -26,6 +26,7 @@ mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
 mod lying_evidence;
+mod lying_proposals;
 mod lying_raft;
 mod lying_signers;
 mod support;

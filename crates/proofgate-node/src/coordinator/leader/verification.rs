@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Body, Principal, Statement, SubmissionId,
     decision::{Agreement, Evidence, LeaseQueue, LeaseRequest, VerifierId},
-    encoding,
     state::{AttemptStatus, ClusterState, Phase, Round},
     timeouts::compute_lease_interval,
 };
@@ -18,6 +17,7 @@ use tokio::{
 
 use super::{Coordinator, Leader};
 use crate::{
+    evidence::to_rejection,
     recent_event::RecentEvent,
     rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},
     stage::trace_stage,
@@ -31,8 +31,6 @@ const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
 const MAX_LEASE_SUBMISSIONS: usize = 64;
 const MAX_LEASE_BODY_BYTES: usize = 64 << 20;
-/// A verifier's statement enters the log as evidence. One for a full lease has under 16 KiB.
-const MAX_STATEMENT_BYTES: usize = 32 << 10;
 /// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
 const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
 
@@ -232,11 +230,6 @@ pub(super) async fn handle_verdicts(
     report: ReportVerdicts,
 ) -> Result<(), Status> {
     let (leader, node) = (coordinator.get_leader()?, peer.principal);
-    if encoding::encode(&report.verdicts).len() > MAX_STATEMENT_BYTES {
-        return Err(Status::out_of_range(format!(
-            "the verdicts have more than {MAX_STATEMENT_BYTES} bytes"
-        )));
-    }
     let registry = coordinator.applied.read().registry.clone();
     let Some((committee, announcement)) =
         coordinator.applied.inspect_round(report.round, |round| {
@@ -254,7 +247,7 @@ pub(super) async fn handle_verdicts(
     };
     if let Err(violation) = evidence.verify(&registry, &committee, announcement, |_| false) {
         coordinator.node.monitor.report_violation(node, &violation);
-        return Err(Status::invalid_argument(violation.to_string()));
+        return Err(to_rejection(&violation));
     }
     let verification = &leader.verification;
     let ((number, queue), now) = (

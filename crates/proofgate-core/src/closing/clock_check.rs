@@ -1,0 +1,77 @@
+//! Compares round time, which the leader alone advances, with a coordinator's own monotonic clock.
+
+use std::time::Duration;
+
+use crate::{
+    state::{ClusterState, Round},
+    timeouts::Timeouts,
+};
+
+/// Two honest clocks differ by less than one part in this many.
+const DRIFT_DIVISOR: u32 = 100;
+
+/// Round time that has run faster than the coordinator's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FastClock {
+    /// The round.
+    pub round: u64,
+    /// The round time that the log has counted.
+    pub counted: Duration,
+    /// The most time that can have passed meanwhile.
+    pub measured: Duration,
+}
+
+/// Detects a leader that shortens rounds.
+#[derive(Default)]
+pub struct ClockCheck {
+    /// The first and the latest sample of the latest round. A short burst shows against the latest,
+    /// and a slight excess against the first.
+    samples: Option<[Sample; 2]>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    /// The round in progress, or else the next one.
+    round: u64,
+    /// The round's time after `started_at`, if it had opened.
+    elapsed: Option<Duration>,
+    started_at: Duration,
+}
+
+impl ClockCheck {
+    /// Checks `state`, which was read at `now`, after a read barrier that began at `started_at`. Without
+    /// the barrier, a coordinator that replays the log would see time run fast.
+    pub fn check_state(
+        &mut self,
+        state: &ClusterState,
+        timeouts: Timeouts,
+        (started_at, now): (Duration, Duration),
+    ) -> Option<FastClock> {
+        let find_excess = |sample: &Sample, round: &Round| {
+            let start = (sample
+                .elapsed
+                .filter(|_| round.get_number() == sample.round))
+            .unwrap_or(round.clock.get_max_shortening());
+            let counted = round.clock.get_elapsed().saturating_sub(start);
+            let measured = now - sample.started_at;
+            // A tick that was on its way at the sample counts time before it.
+            let limit = measured + measured / DRIFT_DIVISOR + timeouts.max_tick;
+            (round.get_number() >= sample.round && counted > limit).then_some(FastClock {
+                round: round.get_number(),
+                counted,
+                measured,
+            })
+        };
+        let excess = (self.samples.iter().flatten())
+            .find_map(|sample| (state.list_rounds()).find_map(|round| find_excess(sample, round)));
+        let latest = Sample {
+            round: state.certificates.len() as u64 + 1,
+            elapsed: state.round.as_ref().map(|round| round.clock.get_elapsed()),
+            started_at,
+        };
+        let first = (self.samples.map(|[first, _]| first))
+            .filter(|first| first.round == latest.round && first.elapsed.is_some());
+        self.samples = Some([first.filter(|_| excess.is_none()).unwrap_or(latest), latest]);
+        excess
+    }
+}

@@ -1,0 +1,144 @@
+//! A coordinator that proposes commands without evidence, or pads them.
+
+use std::time::Duration;
+
+use proofgate_core::{decision::*, state::*, *};
+use proofgate_node::rpc::Propose;
+use proofgate_transport::Code;
+
+use crate::{
+    lying_evidence::{create_sites, sign_as, wait_for_accusation},
+    support::{ANY_NODE, Cluster, wait_for},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the leader's answer to the `commands` of `liar` for round 1.
+async fn propose_commands(cluster: &Cluster, liar: Principal, commands: &[RoundCommand]) -> Code {
+    let to_command = |command: &RoundCommand| Command::Round(1, command.clone());
+    let request = Propose(commands.iter().map(to_command).collect());
+    let client = cluster.open_node_client(liar);
+    wait_for("the leader's answer", async || {
+        let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+        let answer = client.call(&leader, request.clone(), CALL_TIMEOUT).await;
+        Some(answer.map_or_else(|status| status.code(), |_| Code::Ok))
+            .filter(|code| *code != Code::Unavailable)
+    })
+    .await
+}
+
+/// Lists the commands that end a round of 600 s at once.
+fn list_closing_commands() -> Vec<RoundCommand> {
+    let tick = RoundCommand::Tick(Tick {
+        elapsed_ms: 1_000,
+        round_trip_ms: 0,
+        extension_cause: None,
+    });
+    [vec![tick; 700], vec![RoundCommand::Deadline]].concat()
+}
+
+async fn start_long_rounds() -> Cluster {
+    let mut setup = create_sites(4, false);
+    setup.settings.duration = Duration::from_secs(600);
+    Cluster::start(setup).await
+}
+
+#[tokio::test]
+async fn follower_can_neither_close_a_round_nor_refuse_a_bank() {
+    let cluster = start_long_rounds().await;
+    let (round, liar) = (
+        cluster.open_round().await,
+        cluster.list_leader_first().await[1],
+    );
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    round.send_header(&honest[3]).await;
+    let id = honest[3].submission.header.statement.compute_id();
+    let (participant_count, masked_sum) = (3, BlobRef::compute(b"sum"));
+    for commands in [
+        list_closing_commands(),
+        vec![RoundCommand::ExpireBodies(vec![(id, Vec::new())])],
+        vec![RoundCommand::Fold(Fold {
+            participant_count,
+            masked_sum,
+        })],
+        vec![RoundCommand::Seal {
+            participant_count,
+            masked_sum,
+        }],
+        vec![RoundCommand::Decide(Decisions {
+            unverifiable: vec![id],
+            ..Decisions::default()
+        })],
+    ] {
+        let code = propose_commands(&cluster, liar, &commands).await;
+        assert_eq!(code, Code::InvalidArgument, "{:?}", commands[0]);
+    }
+    wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
+    round.expect_receipts(&honest).await;
+}
+
+#[tokio::test]
+async fn leader_whose_round_time_runs_fast_is_named() {
+    let cluster = start_long_rounds().await;
+    let (round, coordinators) = (
+        cluster.open_round().await,
+        cluster.list_leader_first().await,
+    );
+    round.submit_all().await;
+    // Each coordinator compares with a state that it has read before.
+    tokio::time::sleep(timeouts::CLOCK_CHECK_INTERVAL * 2).await;
+    let alarms = cluster.operator.get_status().await.unwrap().alarms;
+    assert!(alarms.iter().all(|alarm| alarm.kind != "fast_clock"));
+    cluster.arm_failpoint(ANY_NODE, "check_proposal", "fail");
+    let code = propose_commands(&cluster, coordinators[1], &list_closing_commands()).await;
+    assert_eq!(code, Code::Ok);
+    wait_for_accusation(&cluster, "fast_clock", &[cluster.wait_for_leader().await]).await;
+}
+
+#[tokio::test]
+async fn padded_decisions_do_not_enter_the_state() {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    let (round, liar) = (
+        cluster.open_round().await,
+        cluster.list_leader_first().await[1],
+    );
+    let victim = round.prove_update(8, 0);
+    round.send_header(&victim).await;
+    let submission = victim.submission.header.statement.compute_id();
+    let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
+    let create_decisions = |detail_length, statement_count, unverifiable: &[SubmissionId]| {
+        let detail = "x".repeat(detail_length);
+        let verdicts = Verdicts {
+            announcement: announcement.statement.compute_digest(),
+            verdicts: vec![Verdict {
+                submission,
+                source: liar,
+                finding: Finding::Refused(Refusal::InvalidProof { detail }),
+            }],
+        };
+        [RoundCommand::Decide(Decisions {
+            submissions: Vec::new(),
+            unverifiable: unverifiable.to_vec(),
+            evidence: Evidence {
+                verdicts: vec![sign_as(&cluster, liar, liar, verdicts); statement_count],
+                claim_checks: Vec::new(),
+            }
+            .into(),
+        })]
+    };
+    for (detail_length, statement_count) in [(16 << 20, 1), (40_000, 1), (20_000, 20)] {
+        let commands = create_decisions(detail_length, statement_count, &[]);
+        let code = propose_commands(&cluster, liar, &commands).await;
+        assert_eq!(code, Code::OutOfRange);
+    }
+    wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
+
+    // Every replica skips such a command if the leader logs it.
+    cluster.arm_failpoint(ANY_NODE, "check_proposal", "fail");
+    let commands = create_decisions(40_000, 1, &[submission]);
+    assert_eq!(propose_commands(&cluster, liar, &commands).await, Code::Ok);
+    round.expect_receipts(&[victim]).await;
+    round.submit_all().await;
+    round.finish().await;
+}
