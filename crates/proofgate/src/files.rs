@@ -10,6 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use proofgate_model::Model;
 
+use crate::checkpoint::read_checkpoint;
+
 /// The limit of the safetensors format.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 /// The bytes that are read of a file in another format, to name that format.
@@ -53,7 +55,7 @@ pub fn read_model_file(path: &Path, excluded_patterns: &[String]) -> anyhow::Res
 /// Creates an initial model from the safetensors file at `path`.
 pub fn import_model(path: &Path, excluded_patterns: &[String]) -> anyhow::Result<Model> {
     Model::import(
-        &read_model_file(path, excluded_patterns)?,
+        &read_checkpoint(path, |path| read_model_file(path, excluded_patterns))?,
         excluded_patterns,
     )
     .with_context(|| path.display().to_string())

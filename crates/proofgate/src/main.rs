@@ -2,6 +2,7 @@
 
 mod audit;
 mod authority;
+mod checkpoint;
 mod client_options;
 mod consortium;
 mod export;

@@ -10,6 +10,7 @@ use proofgate_model::read_safetensors;
 use serde_json::json;
 
 use crate::{
+    checkpoint::read_checkpoint,
     client_options::ClientOptions,
     files::{read_bytes, write_file},
     model::read_base_model,
@@ -59,7 +60,7 @@ impl SubmitOptions {
 
     async fn submit_update(&self) -> anyhow::Result<()> {
         let base = read_base_model(&self.base)?;
-        let trained = read_bytes(&self.trained)?;
+        let trained = read_checkpoint(&self.trained, read_bytes)?;
         let mut update = read_safetensors(&trained)
             .and_then(|tensors| base.compute_update(&tensors))
             .with_context(|| self.trained.display().to_string())?;
