@@ -64,3 +64,4 @@ their time; [docs/](../docs) has the current ones.
 | [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |
 | [user-check.md](user-check.md) | What an operator's and an ML team's use of the fixes found |
+| [tensor-storage.md](tensor-storage.md) | How the Python package treats offloaded, quantized, sharded and 16-bit weights |

@@ -2,11 +2,18 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 # What torch.compile, Opacus, activation checkpointing and PEFT insert into the names of a module.
 _WRAPPER_PATTERN = re.compile(
-    r"(?<![^.])(_orig_mod|_module|_checkpoint_wrapped_module)\.|(\.modules_to_save)?\.default(?![^.])"
+    r"(?<![^.])(_orig_mod|_module|_checkpoint_wrapped_module|base_model\.model)\."
+    r"|(\.modules_to_save)?\.default(?![^.])"
+)
+
+# The adapter's name, for the PEFT methods whose tensors show it without their module.
+_ADAPTER_PATTERN = re.compile(
+    r"(?<![^.])(lora_(?:embedding_)?[AB]|lora_magnitude_vector|ia3_l|modules_to_save)"
+    r"\.(?!weight$|bias$)[^.]+"
 )
 
 # The names that PEFT gives in an adapter's file to the tensors of DoRA and of prompt tuning.
@@ -37,6 +44,18 @@ def match_names(local_names: Collection[str], model_names: Collection[str]) -> d
     return matches | best if len(best) > len(matches) else matches
 
 
+def match_aliases(
+    local_names: Collection[str], aliases: Mapping[str, str | None], model_names: Collection[str]
+) -> dict[str, str]:
+    """Do the same as `match_names`, with its alias for each name that `model_names` lacks.
+
+    A name whose alias is None matches only itself, and only if no other name has that alias.
+    """
+    names = {name: name for name in local_names if name in model_names or name not in aliases}
+    names |= {alias: name for name, alias in aliases.items() if alias and name not in model_names}
+    return {names[alias]: name for alias, name in match_names(names, model_names).items()}
+
+
 def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
     """Match the whole name, where `*` is any characters and `?` is one."""
     expressions = (re.escape(text).replace(r"\*", ".*").replace(r"\?", ".") for text in patterns)
@@ -44,7 +63,7 @@ def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
 
 
 def _normalize_name(name: str) -> str:
-    name = _WRAPPER_PATTERN.sub("", name.replace("/", "."))
+    name = _WRAPPER_PATTERN.sub("", _ADAPTER_PATTERN.sub(r"\1.default", name.replace("/", ".")))
     for suffix, saved_suffix in _SAVED_SUFFIXES.items():
         if name.endswith(suffix):
             return name.removesuffix(suffix) + saved_suffix

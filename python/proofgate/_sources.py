@@ -9,6 +9,14 @@ from typing import Any
 
 import numpy as np
 
+from proofgate._adapters import find_adapter_aliases, find_peft_model
+from proofgate._storage import (
+    OffloadedTensor,
+    find_offloaded_tensors,
+    find_quantized_names,
+    is_meta_tensor,
+    is_sharded,
+)
 from proofgate.errors import InvalidTensorError
 
 
@@ -25,6 +33,16 @@ class Source:
     buffer_names: set[str] = field(default_factory=set)
     """Vectors and scalars that can change, but not by gradient descent."""
     frozen_names: set[str] = field(default_factory=set)
+    quantized_names: set[str] = field(default_factory=set)
+    """The entries of quantized weights, which are neither loaded nor submitted."""
+    offloaded: dict[str, OffloadedTensor] = field(default_factory=dict)
+    has_adapter: bool = False
+    """Whether it is a PEFT model, whose frozen base can come from elsewhere than the adapter."""
+    adapter_aliases: dict[str, str | None] = field(default_factory=dict)
+
+    def read_value(self, name: str) -> Any:
+        """Return the tensor `name` with its values, even if it is offloaded."""
+        return self.offloaded[name].read_value() if name in self.offloaded else self.tensors[name]
 
 
 def is_torch_module(value: object) -> bool:
@@ -62,6 +80,7 @@ def read_source(weights: Any, leaf_names: Collection[str] = ()) -> Source:
             is_ordered=isinstance(weights, OrderedDict)
             or (is_flat and not _has_file_order(tensors)),
             is_positional=list(tensors) == list_positions(len(tensors)),
+            quantized_names=find_quantized_names(tensors),
         )
     if isinstance(weights, Sequence) and not isinstance(weights, str | bytes):
         tensors = dict(zip(list_positions(len(weights)), weights, strict=True))
@@ -105,8 +124,14 @@ def _identify_memory(value: Any) -> Hashable:
         return None
     if isinstance(value, np.ndarray) and isinstance(value.base, torch.Tensor) and value.size:
         return value.ctypes.data, value.dtype, value.shape, value.strides
+    if is_sharded(value):
+        # The storage is padded, so it has an address even on a rank whose shard is empty.
+        shard = value.to_local()
+        address = shard.untyped_storage().data_ptr()
+        return (address, shard.storage_offset(), value.shape) if address else None
     is_dense = isinstance(value, torch.Tensor) and value.layout == torch.strided
-    if is_dense and not torch.nn.parameter.is_lazy(value) and value.numel() and not value.is_meta:
+    # An empty tensor, a meta tensor and a subclass that wraps other tensors have the address 0.
+    if is_dense and not torch.nn.parameter.is_lazy(value) and value.numel() and value.data_ptr():
         return value.device, value.data_ptr(), value.dtype, value.shape, value.stride()
     return None
 
@@ -132,16 +157,25 @@ def _read_torch_module(module: Any) -> Source:
 
     source = read_source(module.state_dict(keep_vars=True))
     source.is_ordered = True
+    source.offloaded = find_offloaded_tensors(module, source.tensors)
+    source.has_adapter = find_peft_model(module) is not None
+    source.adapter_aliases = find_adapter_aliases(module, source.tensors)
     for name, tensor in source.tensors.items():
-        if torch.nn.parameter.is_lazy(tensor):
+        is_plain = isinstance(tensor, torch.Tensor) and name not in source.quantized_names
+        if not is_plain or torch.nn.parameter.is_lazy(tensor):
             continue
         if isinstance(tensor, torch.nn.Parameter):
             (source.parameter_names if tensor.requires_grad else source.frozen_names).add(name)
-        elif tensor.isinf().any() and "running_" not in name:
+        elif "running_" not in name and _has_infinity(source, name):
             source.frozen_names.add(name)  # An attention mask.
         elif tensor.dim() <= 1:
             source.buffer_names.add(name)
     return source
+
+
+def _has_infinity(source: Source, name: str) -> bool:
+    tensor = source.read_value(name)
+    return not is_meta_tensor(tensor) and bool(tensor.isinf().any())
 
 
 def _read_keras_model(model: Any) -> Source:

@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._storage import is_meta_tensor, is_sharded
 from proofgate.errors import InvalidTensorError
 
 Weights: TypeAlias = Any
@@ -38,6 +39,10 @@ def _encode_tensor(value: Any) -> tuple[str, tuple[int, ...], bytes]:
     # A caller that has a PyTorch tensor has imported torch; no other caller pays for the import.
     torch = sys.modules.get("torch")
     if torch is not None and isinstance(value, torch.Tensor):
+        if is_meta_tensor(value):
+            raise ValueError('it is on the device "meta", which holds no values')
+        if is_sharded(value):
+            value = value.detach().full_tensor()
         if value.dtype == torch.bfloat16:
             return "BF16", *_encode_tensor(value.detach().view(torch.int16))[1:]
         value = value.numpy(force=True)

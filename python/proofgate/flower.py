@@ -1,11 +1,13 @@
 """Runs an unchanged Flower client as a bank. Needs the extra `proofgate[flower]`."""
 
 import logging
+import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
+import numpy as np
 from flwr.app import (
     DEFAULT_TTL,
     Array,
@@ -30,9 +32,10 @@ from flwr.common import (
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
+from proofgate._precision import infer_training_dtypes, round_array
 from proofgate._sources import list_positions
 from proofgate.bank import Bank, Receipt
-from proofgate.errors import InvalidTensorError, LateError, ProofgateError
+from proofgate.errors import InvalidTensorError, ProofgateError
 from proofgate.model import Model
 
 _Config: TypeAlias = Mapping[str, bool | int | float | str]
@@ -61,8 +64,8 @@ def run_client(
     among the metrics of both replies are reported. `node_config` and `run_config` go into the
     `Context`. With `keep_statistics`, the client gets its own running statistics back.
 
-    Banks have equal weight. A round is logged and skipped if the client fails, has 0 examples or
-    misses the deadline.
+    The number of examples does not set the bank's weight. A round is logged and skipped if the
+    client fails, has 0 examples or diverges, and if the submission is refused or fails.
 
     Arrays have the order and the dtypes of the initial model. If that came from a file, which has
     no order, a client that exchanges lists needs `tensor_names`, such as `list(state_dict)`.
@@ -86,6 +89,7 @@ def run_client(
                 _log_failure(f"round {number} gets no evaluation", error)
         try:
             trained, metrics = exchange.train(train_config or {})
+            _check_divergence(model, trained)
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)
             continue
@@ -93,9 +97,13 @@ def run_client(
         kept_arrays = {name: trained[name] for name in kept_names if name in trained}
         metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
         try:
-            receipts.append(training_round.submit(trained, metrics))
-        except LateError as error:
-            _logger.warning("%s", error)
+            receipts.append(
+                training_round.submit(_remove_rounding(model, arrays, trained), metrics)
+            )
+        except InvalidTensorError:
+            raise  # The client does not match the model, so every round would fail.
+        except ProofgateError as error:
+            _logger.warning("round %d has no receipt: %s", number, error)
     return receipts
 
 
@@ -107,10 +115,35 @@ def _log_failure(consequence: str, error: _NoResultError) -> None:
     _logger.warning("%s: the Flower client %s", consequence, error, exc_info=error.__cause__)
 
 
+def _check_divergence(model: Model, trained: _Arrays) -> None:
+    for name, array in trained.items():
+        # A frozen tensor can be an attention mask, which has infinite values.
+        is_checked = name in model and model.get_role(name) != "frozen" and array.dtype.kind == "f"
+        if is_checked and not np.all(np.abs(array) <= np.finfo(np.float32).max):
+            raise _NoResultError(f'diverged: tensor "{name}" is not finite in float32')
+
+
+def _remove_rounding(model: Model, sent: _Arrays, trained: _Arrays) -> _Arrays:
+    """Add the client's change to `model` for each array that it got in float16 and has widened."""
+    widened = {
+        name: array
+        for name, array in trained.items()
+        if model.is_trained(name)
+        and sent[name].dtype == np.float16
+        and sent[name].shape == array.shape
+        and array.dtype in (np.float32, np.float64)
+    }
+    dtypes = infer_training_dtypes(widened, sent.get)
+    return trained | {
+        name: array.astype("f8") - round_array(sent[name], dtypes.get(name, "F16")) + model[name]
+        for name, array in widened.items()
+    }
+
+
 def _select_metrics(metrics: _Metrics, ranges: Mapping[str, object]) -> dict[str, float]:
     """Leave out what cannot be averaged, such as the NaN of a ROC-AUC without positive rows."""
     numbers = {name: metrics[name] for name in ranges if isinstance(metrics.get(name), int | float)}
-    return {name: value for name, value in numbers.items() if value == value}
+    return {name: value for name, value in numbers.items() if math.isfinite(value)}
 
 
 def _find_order(model: Model, tensor_names: Sequence[str] | None) -> list[str] | None:

@@ -2,19 +2,23 @@
 
 import logging
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
 from typing import Any, Literal
 from weakref import WeakValueDictionary
 
+import numpy as np
 from numpy.typing import NDArray
 
 from proofgate import _native
 from proofgate._lists import find_variances
-from proofgate._names import match_names, matches_pattern
+from proofgate._names import match_aliases, matches_pattern
+from proofgate._precision import restore_training_dtypes
 from proofgate._sources import Source, find_ties, list_positions, read_source
-from proofgate._targets import assign_arrays, has_adapter, is_obsolete_buffer
+from proofgate._storage import check_ranks_agree, is_meta_tensor, is_sharded
+from proofgate._targets import assign_arrays, is_obsolete_buffer
 from proofgate._tensors import EncodedTensor, Weights, convert_array, decode_tensor, encode_tensors
 from proofgate.errors import InvalidTensorError
 
@@ -36,6 +40,11 @@ class Model(Mapping[str, NDArray[Any]]):
         # The names for which `load_into` found no counterpart, in the module and in the model.
         self._module_only_names: set[str] = set()
         self._model_only_names: set[str] = set()
+        # The names in the model whose counterpart is quantized or offloaded, and so is not trained.
+        self._untrainable_names: set[str] = set()
+        # The result of `_match_source` in `load_into`, and the names that it applies to. Only a
+        # module shows which of its adapters is active, and its `state_dict()` does not.
+        self._loaded_matches: tuple[list[str], dict[str, str]] | None = None
         self._arrays: dict[str, NDArray[Any]] = {}
 
     @cached_property
@@ -46,7 +55,7 @@ class Model(Mapping[str, NDArray[Any]]):
         if name not in self:
             raise KeyError(name)
         if name not in self._arrays:
-            self._arrays.setdefault(name, decode_tensor(*self._native.copy_tensor(name)))
+            self._arrays.setdefault(name, self._copy_array(name))
         return self._arrays[name]
 
     def __contains__(self, name: object) -> bool:
@@ -98,26 +107,38 @@ class Model(Mapping[str, NDArray[Any]]):
         """Copy the model into a PyTorch module, a Keras model or a nested dict of arrays.
 
         After its first call a module keeps its own counters, and with `keep_statistics` also its
-        running statistics. Tensors whose names match a pattern in `skip` are not loaded, and need
-        to exist on one side only. Any other mismatch raises `InvalidTensorError`.
+        running statistics, while they are finite. Tensors whose names match a pattern in `skip` are
+        not loaded, and need to exist on one side only. Any other mismatch, and a tensor that the
+        module cannot load or train, raises `InvalidTensorError`.
+
+        If the module is sharded, as by FSDP2, every rank must make this call, and `submit` too.
         """
         skip = _list_patterns(skip)
         source = read_source(module)
+        if any(map(is_sharded, source.tensors.values())):
+            check_ranks_agree(source.tensors, self.hash)
         matches = self._match_source(source)
         self._check_unmatched_names(module, source, matches, skip)
         kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
         # A dict has no identity across rounds, because JAX replaces it in every step.
         is_tree = isinstance(module, Mapping)
         is_new = not keep_statistics if is_tree else id(module) not in _loaded_modules
-        arrays = {
-            local_name: self[name]
-            for local_name, name in matches.items()
-            if (is_new or self.get_role(name) not in kept_roles)
-            and not (matches_pattern(name, skip) or matches_pattern(local_name, skip))
-        }
-        for local_name, array in arrays.items():
-            _check_shape(matches[local_name], array, source.tensors[local_name])
-        assign_arrays(module, list(source.tensors), arrays)
+        arrays = {}
+        for local_name, name in matches.items():
+            if matches_pattern(name, skip) or matches_pattern(local_name, skip):
+                continue
+            is_kept = not is_new and self.get_role(name) in kept_roles
+            if is_kept and np.isfinite(_read_array(name, source.read_value(local_name))).all():
+                continue
+            if local_name in source.quantized_names:
+                _check_quantized(name, self[name], source.tensors[local_name])
+                continue
+            self._check_loadable(name, source, local_name)
+            arrays[local_name] = self[name]
+        assign_arrays(module, source, arrays)
+        self._loaded_matches = list(source.tensors), matches
+        untrainable_names = source.quantized_names | source.offloaded.keys()
+        self._untrainable_names = {matches[name] for name in matches.keys() & untrainable_names}
         if not is_tree:
             _loaded_modules[id(module)] = module
 
@@ -125,11 +146,30 @@ class Model(Mapping[str, NDArray[Any]]):
         """Write the model as a safetensors file, whose SHA-256 hash is `hash`."""
         Path(path).write_bytes(self._native.to_bytes())
 
+    def _copy_array(self, name: str) -> NDArray[Any]:
+        return decode_tensor(*self._native.copy_tensor(name))
+
+    def _check_loadable(self, name: str, source: Source, local_name: str) -> None:
+        tensor = source.tensors[local_name]
+        _check_shape(name, self[name], tensor)
+        if local_name not in source.offloaded:
+            if is_meta_tensor(tensor):
+                raise InvalidTensorError(
+                    f'tensor "{local_name}" is on the device "meta", which holds no values;'
+                    " allocate it on another device, as with to_empty() or in device_map"
+                )
+        elif self.is_trained(name) and local_name in source.parameter_names:
+            raise InvalidTensorError(
+                f'accelerate has offloaded tensor "{local_name}", so no optimizer can train it;'
+                " assign it a device in device_map, or call requires_grad_(False) on it to load it"
+                " and leave it unchanged"
+            )
+
     def _match_source(self, source: Source) -> dict[str, str]:
         """Map each name of `source` that has a counterpart to the name in the model."""
         local_names, order = list(source.tensors), self.order
         is_bare_list = local_names == list_positions(len(local_names))
-        matches = match_names(local_names, self)
+        matches = match_aliases(local_names, source.adapter_aliases, self)
         is_model_a_list = order == list_positions(len(self)) and not matches
         if order is None and is_bare_list:
             raise TypeError(
@@ -147,7 +187,9 @@ class Model(Mapping[str, NDArray[Any]]):
     ) -> None:
         module_only = source.tensors.keys() - matches - _list_tied_names(source, matches)
         model_only = self.keys() - matches.values()
-        base_names = source.tensors.keys() - source.parameter_names if has_adapter(module) else ()
+        base_names = source.quantized_names
+        if source.has_adapter:
+            base_names = source.tensors.keys() - source.parameter_names
         missing_names = [
             name
             for name in sorted(module_only)
@@ -157,10 +199,13 @@ class Model(Mapping[str, NDArray[Any]]):
         ties = self._native.get_ties()
         loaded_sources = {ties.get(name, name) for name in matches.values()}
         model_only = {name for name in model_only if ties.get(name, name) not in loaded_sources}
+        # A quantized layer can have other names than the frozen layer that it replaces.
+        required_roles = {"trained", "frozen"} if source.quantized_names else {"trained"}
         unexpected_names = [
             name
-            for name in sorted(filter(self.is_trained, model_only))
-            if not (matches_pattern(name, skip) or is_obsolete_buffer(module, name))
+            for name in sorted(model_only)
+            if self.get_role(name) in required_roles
+            and not (matches_pattern(name, skip) or is_obsolete_buffer(module, name))
         ]
         if missing_names or unexpected_names:
             raise InvalidTensorError(
@@ -173,13 +218,22 @@ class Model(Mapping[str, NDArray[Any]]):
     def _encode_trained(self, weights: Weights) -> list[EncodedTensor]:
         """Encode `weights` under the names of the model."""
         source = read_source(weights, self)
-        matches = self._match_source(source)
-        ignored_names = self._module_only_names | _list_tied_names(source, matches)
-        kept_names = (name for name in self._model_only_names if self.get_role(name) != "frozen")
-        tensors = {name: self[name] for name in kept_names}
+        loaded_names, matches = self._loaded_matches or (None, {})
+        if loaded_names != list(source.tensors):
+            matches = self._match_source(source)
+        ignored_names = self._module_only_names | source.quantized_names
+        ignored_names |= _list_tied_names(source, matches)
+        tensors = {}
         for name, value in source.tensors.items():
+            if matches.get(name) in self._untrainable_names:
+                continue
             if name in matches or not (name in ignored_names or _is_counter(name)):
                 tensors[matches.get(name, name)] = value
+        ties = self._native.get_ties()
+        submitted_sources = {ties.get(name, name) for name in tensors}
+        for name in self._model_only_names | self._untrainable_names:
+            if self.get_role(name) != "frozen" and ties.get(name, name) not in submitted_sources:
+                tensors[name] = self[name]
         omitted_names = self.keys() - tensors
         if statistics := [name for name in omitted_names if self.get_role(name) == "statistic"]:
             _logger.warning(
@@ -191,7 +245,9 @@ class Model(Mapping[str, NDArray[Any]]):
             tensors = {
                 name: value for name, value in tensors.items() if not self._is_ignored(name, value)
             }
-        return encode_tensors(tensors)
+        return restore_training_dtypes(
+            encode_tensors(tensors), lambda name: self._copy_array(name) if name in self else None
+        )
 
     def _is_ignored(self, name: str, value: Any) -> bool:
         """Return whether `value` has the shape of the frozen tensor `name`, and needs no copy."""
@@ -208,10 +264,13 @@ def write_initial_model(
     `weights` is best the PyTorch module or Keras model itself, which knows its frozen parameters.
     The arrays of a list are named "0", "1" and so on, as in Flower; a list that does not show which
     arrays are running statistics raises `InvalidTensorError`. Integer tensors are excluded from
-    training, as is each name that matches a pattern in `exclude`.
+    training, as is each name that matches a pattern in `exclude`. Quantized weights are left out:
+    each bank loads those itself.
     """
     patterns = _list_patterns(exclude)
     source = read_source(weights)
+    names = [name for name in source.tensors if name not in source.quantized_names]
+    source.tensors = {name: source.read_value(name) for name in names}
     tensors = encode_tensors(source.tensors)
     ties = find_ties(source.tensors)
     statistics = []
@@ -247,6 +306,21 @@ def _list_tied_names(source: Source, matches: Mapping[str, str]) -> set[str]:
 
 def _is_counter(name: str) -> bool:
     return name.endswith("num_batches_tracked")
+
+
+def _read_array(name: str, tensor: Any) -> NDArray[Any]:
+    return decode_tensor(*encode_tensors({name: tensor})[0])
+
+
+def _check_quantized(name: str, array: NDArray[Any], tensor: Any) -> None:
+    """Fail unless the entry `tensor` of a quantized weight already equals `array`."""
+    with suppress(InvalidTensorError):
+        if np.array_equal(_read_array(name, tensor), array):
+            return
+    raise InvalidTensorError(
+        f'tensor "{name}" is quantized in the module, so the model\'s values cannot be loaded;'
+        " if the module was quantized from the same weights, pass a pattern for it as skip"
+    )
 
 
 def _check_shape(name: str, array: NDArray[Any], tensor: Any) -> None:

@@ -12,6 +12,7 @@ from flwr.app import ArrayRecord, Error, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from proofgate.flower import run_client
+from scripted_bank import SUBMISSION_ERRORS, ScriptedBank
 
 
 class IndexClient(NumPyClient):
@@ -172,3 +173,55 @@ def test_a_client_without_fit_is_an_error(create_cluster):
         run_client(cluster.open_bank(2), ClientApp(), round_count=1)
     with pytest.raises(proofgate.ProofgateError, match="does not implement `fit`"):
         run_client(cluster.open_bank(1), NumPyClient(), round_count=1)
+
+
+def test_a_failed_submission_costs_only_its_round(tmp_path):
+    model = proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)])
+    bank = ScriptedBank(model, SUBMISSION_ERRORS)
+    receipts = run_client(bank, IndexClient(), train_config={"step": 1})
+    assert [receipt.round_number for receipt in receipts] == [len(SUBMISSION_ERRORS) + 1]
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e300])
+def test_divergence_costs_only_its_round(tmp_path, caplog, value):
+    received = []
+
+    class DivergingClient(NumPyClient):
+        def fit(self, parameters, config):
+            received.append([array.tolist() for array in parameters])
+            change = value if len(received) == 1 else 0
+            return [array + change for array in parameters], 10, {"loss": np.inf, "auc": 0.5}
+
+    weights = OrderedDict(weight=np.zeros(1), running_mean=np.zeros(1))
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", weights), [None])
+    bank.metric_ranges = {"loss": (0, 1), "auc": (0, 1)}
+    assert len(run_client(bank, DivergingClient(), keep_statistics=True)) == 1
+    assert 'round 1 is skipped: the Flower client diverged: tensor "weight"' in caplog.text
+    assert received == [[[0], [0]]] * 2 and bank.metrics == {"auc": 0.5}
+
+
+@pytest.mark.parametrize("initial_dtype", ["f2", "f4"])
+def test_a_client_does_not_submit_its_rounding_error(create_cluster, initial_dtype):
+    class RoundingClient(NumPyClient):
+        def __init__(self, dtype):
+            self.dtype = dtype
+
+        def fit(self, parameters, config):
+            tensor = torch.from_numpy(parameters[0]).to(self.dtype)
+            tensor[0] += 0.25
+            return [tensor.float().numpy()], 10, {}
+
+    initial = np.random.default_rng(0).uniform(1, 1.5, 256).astype(initial_dtype)
+    clients = [RoundingClient(dtype) for dtype in (torch.bfloat16, torch.float16, torch.float32)]
+    cluster = create_cluster([initial], len(clients))
+    banks = [cluster.open_bank(index + 1) for index in range(len(clients))]
+    # The first round gives the model values that no 16-bit dtype holds.
+    cluster.open_rounds(1)
+    training_round = banks[0].await_next_round()
+    training_round.submit([training_round.model["0"] + np.float32(3e-4)])
+    training_round.await_end()
+    cluster.open_rounds(1)
+    with ThreadPoolExecutor(len(clients)) as pool:
+        results = list(pool.map(partial(run_client, round_count=1), banks, clients))
+    norms = [receipt.clipping.original_l2_norm for (receipt,) in results]
+    assert norms == pytest.approx([0.25] * 3, abs=2e-7)
