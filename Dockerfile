@@ -17,13 +17,14 @@ RUN pip install --no-cache-dir /wheels/*.whl
 COPY --from=binary /source/target/release/proofgate /usr/local/bin/
 COPY deploy/trial /opt/trial
 # A new volume takes its owner from the directory on which it is mounted.
-RUN useradd --uid 10001 proofgate && for name in operator banks coordinator-1 coordinator-2 coordinator-3 coordinator-4 \
+RUN groupadd --gid 10001 proofgate && useradd --uid 10001 --gid 10001 proofgate && for name in operator banks coordinator-1 coordinator-2 coordinator-3 coordinator-4 \
     verifier-1 verifier-2 verifier-3 verifier-4; do install -d -o proofgate -m 700 "/trial/$name"; done
-USER proofgate
+USER 10001:10001
 
 FROM debian:bookworm-slim AS node
 COPY --from=binary /source/target/release/proofgate /usr/local/bin/
-RUN useradd --uid 10001 proofgate && install -d -o proofgate -m 700 /etc/proofgate /var/lib/proofgate
-USER proofgate
+RUN groupadd --gid 10001 proofgate && useradd --uid 10001 --gid 10001 proofgate && install -d -o proofgate -m 700 /etc/proofgate /var/lib/proofgate
+# Kubernetes can check `runAsNonRoot` only for a numeric user.
+USER 10001:10001
 WORKDIR /etc/proofgate
 ENTRYPOINT ["proofgate"]

@@ -11,6 +11,7 @@ import proofgate
 FEATURE_COUNT = 64
 RECORD_COUNT = 2_000
 STEP_COUNT = 5
+BATCH_SIZE = 500
 LEARNING_RATE = 0.5
 
 
@@ -21,17 +22,20 @@ def run_bank(config_path: Path) -> None:
     generator = np.random.default_rng(bank_id)
     features = generator.normal(size=(RECORD_COUNT, FEATURE_COUNT))
     labels = features @ true_weights + generator.logistic(size=RECORD_COUNT) > 0
+    # Unseeded, so that no update is sent twice, even after an aborted round and a restart.
+    batch_generator = np.random.default_rng()
 
     for training_round in proofgate.Bank(config_path).iterate_rounds():
         weights = np.array(training_round.model["weights"], dtype=np.float64)
         accuracy = float(np.mean((features @ weights > 0) == labels))
         for _ in range(STEP_COUNT):
-            errors = 1 / (1 + np.exp(-features @ weights)) - labels
-            weights -= LEARNING_RATE * features.T @ errors / RECORD_COUNT
+            rows = batch_generator.choice(RECORD_COUNT, BATCH_SIZE)
+            errors = 1 / (1 + np.exp(-features[rows] @ weights)) - labels[rows]
+            weights -= LEARNING_RATE * features[rows].T @ errors / BATCH_SIZE
         try:
             receipt = training_round.submit({"weights": weights}, {"accuracy": accuracy})
             print(f"bank {bank_id}: receipt for round {receipt.round_number}\n", end="", flush=True)
-        except (proofgate.RefusedError, proofgate.AlreadySubmittedError) as error:
+        except proofgate.ProofgateError as error:
             print(f"bank {bank_id}: {error}\n", end="", flush=True)
 
 

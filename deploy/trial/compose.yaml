@@ -1,13 +1,20 @@
 # A trial with four sites, each a coordinator and a verifier, and eight banks. See docs/trial.md.
 name: proofgate-trial
 
+# Docker can add the host's proxy to every container, but the trial's host names are not behind it.
+x-environment: &environment
+  NO_PROXY: "*"
+  no_proxy: "*"
+
 x-tools: &tools
   build: { context: ../.., target: trial }
   init: true
+  environment: *environment
 
 x-node: &node
   build: { context: ../.., target: node }
   init: true
+  environment: *environment
   restart: unless-stopped
   depends_on:
     setup: { condition: service_completed_successfully }

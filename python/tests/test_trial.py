@@ -44,6 +44,10 @@ def test_the_trial_trains_a_model_at_four_sites(tmp_path):
         reservation = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         copy_scripts(tmp_path / "scripts", reservation.getsockname()[1])
 
+        # Docker copies the host's proxy into containers. This one never answers.
+        proxy = f"127.0.0.1:{reservation.getsockname()[1]}"
+        environment |= {"HTTPS_PROXY": proxy, "https_proxy": proxy, "no_proxy": "localhost"}
+
         def start_service(name):
             service = services[name]
             command = [
@@ -56,7 +60,8 @@ def test_the_trial_trains_a_model_at_four_sites(tmp_path):
                 )
             else:
                 directory = tmp_path / service["working_dir"].lstrip("/")
-            process = stack.enter_context(subprocess.Popen(command, cwd=directory, env=environment))
+            variables = environment | service["environment"]
+            process = stack.enter_context(subprocess.Popen(command, cwd=directory, env=variables))
             stack.callback(process.send_signal, signal.SIGKILL)
             return process
 
