@@ -78,8 +78,8 @@ def compute_roc_aucs(
     initial = Network(torch.from_numpy(features))
     networks = [copy.deepcopy(initial) for _ in tables]
 
-    def train(index: int, round_index: int) -> None:
-        rng = np.random.default_rng((options.seed, index, round_index))
+    def train(index: int, round_seed: int) -> None:
+        rng = np.random.default_rng((options.seed, index, round_seed))
         train_network(networks[index], tables[index], rng)
 
     states = (

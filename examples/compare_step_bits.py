@@ -35,9 +35,9 @@ def score_digits(seed: int, step_bits: int | None) -> dict[str, float]:
     initial = flower_digits.create_network()
     networks = [copy.deepcopy(initial) for _ in range(10)]
 
-    def train(index: int, round_index: int) -> None:
+    def train(index: int, round_seed: int) -> None:
         partition = flower_digits.load_partition(index, len(networks))
-        flower_digits.train_network(networks[index], *partition, round_index + 1)
+        flower_digits.train_network(networks[index], *partition, round_seed + 1)
 
     *_, state = train_on_cluster(networks, train, 5, ROUND_SECONDS, step_bits)
     images, labels = (each[: flower_digits.HELD_OUT_COUNT] for each in flower_digits.load_images())

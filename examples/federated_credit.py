@@ -7,6 +7,7 @@ It needs the `proofgate` binary on PATH or in $PROOFGATE_BINARY, scikit-learn an
 
 import argparse
 import contextlib
+import itertools
 import multiprocessing
 import os
 import sys
@@ -60,7 +61,7 @@ def join_common_round(
 
 
 def submit_weights(training_round: proofgate.Round, weights: Weights) -> None:
-    with contextlib.suppress(proofgate.LateError):
+    with contextlib.suppress(proofgate.RefusedError):
         training_round.submit(weights)
 
 
@@ -69,7 +70,9 @@ def train_on_cluster(
 ) -> Iterator[tuple[Weights, int]]:
     """Yield the same from a cluster, on which each bank has its own key, proofs and connection.
 
-    A round that lacks a bank is aborted and repeated, so the result does not depend on timing.
+    A round that lacks a bank is aborted and repeated. The banks then train again with a new seed:
+    the sum of an aborted round may be known, and the same updates without one bank's would reveal
+    that update.
     """
     settings = {"duration": f"{options.round_seconds}s", "min_participants": len(tables)}
     settings |= {f"training.{key}": value for key, value in scenario.training.items()}
@@ -80,13 +83,15 @@ def train_on_cluster(
             banks = [cluster.open_bank(index + 1) for index in range(len(tables))]
             cluster.operate("resume")
             for round_index in range(options.rounds):
-                trained = None
-                while True:
+                for round_seed in itertools.count(round_index, options.rounds):
                     rounds = join_common_round(banks, pool)
                     model, l2_bound = rounds[0].model, rounds[0].l2_bound
-                    trained = trained or train_banks(
-                        model, tables, scenario.attack, l2_bound, (seed, round_index)
+                    trained = train_banks(
+                        model, tables, scenario.attack, l2_bound, (seed, round_seed)
                     )
+                    if round_seed != round_index:
+                        # The next round has the same model, and all of its time is for submitting.
+                        rounds = join_common_round(banks, pool)
                     list(pool.map(submit_weights, rounds, trained))
                     end = rounds[0].await_end()
                     if end.abort_reason is None:

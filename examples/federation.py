@@ -6,6 +6,7 @@ Both yield the state of a saved file after each round, so that they can be score
 import argparse
 import contextlib
 import copy
+import itertools
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -22,7 +23,10 @@ if TYPE_CHECKING:
 
 State: TypeAlias = dict[str, Any]
 Train: TypeAlias = Callable[[int, int], None]
-"""Trains the module of a bank, given the index of the bank and the index of the round."""
+"""Trains the module of a bank, given the index of the bank and a seed for its random choices.
+
+The seed is the index of the round, except when an aborted round is repeated.
+"""
 
 
 def train_plain(networks: Sequence["Module"], train: Train, round_count: int) -> Iterator[State]:
@@ -54,10 +58,14 @@ def train_on_cluster(
         with start_cluster(Path(name), path, len(networks), settings) as cluster:
             banks = [cluster.open_bank(index + 1) for index in range(len(networks))]
             for round_index in range(round_count):
-                for index, network in enumerate(networks):
-                    model.load_into(network)
-                    train(index, round_index)
-                while (end := _run_round(cluster, banks, networks)).abort_reason is not None:
+                # Each attempt has a new seed. The sum of an aborted round may be known, and the
+                # same updates without one bank's would reveal that update.
+                for seed in itertools.count(round_index, round_count):
+                    for index, network in enumerate(networks):
+                        model.load_into(network)
+                        train(index, seed)
+                    if (end := _run_round(cluster, banks, networks)).abort_reason is None:
+                        break
                     print(f"repeating a round: {end.abort_reason}", file=sys.stderr)
                 model = end.model
                 yield read_published_file(model)
@@ -68,7 +76,7 @@ def _run_round(
 ) -> proofgate.RoundEnd:
     def submit(bank: proofgate.Bank, network: "Module") -> proofgate.Round:
         training_round = bank.await_next_round()
-        with contextlib.suppress(proofgate.LateError):
+        with contextlib.suppress(proofgate.RefusedError):
             training_round.submit(network)
         return training_round
 

@@ -98,7 +98,7 @@ def run_experiment(table: Table, noise_multiplier: float, options: argparse.Name
     ]
     published = train_on_cluster(
         [trainer.network for trainer in trainers],
-        lambda index, round_index: trainers[index].train_epoch(),
+        lambda index, round_seed: trainers[index].train_epoch(),
         options.rounds,
         options.round_seconds,
     )

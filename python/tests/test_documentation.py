@@ -7,13 +7,18 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+import federated_credit
+import federation
 import numpy as np
+import proofgate
+import pytest
 import safetensors.torch
 import torch
-from credit_data import load_table
+from credit_data import generate_table, load_table
 from flwr.app import Message
 from flwr.clientapp import ClientApp
 from local_cluster import BINARY
+from scripted_bank import SUBMISSION_ERRORS, ScriptedBank
 
 ROOT = Path(__file__).parents[2]
 
@@ -69,6 +74,48 @@ def test_the_bank_guide_leads_to_receipts(create_cluster, tmp_path, monkeypatch,
     assert "round 1: receipt" in capsys.readouterr().out
     bias = safetensors.torch.load_file("model.safetensors")["bias"].item()
     assert abs(bias - initial_bias - 0.3) < 1e-3
+
+
+@pytest.mark.parametrize("path", ["README.md", "docs/bank-guide.md"])
+def test_the_documented_loop_continues_after_any_failed_submission(path, monkeypatch, tmp_path):
+    network = torch.nn.Linear(1, 1)
+    model = proofgate.write_initial_model(tmp_path / "initial", network)
+    bank = ScriptedBank(model, [*SUBMISSION_ERRORS, proofgate.InvalidTensorError("NaN")])
+    training = SimpleNamespace(network=network, train=lambda network: None)
+    monkeypatch.setitem(sys.modules, "my_training", training)
+    monkeypatch.setattr(proofgate, "Bank", lambda config_path: bank)
+    monkeypatch.chdir(tmp_path)
+    block = re.findall(r"```python\n(.*?)```", (ROOT / path).read_text(), re.DOTALL)[0]
+    exec(block, {"proofgate": proofgate, **vars(training)})
+    assert len(bank.submissions) == len(SUBMISSION_ERRORS) + 2
+
+
+@pytest.mark.parametrize("example", [federation, federated_credit])
+def test_an_example_trains_again_after_an_aborted_round(example, monkeypatch):
+    submit, submitted = proofgate.Round.submit, []
+
+    def refuse_first_submission(training_round, weights):
+        state = weights.state_dict() if example is federation else weights
+        submitted.append(np.array(state["0.weight"].tolist()))
+        if len(submitted) == 1:
+            raise proofgate.RefusedError("body missing", "body_missing")
+        return submit(training_round, weights)
+
+    monkeypatch.setattr(proofgate.Round, "submit", refuse_first_submission)
+    if example is federation:
+        network = torch.nn.Sequential(torch.nn.Linear(1, 1))
+
+        def train(index, seed):
+            network[0].weight.data += np.random.default_rng(seed).normal(0, 0.01)
+
+        results = federation.train_on_cluster([network], train, 1, 3)
+    else:
+        table, options = generate_table(100), SimpleNamespace(rounds=1, round_seconds=3)
+        model = federated_credit.create_weights(table.features.shape[1], 0)
+        scenario = federated_credit.SCENARIOS["default"]
+        results = federated_credit.train_on_cluster(scenario, model, [table], 0, options)
+    assert len(list(results)) == 1
+    assert len({weights.tobytes() for weights in submitted}) == len(submitted) >= 2
 
 
 def test_the_example_matches_plain_fedavg_on_synthetic_rows(tmp_path):
