@@ -60,6 +60,7 @@ their time; [docs/](../docs) has the current ones.
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |
 | [promise-check-wide-area.md](promise-check-wide-area.md) | What an independent check on slow links and with lost sites found |
+| [diagnostics.md](diagnostics.md) | How every refusal gets signatures, which file systems a bank accepts, and how `doctor` measures |
 | [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
 | [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |

@@ -1,4 +1,4 @@
-"""`python -m proofgate identity`: the commands of `proofgate identity` that a bank needs."""
+"""`python -m proofgate`: the commands of `proofgate` that a bank needs."""
 
 import argparse
 import os
@@ -39,10 +39,34 @@ def build_parser() -> argparse.ArgumentParser:
             metavar="DIRECTORY",
             help="the directory of the key and the certificates (default: %(default)s)",
         )
+
+    doctor = groups.add_parser("doctor", help="check this bank's files, routes and link")
+    doctor.set_defaults(command="doctor")
+    doctor.add_argument(
+        "--config",
+        type=Path,
+        default=os.environ.get("PROOFGATE_CONFIG"),
+        metavar="FILE",
+        help="the bank's configuration file (default: bank.toml, if it exists)",
+    )
+    doctor.add_argument(
+        "--timeout",
+        metavar="DURATION",
+        help="the longest wait for each step of a connection, and for each call (default: 5s)",
+    )
+    doctor.add_argument("--json", action="store_true", help="print the result as JSON")
     return parser
 
 
 def run_command(arguments: argparse.Namespace) -> str:
+    if arguments.command == "doctor":
+        output, is_ready = _native.diagnose_bank(
+            arguments.config, arguments.timeout, arguments.json
+        )
+        if not is_ready:
+            print(output)
+            raise ProofgateError("this bank is not ready for a round")
+        return output
     directory = arguments.identity
     if arguments.command == "request":
         return _native.create_signing_request(directory, arguments.principal, arguments.name)

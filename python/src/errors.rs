@@ -16,9 +16,11 @@ pub fn convert_error(error: impl Into<Error>) -> PyErr {
     let error = error.into();
     let message = error.to_string();
     match error {
-        Error::Refused(refusal @ (Refusal::Late { .. } | Refusal::Expired { .. })) => {
-            LateError::new_err((message, refusal.get_reason()))
-        }
+        Error::Refused(
+            refusal @ (Refusal::Late { .. }
+            | Refusal::Expired { .. }
+            | Refusal::RoundAborted { .. }),
+        ) => LateError::new_err((message, refusal.get_reason())),
         Error::Refused(refusal) => RefusedError::new_err((message, refusal.get_reason())),
         Error::OutcomeUnknown { cause, .. } => {
             OutcomeUnknownError::new_err(format!("{message}: {cause}"))

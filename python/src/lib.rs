@@ -1,6 +1,7 @@
 //! `proofgate._native`: blocking calls into `proofgate-client`. `_native.pyi` declares their types.
 
 mod bank;
+mod doctor;
 mod errors;
 mod identity;
 mod logging;
@@ -12,6 +13,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         bank::{Bank, Round},
+        doctor::diagnose_bank,
         identity::{create_signing_request, describe_identity, install_certificate},
         model::Model,
     };

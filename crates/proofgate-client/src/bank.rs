@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
+    Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Role, Statement,
     Submission, state::Phase,
 };
 use proofgate_model::{ClipReport, Model};
@@ -54,7 +54,7 @@ struct History {
 }
 
 impl Bank {
-    /// Loads the files that `config` names. It opens no connection.
+    /// Loads the files that `config` names, and checks that the state directory is usable. It opens no connection.
     pub fn open(config: &BankConfig) -> Result<Self, Error> {
         Self::from_session(Session::open(config)?, config.model_delivery)
     }
@@ -62,6 +62,7 @@ impl Bank {
     /// Creates a bank that makes its calls through `session`.
     pub fn from_session(session: Session, delivery: ModelDelivery) -> Result<Self, Error> {
         let session = session.require_role(Role::Bank)?;
+        session.check_state_directory()?;
         let store = Store {
             directory: session.get_directory().to_owned(),
         };
@@ -167,7 +168,6 @@ impl Bank {
         &self,
         mut min_round: u64,
     ) -> Result<(Arc<Endorsed<Announcement>>, Instant, RoundInfo), Error> {
-        let mut has_missed_roster = false;
         loop {
             self.complete_submissions(min_round).await?;
             let mut info = match self.0.session.await_round(min_round).await {
@@ -193,13 +193,10 @@ impl Bank {
             if has_submission || (phase == Phase::Open && is_on_roster) {
                 return Ok((announcement, deadline, info));
             }
-            // A bank that was enrolled during a round is on the roster of the next.
-            if !is_on_roster && std::mem::replace(&mut has_missed_roster, true) {
-                return Err(Refusal::UnknownBank {
-                    bank: self.get_id(),
-                    round,
-                }
-                .into());
+            // A bank that was enrolled during a round is on the roster of the next. The answer is not
+            // signed, so another coordinator gives that one.
+            if !is_on_roster {
+                self.0.session.skip_preferred_coordinator();
             }
             min_round = round + 1;
         }
@@ -272,16 +269,11 @@ impl Bank {
         fingerprint: UpdateFingerprint,
     ) -> Result<PreparedSubmission, Error> {
         let (number, session) = (round.get_number(), &self.0.session);
-        // The log forgets old rounds, and could then no longer tell that the bank is merely late.
-        let duration = Duration::from_millis(round.announcement.statement.duration_ms);
-        if round.deadline.elapsed() > duration && session.get_ended_round() < number {
-            Box::pin(session.get_round()).await?;
-        }
-        if session.get_ended_round() >= number {
-            return Err(match self.find_receipt(number).await {
-                Some(accepted) => Error::AlreadySubmitted(accepted.into()),
-                None => Refusal::Late { round: number }.into(),
-            });
+        // Without a receipt, even a submission for an ended round is sent: only the service refuses.
+        if session.get_ended_round() >= number
+            && let Some(accepted) = self.find_receipt(number).await
+        {
+            return Err(Error::AlreadySubmitted(accepted.into()));
         }
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
         let (bank, announcement, start) =

@@ -12,7 +12,8 @@ use crate::Accepted;
 /// Why a call failed. A failure that a retry can cure is retried, and appears only as [`Self::Timeout`].
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The log's final answer to a submission, or to a revoked or unknown bank that has none.
+    /// The log's final answer to a submission, or to a revoked bank that has none. A [`Bank`](crate::Bank)
+    /// reports it only with the signatures of two coordinators, which it saves.
     #[error("refused: {0}")]
     Refused(#[from] Refusal),
     /// The bank's submission of the round was accepted, with this receipt, but holds another update.

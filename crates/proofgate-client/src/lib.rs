@@ -25,6 +25,7 @@ mod chain;
 mod config;
 mod cross_check;
 mod delivery;
+pub mod doctor;
 mod download;
 mod error;
 mod failover;

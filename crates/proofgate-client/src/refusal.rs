@@ -8,14 +8,17 @@ use std::{
 };
 
 use proofgate_core::{
-    BankSigned, Commitment, CommitteeChain, Header, Refusal, RefusalNotice, Signed, Statement,
-    Violation,
+    BankId, BankSigned, Commitment, CommitteeChain, Digest, Header, Refusal, RefusalNotice, Signed,
+    Statement, Violation,
 };
-use proofgate_proto::{FileError, bank::SignRefusal};
-use proofgate_transport::{Code, Endpoint, Status, call_hedged};
+use proofgate_proto::{
+    FileError,
+    bank::{SignRefusal, SignRevocation},
+};
+use proofgate_transport::{Endpoint, Rpc, Status, call_hedged};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Session, run_blocking, storage};
+use crate::{Session, run_blocking, storage};
 
 const FORMAT_VERSION: u8 = 1;
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -68,14 +71,17 @@ pub fn read_refusal(path: &Path) -> Result<SignedRefusal, FileError> {
     }
 }
 
+/// The round, the bank and the subject of a [`RefusalNotice`].
+type NoticeScope = (u64, BankId, Digest);
+
 impl Session {
     /// Returns the path at which the signed refusal of `header` is saved.
     pub fn get_refusal_path(&self, header: &Header) -> PathBuf {
-        let name = format!(
-            "round-{}-{:.16}.json",
-            header.round,
-            header.compute_digest()
-        );
+        self.get_notice_path(get_header_scope(header))
+    }
+
+    fn get_notice_path(&self, (round, _, subject): NoticeScope) -> PathBuf {
+        let name = format!("round-{round}-{subject:.16}.json");
         self.get_directory().join("refusals").join(name)
     }
 
@@ -86,47 +92,30 @@ impl Session {
         header: &Arc<BankSigned<Header>>,
         commitment: Option<&Arc<BankSigned<Commitment>>>,
         claimed: &Refusal,
-    ) -> Result<Option<Refusal>, Error> {
+    ) -> Option<Refusal> {
         let request = SignRefusal {
             header: header.clone(),
             commitment: commitment.cloned(),
         };
-        let coordinators = self.list_coordinators(None);
-        let attempts: Vec<_> = (coordinators
-            .iter()
-            .map(|(_, endpoint)| self.request_notice(endpoint, &request)))
-        .collect();
-        let cause = match call_hedged(attempts, 2, HEDGE_DELAY)
-            .await
-            .map(<[_; 2]>::try_from)
-        {
-            Ok(Ok(notices)) if notices[0].statement == notices[1].statement => {
-                let refusal = notices[0].statement.refusal.clone();
-                let signed = SignedRefusal {
-                    format_version: FORMAT_VERSION,
-                    notices,
-                };
-                let path = self.get_refusal_path(&header.statement);
-                if let Err(error) =
-                    run_blocking(move || storage::replace_json(&path, &signed)).await
-                {
-                    tracing::warn!(%error, "cannot save the signed refusal");
-                }
-                return Ok(Some(refusal));
-            }
-            // A revoked key may ask only what became of its submission.
-            Err(status)
-                if status.code() == Code::PermissionDenied
-                    && matches!(claimed, Refusal::RevokedBank { .. }) =>
-            {
-                return Err(self.convert_rejection(&status));
-            }
-            Err(status) => status.message().to_owned(),
-            Ok(_) => "two coordinators name different reasons".to_owned(),
-        };
-        self.record_cause(format!("the refusal ({claimed}) is not confirmed: {cause}"));
-        self.skip_preferred_coordinator();
-        Ok(None)
+        let scope = get_header_scope(&header.statement);
+        let result = self.obtain_signed_refusal(request, scope).await;
+        if let Err(cause) = &result {
+            self.record_cause(format!("the refusal ({claimed}) is not confirmed: {cause}"));
+            self.skip_preferred_coordinator();
+        }
+        result.ok()
+    }
+
+    /// Returns the refusal of this session's key, if two coordinators sign that it is revoked.
+    pub(crate) async fn confirm_revocation(&self) -> Option<Refusal> {
+        let identity = self.get_identity();
+        let expected = RefusalNotice::from_revocation(
+            self.get_committees().get_latest().cluster_id,
+            BankId(identity.get_principal().id),
+            identity.get_public_key(),
+        );
+        let scope = (expected.round, expected.bank, expected.subject);
+        self.obtain_signed_refusal(SignRevocation, scope).await.ok()
     }
 
     /// Prefers the next coordinator, after an answer that no other has confirmed.
@@ -134,25 +123,53 @@ impl Session {
         self.0.preferred_index.fetch_add(1, Relaxed);
     }
 
+    /// Saves the notices with which two coordinators answer `request`. The error is the cause of a failure.
+    async fn obtain_signed_refusal(
+        &self,
+        request: impl Rpc<Response = Option<Signed<RefusalNotice>>> + Clone,
+        scope: NoticeScope,
+    ) -> Result<Refusal, String> {
+        let coordinators = self.list_coordinators(None);
+        let attempts: Vec<_> = (coordinators.iter())
+            .map(|(_, endpoint)| self.request_notice(endpoint, request.clone(), scope))
+            .collect();
+        let notices = (call_hedged(attempts, 2, HEDGE_DELAY).await)
+            .map_err(|status| status.message().to_owned())?;
+        let notices = (<[_; 2]>::try_from(notices).ok())
+            .filter(|[first, second]| first.statement == second.statement)
+            .ok_or("two coordinators name different reasons")?;
+        let (refusal, path) = (
+            notices[0].statement.refusal.clone(),
+            self.get_notice_path(scope),
+        );
+        let signed = SignedRefusal {
+            format_version: FORMAT_VERSION,
+            notices,
+        };
+        if let Err(error) = run_blocking(move || storage::replace_json(&path, &signed)).await {
+            tracing::warn!(%error, "cannot save the signed refusal");
+        }
+        Ok(refusal)
+    }
+
     async fn request_notice(
         &self,
         endpoint: &Endpoint,
-        request: &SignRefusal,
+        request: impl Rpc<Response = Option<Signed<RefusalNotice>>>,
+        scope: NoticeScope,
     ) -> Result<Signed<RefusalNotice>, Status> {
-        let notice = self
-            .0
-            .client
-            .call(endpoint, request.clone(), CALL_TIMEOUT)
-            .await?;
-        let notice = notice
+        let notice = (self.0.client.call(endpoint, request, CALL_TIMEOUT).await?)
             .ok_or_else(|| Status::not_found(format!("{} has no refusal", endpoint.principal)))?;
-        let (header, statement) = (&request.header.statement, &notice.statement);
+        let statement = &notice.statement;
         let is_valid = notice.signer == endpoint.principal
-            && (statement.round, statement.bank, statement.subject)
-                == (header.round, header.bank, header.compute_digest())
+            && (statement.round, statement.bank, statement.subject) == scope
             && self.get_committees().verify_refusal(&notice).is_ok();
         is_valid.then_some(notice).ok_or_else(|| {
             Status::data_loss(format!("{} sent an invalid refusal", endpoint.principal))
         })
     }
+}
+
+fn get_header_scope(header: &Header) -> NoticeScope {
+    (header.round, header.bank, header.compute_digest())
 }

@@ -134,6 +134,11 @@ impl Session {
         self.0.client.disconnect();
     }
 
+    /// Checks that a bank can save its submissions and receipts in the state directory.
+    pub fn check_state_directory(&self) -> Result<(), FileError> {
+        storage::check_directory(&self.0.directory)
+    }
+
     pub(crate) fn require_role(self, expected: Role) -> Result<Self, Error> {
         match self.0.identity.get_principal() {
             found if found.role == expected => Ok(self),

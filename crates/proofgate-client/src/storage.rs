@@ -18,8 +18,9 @@ use proofgate_core::{
 };
 use proofgate_model::ClipReport;
 use proofgate_proto::FileError;
+use proofgate_transport::pki::sync_directory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::Accepted;
 
@@ -156,6 +157,64 @@ impl Store {
     }
 }
 
+/// Checks that a bank can keep its files in `directory`, and leaves nothing behind. While `directory`
+/// does not exist, its nearest ancestor is tried.
+pub(crate) fn check_directory(directory: &Path) -> Result<(), FileError> {
+    let is_missing =
+        |path: &Path| (path.symlink_metadata()).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+    let mut existing = directory;
+    while is_missing(existing) && get_parent(existing) != existing {
+        existing = get_parent(existing);
+    }
+    try_file_operations(existing)?;
+    if existing == directory {
+        // A run as another user leaves subdirectories that this one cannot write.
+        let entries = fs::read_dir(directory).map_err(describe_failure(directory, "list it"))?;
+        for path in entries
+            .flatten()
+            .map(|entry| entry.path())
+            .filter(|path| path.is_dir())
+        {
+            NamedTempFile::new_in(&path).map_err(describe_failure(&path, "create a file"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Does in `directory` each operation with which a [`Store`] saves a file.
+fn try_file_operations(directory: &Path) -> Result<(), FileError> {
+    let describe = |operation| describe_failure(directory, operation);
+    let create_file = || NamedTempFile::new_in(directory).map_err(describe("create a file"));
+    let mut file = create_file()?;
+    file.write_all(&[FORMAT_VERSION])
+        .map_err(describe("write a file"))?;
+    file.as_file().sync_all().map_err(describe("sync a file"))?;
+    sync_directory(directory).map_err(describe("sync the directory"))?;
+    let target = TempPath::try_from_path(file.path().with_extension("check"))
+        .map_err(describe("resolve its path"))?;
+    (file.persist_noclobber(&target).map_err(io::Error::from)).map_err(describe(
+        "create a hard link, or rename a file without replacing another",
+    ))?;
+    (create_file()?.persist(&target).map_err(io::Error::from))
+        .map_err(describe("replace a file"))?;
+    target.close().map_err(describe("remove a file"))
+}
+
+fn describe_failure(directory: &Path, operation: &str) -> impl FnOnce(io::Error) -> FileError {
+    move |error| {
+        let remedy = match error.kind() {
+            ErrorKind::ReadOnlyFilesystem => "mount it writable",
+            ErrorKind::PermissionDenied => "give this user write access to it",
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => "free some space",
+            _ => "repair it",
+        };
+        let cause = format!(
+            "state_directory is unusable: cannot {operation}: {error}; {remedy}, or set state_directory to a writable directory on a local disk"
+        );
+        FileError::new(directory, cause)
+    }
+}
+
 /// Reads a receipt file that a bank wrote. [`Receipt::verify`] or an audit verifies it.
 pub fn read_receipt(path: &Path) -> Result<Accepted, FileError> {
     let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
@@ -282,7 +341,7 @@ fn get_parent(path: &Path) -> &Path {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
+    sync_directory(get_parent(path))
 }
 
 fn skip_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, FileError> {

@@ -190,7 +190,7 @@ impl Session {
             };
             if let Some(refusal) = self
                 .confirm_refusal(&outgoing.header, commitment, &claimed)
-                .await?
+                .await
             {
                 return Ok(Outcome::Refused(refusal));
             }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantNames};
 
-use crate::{BankId, CommitteeChain, Digest, Principal, Receipt, Signed, Statement, Violation};
+use crate::{
+    BankId, CommitteeChain, Digest, Principal, PublicKey, Receipt, Signed, Statement, Violation,
+};
 
 /// The final answer to one submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +152,19 @@ pub struct RefusalNotice {
     pub subject: Digest,
     /// The reason.
     pub refusal: Refusal,
+}
+
+impl RefusalNotice {
+    /// Returns the notice for a revoked `key` that has no submission. Its round is 0, and its subject is the key.
+    pub fn from_revocation(cluster_id: Digest, bank: BankId, key: PublicKey) -> Self {
+        Self {
+            cluster_id,
+            round: 0,
+            bank,
+            subject: Digest(key.0),
+            refusal: Refusal::RevokedBank { bank },
+        }
+    }
 }
 
 impl Statement for RefusalNotice {

@@ -10,6 +10,7 @@ mod files;
 mod history;
 mod ingest;
 mod leader_connection;
+mod link_probe;
 mod monitor;
 mod node;
 mod placement;

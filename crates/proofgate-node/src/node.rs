@@ -6,7 +6,10 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
 pub(crate) use proofgate_dataplane::run_blocking;
-use proofgate_proto::{bank::GetRevocation, load_consortium};
+use proofgate_proto::{
+    bank::{GetRevocation, SignRefusal, SignRevocation},
+    load_consortium,
+};
 use proofgate_transport::{Client, Code, Identity, Peer, Router, Rpc, Status};
 use tokio::{
     net::TcpListener,
@@ -116,10 +119,11 @@ impl Tasks {
         authorize: impl Fn(&Peer) -> Result<(), Status> + Send + Sync + 'static,
     ) {
         let authorizer = Arc::new(move |peer: &Peer, path: &'static str| match path {
-            GetRevocation::PATH => Ok(()),
+            GetRevocation::PATH | SignRefusal::PATH | SignRevocation::PATH => Ok(()),
             _ => authorize(peer),
         });
         let monitor = node.monitor.clone();
+        let router = crate::link_probe::add_routes(router);
         let router = router.observe_decode_errors(move |peer, status| {
             if !matches!(peer.principal.role, Role::Bank | Role::Operator) {
                 monitor.report_unreadable_message(peer.principal, status.message());

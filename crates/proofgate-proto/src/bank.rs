@@ -17,7 +17,11 @@ use proofgate_transport::Endpoint;
 use crate::{
     MIB, SMALL_MESSAGE_BYTES,
     blob::{ReadBlob, SubscribeToResult},
-    define_rpcs, schema,
+    define_rpcs,
+    link_probe::{
+        GetRoundRequirements, NodeClock, ProbeDownload, ProbeUpload, RoundRequirements, UploadRate,
+    },
+    schema,
     upload::{Upload, UploadStatus},
 };
 
@@ -35,6 +39,10 @@ define_rpcs! {
     SignRefusal -> Option<Signed<RefusalNotice>>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     GetRevocation -> Revocation, [Bank], SMALL_MESSAGE_BYTES, MIB;
+    SignRevocation -> Option<Signed<RefusalNotice>>, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    GetRoundRequirements -> RoundRequirements, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ProbeDownload -> NodeClock, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ProbeUpload -> UploadRate, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
@@ -137,8 +145,8 @@ pub struct GetOutcomes {
     pub round: u64,
 }
 
-/// Asks whether the caller's key is revoked. This is a linearizable read, and the only call that a
-/// revoked key may make.
+/// Asks whether the caller's key is revoked. This is a linearizable read. A revoked key may make only
+/// this call, [`SignRefusal`] and [`SignRevocation`].
 #[derive(Clone, Debug)]
 pub struct GetRevocation {
     /// A header that the caller may have sent, signed with the caller's key.
@@ -154,6 +162,11 @@ pub enum Revocation {
     /// round is no longer retained.
     Revoked(Option<Outcome>),
 }
+
+/// Asks a coordinator to sign [`RefusalNotice::from_revocation`] of the caller's key; `None` if the key is
+/// not revoked. This is a linearizable read.
+#[derive(Clone, Debug)]
+pub struct SignRevocation;
 
 /// Waits for the certificate of a round.
 #[derive(Clone, Debug)]

@@ -7,6 +7,7 @@ pub mod bank;
 pub mod blob;
 mod files;
 pub mod health;
+pub mod link_probe;
 pub mod operator;
 pub mod status;
 pub mod upload;

@@ -15,8 +15,9 @@ use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
-    Download, Endpoint, Identity, Proxy, Rpc,
+    ConnectionDiagnosis, ConnectionFailure, Download, Endpoint, Identity, Proxy, Rpc,
     connector::{Connection, open_connection},
+    diagnosis::diagnose_connection,
     dial::{BoxError, DialOptions, find_root_cause},
     keepalive::Traffic,
     profile::{Profile, get_profile},
@@ -167,6 +168,15 @@ impl Client {
     /// Opens the connection to `endpoint` before the first call needs it.
     pub async fn connect(&self, endpoint: &Endpoint, timeout: Duration) -> Result<(), Status> {
         self.wait_for_connection(endpoint, timeout).await.map(drop)
+    }
+
+    /// Opens a trial connection to `endpoint`, and names the step that fails. Each step gets `timeout`.
+    pub async fn diagnose_connection(
+        &self,
+        endpoint: &Endpoint,
+        timeout: Duration,
+    ) -> Result<ConnectionDiagnosis, ConnectionFailure> {
+        diagnose_connection(&self.identity, &self.dial_options, endpoint, timeout).await
     }
 
     /// Closes every open connection. Their calls fail, and later calls reconnect.

@@ -12,7 +12,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    Endpoint, Identity,
+    ConnectionFailure, Endpoint, Identity,
     dial::{BoxError, DialOptions},
     keepalive::{Activity, Traffic},
     pki::format_dns_name,
@@ -54,9 +54,15 @@ pub(crate) async fn open_connection(
             let server_name = dns_name.clone().try_into()?;
             let mut stream = connector
                 .connect(server_name, configure_socket(socket, traffic.clone())?)
-                .await?;
+                .await
+                .map_err(ConnectionFailure::from_handshake)?;
             // In TLS 1.3 a client learns from the first record whether its certificate was accepted.
-            if stream.fill_buf().await?.is_empty() {
+            if stream
+                .fill_buf()
+                .await
+                .map_err(ConnectionFailure::from_handshake)?
+                .is_empty()
+            {
                 return Err("the server closed the connection".into());
             }
             Ok::<_, BoxError>((stream, start.elapsed() / HANDSHAKE_ROUND_TRIP_COUNT))

@@ -46,12 +46,7 @@ pub(crate) struct Route<'a> {
 
 impl DialOptions {
     pub async fn resolve_route(&self, address: &str) -> Result<Route<'_>, BoxError> {
-        let target: Uri = match address.parse::<Authority>() {
-            Ok(authority) if authority.port().is_some() => format!("http://{authority}").parse()?,
-            _ => {
-                return Err(format!("the address {address:?} is not of the form host:port").into());
-            }
-        };
+        let target = parse_target(address)?;
         let proxy = (self.proxy_rule.select_proxy(&target))
             .map_err(|error| format!("HTTPS_PROXY is invalid: {error}"))?;
         let first_hop = proxy.map_or(address, |proxy| proxy.get_address().as_str());
@@ -110,6 +105,13 @@ impl Route<'_> {
             tunnel = tunnel.with_auth(authorization);
         }
         Ok(tunnel.oneshot(self.target.clone()).await?.into_inner())
+    }
+}
+
+pub(crate) fn parse_target(address: &str) -> Result<Uri, BoxError> {
+    match address.parse::<Authority>() {
+        Ok(authority) if authority.port().is_some() => Ok(format!("http://{authority}").parse()?),
+        _ => Err(format!("the address {address:?} is not of the form host:port").into()),
     }
 }
 

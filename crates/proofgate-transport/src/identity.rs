@@ -24,6 +24,7 @@ use rustls::{
 
 use crate::{
     Peer,
+    connection_failure::NodeVerifier,
     pki::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
         decode_certificates,
@@ -268,7 +269,8 @@ impl CertificateFiles {
         // Without resumption, every connection proves a currently valid certificate.
         let mut client_config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(NodeVerifier::new(roots, &PROVIDER)))
             .with_client_cert_resolver(resolver.clone());
         client_config.alpn_protocols = vec![b"h2".to_vec()];
         client_config.resumption = Resumption::disabled();

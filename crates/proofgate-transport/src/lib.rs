@@ -5,7 +5,9 @@
 
 mod capacity;
 mod client;
+mod connection_failure;
 mod connector;
+mod diagnosis;
 mod dial;
 mod download;
 mod hedge;
@@ -29,6 +31,8 @@ use proofgate_core::{
 };
 
 pub use client::Client;
+pub use connection_failure::ConnectionFailure;
+pub use diagnosis::ConnectionDiagnosis;
 pub use download::Download;
 pub use hedge::{call_hedged, run_hedged};
 pub use identity::Identity;

@@ -96,11 +96,15 @@ impl RefusalCommand {
             .verify(&load_consortium(&consortium)?.to_chain()?)
             .with_context(|| format!("{} is not a valid refusal", path.display()))?;
         let [first, second] = signed.notices.each_ref().map(|notice| notice.signer);
+        let (subject, bank) = (notice.subject, notice.bank);
+        let refused = match (notice.round, &notice.refusal) {
+            (0, proofgate_core::Refusal::RevokedBank { .. }) => {
+                format!("key {subject} of bank {bank}")
+            }
+            (round, _) => format!("submission {subject} of bank {bank} in round {round}"),
+        };
         print_line(format_args!(
-            "verified: {first} and {second} refused submission {} of bank {} in round {}: {:?}",
-            notice.subject,
-            notice.bank,
-            notice.round,
+            "verified: {first} and {second} refused {refused}: {:?}",
             notice.refusal.to_string()
         ))
     }

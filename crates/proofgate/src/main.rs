@@ -5,6 +5,7 @@ mod authority;
 mod checkpoint;
 mod client_options;
 mod consortium;
+mod doctor;
 mod export;
 mod files;
 mod help;
@@ -47,6 +48,8 @@ struct Arguments {
 enum Command {
     /// Show the round and, to an operator, the nodes, the alarms and what became of each bank
     Status(status::StatusOptions),
+    /// Check a bank's files, its route to every node and its link. A problem that would cost a round has exit status 1
+    Doctor(doctor::DoctorOptions),
     /// Download a certified model
     #[command(subcommand)]
     Model(model::ModelCommand),
@@ -82,6 +85,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     proofgate_transport::raise_open_file_limit();
     match arguments.command {
         Command::Status(options) => run_single_threaded(options.run()),
+        Command::Doctor(options) => run_single_threaded(options.run()),
         Command::Model(command) => run_single_threaded(command.run()),
         Command::Submit(options) => run_single_threaded(options.run()),
         Command::Receipt(command) => command.run(),

@@ -39,6 +39,10 @@ impl ModelCommand {
         let Self::Get(options) = self;
         let base = options.base.as_deref().map(read_base_model).transpose()?;
         let session = options.client.open_session()?;
+        // A bank trains next, and must not learn only afterwards that it cannot submit.
+        if session.get_identity().get_principal().role == proofgate_core::Role::Bank {
+            session.check_state_directory()?;
+        }
         let model = match base {
             Some(base) => session.update_model(base, options.round).await?,
             None => session.get_model(options.round).await?,

@@ -28,7 +28,6 @@ pub struct Script {
     pub outcomes: Option<Vec<(Digest, Option<Outcome>)>>,
     pub revocations: BTreeMap<CoordinatorId, Revocation>,
     pub notices: BTreeMap<CoordinatorId, Signed<RefusalNotice>>,
-    pub denies_notices: bool,
 }
 
 pub struct ScriptedCluster {
@@ -173,5 +172,6 @@ fn build_router(id: CoordinatorId, script: &Arc<Mutex<Script>>) -> Router {
         .route(script, answer!(|script, _|: Submit => script.outcome.clone().map(Progress::Decided)))
         .route(script, answer!(|script, _|: GetOutcomes => script.outcomes.clone().map(Ok)))
         .route(script, answer!(|script, _|: GetRevocation => script.revocations.get(&id).cloned()))
-        .route(script, answer!(|script, _|: SignRefusal => (!script.denies_notices).then(|| script.notices.get(&id).cloned())))
+        .route(script, answer!(|script, _|: SignRefusal => Some(script.notices.get(&id).cloned())))
+        .route(script, answer!(|script, _|: SignRevocation => Some(script.notices.get(&id).cloned())))
 }

@@ -63,66 +63,81 @@ fn set_revoked_outcomes(cluster: &ScriptedCluster, outcomes: [&Option<Outcome>; 
 #[tokio::test]
 async fn a_revoked_bank_believes_a_refusal_only_from_two_coordinators() {
     let (cluster, prepared) = start_cluster().await;
-    let [(_, receipt), ..] = list_receipts(&cluster, prepared.get_header());
+    let header = prepared.get_header();
+    let [(_, receipt), ..] = list_receipts(&cluster, header);
     let accepted = Some(Outcome::Accepted(receipt.into()));
     let refused = Some(Outcome::Refused(Refusal::RevokedBank { bank: BANK }));
-    let late = Some(Outcome::Refused(Refusal::Late { round: 1 }));
-    let send = async |outcomes| {
-        set_revoked_outcomes(&cluster, outcomes);
-        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default());
-        bank.unwrap().send(&prepared).await
+    let sign_revoked = |signer| {
+        sign_notice(&cluster, header, signer, |it| {
+            it.refusal = Refusal::RevokedBank { bank: BANK }
+        })
     };
-    let result = send([&refused; 3]).await;
-    assert!(
-        matches!(result, Err(Error::Refused(Refusal::RevokedBank { .. }))),
-        "{result:?}"
-    );
-    for others in [[&None; 2], [&late, &None]] {
-        let result = send([&refused, others[0], others[1]]).await;
+    let send = async |outcomes, notices: Vec<_>| {
+        set_revoked_outcomes(&cluster, outcomes);
+        cluster.lock_script().notices = (1..).map(CoordinatorId).zip(notices).collect();
+        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default()).unwrap();
+        let result = bank.send(&prepared).await;
+        (result, bank.get_session().get_refusal_path(header).exists())
+    };
+    for outcomes in [[&refused; 3], [&None, &refused, &refused]] {
+        let result = send(outcomes, vec![sign_revoked(1), sign_revoked(2)]).await;
         assert!(
-            matches!(result, Err(Error::OutcomeUnknown { .. })),
+            matches!(
+                result,
+                (Err(Error::Refused(Refusal::RevokedBank { .. })), true)
+            ),
             "{result:?}"
         );
     }
-    send([&refused, &accepted, &accepted]).await.unwrap();
+    let late = sign_notice(&cluster, header, 2, |_| ());
+    for notices in [vec![], vec![sign_revoked(1)], vec![sign_revoked(1), late]] {
+        let result = send([&refused; 3], notices).await;
+        assert!(
+            matches!(result, (Err(Error::OutcomeUnknown { .. }), false)),
+            "{result:?}"
+        );
+    }
+    let (result, _) = send([&refused, &accepted, &accepted], vec![sign_revoked(1)]).await;
+    result.unwrap();
 }
 
 #[tokio::test]
-async fn only_a_denied_confirmation_of_a_revocation_ends_a_submission() {
+async fn a_denial_is_a_refusal_only_if_two_coordinators_sign_the_revocation_of_the_key() {
     let (cluster, prepared) = start_cluster().await;
-    let submission = prepared.load_submission().await.unwrap();
-    let (revoked, late) = (
-        Refusal::RevokedBank { bank: BANK },
-        Refusal::Late { round: 1 },
-    );
-    for (claimed, denies_notices, is_ended) in [
-        (&revoked, true, true),
-        (&revoked, false, false),
-        (&late, true, false),
+    cluster.lock_script().round_info = None;
+    let own_key = cluster.open_session().get_identity().get_public_key();
+    for (key, signer_count, is_refused) in [
+        (own_key, 0, false),
+        (own_key, 1, false),
+        (own_key, 2, true),
+        (PublicKey(OTHER_DIGEST.0), 2, false),
     ] {
-        cluster.lock_script().outcome = Some(Outcome::Refused(claimed.clone()));
-        cluster.lock_script().denies_notices = denies_notices;
-        let session = cluster.open_session();
-        let call = session.send(&submission, SendOptions::default());
-        let result = await_result(&session, call).await;
-        let is_error = result.map(|result| result.is_err());
-        assert_eq!(is_error, is_ended.then_some(true), "{claimed}");
+        let notice = RefusalNotice::from_revocation(prepared.get_header().cluster_id, BANK, key);
+        let notices = (1..=signer_count).map(CoordinatorId).map(|id| {
+            let signing_key = &cluster.source.lock_service().signing_keys[&id];
+            (id, Signed::sign(notice.clone(), id.into(), signing_key))
+        });
+        cluster.lock_script().notices = notices.collect();
+        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default()).unwrap();
+        let error = bank.await_next_round().await.unwrap_err();
+        assert_eq!(matches!(error, Error::Refused(_)), is_refused, "{error}");
     }
 }
 
 #[tokio::test]
-async fn a_denial_is_a_refusal_only_if_the_log_has_revoked_the_key() {
-    let (cluster, _) = start_cluster().await;
-    cluster.lock_script().round_info = None;
-    for (revocation, is_refused) in [
-        (Revocation::NotRevoked, false),
-        (Revocation::Revoked(None), true),
-    ] {
-        let answers = (1..=3).map(|id| (CoordinatorId(id), revocation.clone()));
-        cluster.lock_script().revocations = answers.collect();
-        let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default()).unwrap();
-        let error = bank.await_next_round().await.unwrap_err();
-        assert_eq!(matches!(error, Error::Refused(_)), is_refused, "{error}");
+async fn an_unsigned_claim_that_the_bank_is_not_on_the_roster_is_no_refusal() {
+    let cluster = ScriptedCluster::start(1).await;
+    let set_round = |ended_round, is_on_roster| {
+        let mut info = cluster.get_round_info(ended_round);
+        info.current.as_mut().unwrap().is_on_roster = is_on_roster;
+        cluster.lock_script().round_info = Some(info);
+    };
+    let bank = Bank::from_session(cluster.open_session(), ModelDelivery::default()).unwrap();
+    let mut call = std::pin::pin!(bank.await_next_round());
+    for ended_round in [0, 1] {
+        set_round(ended_round, false);
+        let result = await_result(bank.get_session(), &mut call).await;
+        assert!(result.is_none(), "{result:?}");
     }
 }
 

@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role};
+use proofgate_core::{
+    Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
+    derive_parameters, timeouts::compute_body_window,
+};
 use proofgate_proto::bank::{
     AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
     MAX_CERTIFICATE_COUNT, MAX_INLINE_MODEL_BYTES, RoundEnd, RoundInfo,
 };
+use proofgate_proto::link_probe::{GetRoundRequirements, RoundRequirements};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::timeout_at;
 
@@ -19,8 +23,10 @@ use crate::{
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .route(coordinator, get_round)
+        .route(coordinator, get_round_requirements)
         .route(coordinator, get_outcomes)
         .route(coordinator, super::revocation::get_revocation)
+        .route(coordinator, super::revocation::sign_revocation)
         .route(coordinator, super::delivery::handle_push)
         .route(coordinator, get_announcement)
         .route(coordinator, await_certificate)
@@ -66,6 +72,30 @@ async fn get_round(
         upload_targets: (coordinator.leader_connection.get_state().view)
             .list_upload_targets_for(BankId(peer.principal.id)),
         sources,
+    })
+}
+
+async fn get_round_requirements(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    _: GetRoundRequirements,
+) -> Result<RoundRequirements, Status> {
+    coordinator.check_member(&peer).await?;
+    let state = coordinator.applied.read();
+    let subset_count = state.committees.get_latest().count_subsets();
+    let bank_count = state.roster.banks.len() as u32;
+    let body_length = (state.resolve_current_plan())
+        .and_then(|plan| derive_parameters(&plan, bank_count, subset_count).ok())
+        .map_or(0, |parameters| Body::get_length(&parameters));
+    let model_length = state.model.map_or(0, |(base, _)| base.model.length);
+    let publication =
+        (state.certificates.iter().rev()).find_map(|it| it.statement.get_publication());
+    Ok(RoundRequirements {
+        min_upload_rate: state.settings.min_upload_rate,
+        duration_ms: state.settings.duration.as_millis() as u64,
+        body_window_ms: compute_body_window(&state.settings, body_length).as_millis() as u64,
+        upload_bytes: body_length as u64,
+        download_bytes: publication.map_or(model_length, |it| it.get_derivation_input().length),
     })
 }
 

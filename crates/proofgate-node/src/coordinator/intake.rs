@@ -124,6 +124,11 @@ pub(super) async fn handle_sign_refusal(
     let (round, id) = (header.statement.round, header.statement.compute_id());
     let checked = check_signers(&header, commitment.as_deref(), &peer);
     let state = coordinator.applied.read();
+    // A revoked key learns nothing about the headers of its successor, and changes no record of it.
+    let is_revoked = super::revocation::is_revoked(&state, &peer);
+    if is_revoked && checked.is_err() {
+        return Ok(None);
+    }
     let refusal = match find_attempt(&state, round, id).filter(|_| peer.principal == id.bank.into())
     {
         Some((_, attempt)) => attempt.get_refusal().cloned(),
@@ -131,7 +136,11 @@ pub(super) async fn handle_sign_refusal(
             .and_then(|()| state.check_submit(&header, commitment.is_some()))
             .err()
             // Two coordinators sign, so the record of the refusal survives the loss of one.
-            .inspect(|refusal| coordinator.history.record_refusal(round, &peer, refusal)),
+            .inspect(|refusal| {
+                if !is_revoked {
+                    coordinator.history.record_refusal(round, &peer, refusal)
+                }
+            }),
     };
     drop(state);
     Ok(refusal.map(|refusal| {

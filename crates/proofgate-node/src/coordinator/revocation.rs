@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{BankId, Outcome, Refusal, state::ClusterState};
-use proofgate_proto::bank::{GetRevocation, Revocation};
+use proofgate_core::{BankId, Outcome, Refusal, RefusalNotice, Signed, state::ClusterState};
+use proofgate_proto::bank::{GetRevocation, Revocation, SignRevocation};
 use proofgate_transport::{Peer, Status};
 
 use super::Coordinator;
@@ -21,13 +21,25 @@ pub(super) async fn get_revocation(
     ))
 }
 
+pub(super) async fn sign_revocation(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    _: SignRevocation,
+) -> Result<Option<Signed<RefusalNotice>>, Status> {
+    coordinator.replica.catch_up().await?;
+    let (node, bank) = (&coordinator.node, BankId(peer.principal.id));
+    let notice = RefusalNotice::from_revocation(node.consortium.cluster_id, bank, peer.public_key);
+    let is_revoked = is_revoked(&coordinator.applied.read(), &peer);
+    Ok(is_revoked.then(|| node.sign(notice)))
+}
+
+pub(super) fn is_revoked(state: &ClusterState, peer: &Peer) -> bool {
+    (state.roster.exclusions).is_revoked(peer.principal, peer.public_key)
+}
+
 fn find_revocation(state: &ClusterState, peer: &Peer, request: &GetRevocation) -> Revocation {
     let bank = BankId(peer.principal.id);
-    if !state
-        .roster
-        .exclusions
-        .is_revoked(peer.principal, peer.public_key)
-    {
+    if !is_revoked(state, peer) {
         return Revocation::NotRevoked;
     }
     // A revoked key learns nothing about what its successor sends.

@@ -103,7 +103,29 @@ pub(super) fn create_file(
     file.write_all(text.as_bytes())?;
     if durability == Durability::Synchronized {
         file.sync_all()?;
-        File::open(directory)?.sync_all()?;
+        sync_directory(directory)?;
     }
     Ok(())
+}
+
+/// Makes the entries of `directory` durable, if its file system can do so. SMB, FUSE and the shared
+/// directories of virtual machines may not, and a client works without: see `journal/diagnostics.md`.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    const UNSUPPORTED: [i32; 5] = [
+        libc::EINVAL,
+        libc::EBADF,
+        libc::ENOSYS,
+        libc::ENOTSUP,
+        libc::EOPNOTSUPP,
+    ];
+    match File::open(directory)?.sync_all() {
+        Err(error)
+            if error
+                .raw_os_error()
+                .is_some_and(|code| UNSUPPORTED.contains(&code)) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }

@@ -66,7 +66,7 @@ async fn foreign_authority_is_refused_until_both_sides_trust_it() {
     assert_status(
         server.call(&client, GetPeer()).await,
         Code::Unavailable,
-        &["UnknownIssuer"],
+        &["an authority that is not in ca.crt"],
     );
     fs::write(foreign.get_directory(BANK).join("ca.crt"), &bundle).unwrap();
     assert_status(

@@ -3,6 +3,7 @@
 mod access;
 mod expiry;
 mod fixture;
+mod inspection;
 mod limits;
 mod messages;
 mod pki;

@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use crate::support::{
-    DIMENSION, STEP,
+    DIMENSION, STEP, assert_contains,
     cluster::{TestCluster, create_long_settings, create_settings},
     command::Shell,
     parse_principal, train_model, wait_until,
@@ -58,7 +58,46 @@ async fn a_revoked_key_gets_the_outcome_in_the_log() {
             matches!(error, Error::Refused(Refusal::RevokedBank { .. })),
             "{error}"
         );
+        assert_signed_refusal(&cluster, bank, "revoked bank");
     }
+
+    // Bank 4 has no submission.
+    cluster.run_operator("revoke bank-4");
+    wait_until_denied(&banks[3]).await;
+    let error = banks[3].await_next_round().await.unwrap_err();
+    assert!(matches!(error, Error::Refused(_)), "{error}");
+    assert_signed_refusal(&cluster, &banks[3], "revoked bank");
+}
+
+/// Checks that `bank` has saved one refusal, which is valid and has `reason`.
+#[track_caller]
+fn assert_signed_refusal(cluster: &TestCluster, bank: &Bank, reason: &str) {
+    let script = "proofgate refusal verify state/*/refusals/* --consortium ../../consortium.toml";
+    let output = cluster.get_bank_shell(bank.get_id().0).run_script(script);
+    assert_contains(&output, reason);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_that_knows_of_an_abort_gets_the_signed_refusal_of_the_service() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    cluster.run_operator("abort 1 --reason test");
+    bank.await_round_result(&round).await.unwrap();
+
+    let error = bank
+        .submit(&round, vec![STEP; DIMENSION])
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(error, Error::Refused(Refusal::RoundAborted { round: 1 })),
+        "{error}"
+    );
+    assert_signed_refusal(&cluster, &bank, "round aborted");
+    cluster.open_round().await;
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
 }
 
 /// Rotates the key of `bank`, which is bank 1, and opens it with the new key and the same state.
@@ -118,7 +157,7 @@ async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_bank_that_outlasts_retention_is_late_and_joins_the_open_round() {
+async fn a_bank_that_outlasts_retention_is_refused_and_joins_the_open_round() {
     let cluster = TestCluster::start_minimal(RoundSettings {
         retained_rounds: 1,
         ..create_settings()
@@ -138,9 +177,10 @@ async fn a_bank_that_outlasts_retention_is_late_and_joins_the_open_round() {
         .await
         .unwrap_err();
     assert!(
-        matches!(error, Error::Refused(Refusal::Late { round: 1 })),
+        matches!(error, Error::Refused(Refusal::Expired { received: 1, .. })),
         "{error}"
     );
+    assert_signed_refusal(&cluster, &bank, "expired");
     assert_eq!(
         bank.await_round_result(&round)
             .await

@@ -8,6 +8,7 @@ mod certificates;
 mod compact_step;
 mod delivery;
 mod deployment;
+mod doctor;
 mod evaluation;
 mod formats;
 mod history;
