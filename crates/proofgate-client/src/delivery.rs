@@ -384,7 +384,7 @@ pub(crate) fn derive_state(
         state,
         &announcement.plan,
         aggregate.get_values(),
-        publication.participant_count,
+        (aggregate.get_total_weight()).unwrap_or(publication.participant_count),
     )?;
     check_derived(
         "model",

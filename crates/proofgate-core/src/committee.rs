@@ -34,6 +34,9 @@ pub struct Consortium {
     /// Neither coordinators nor banks take part in a round whose `min_participants` is lower.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub participant_floor: Option<u32>,
+    /// Coordinators sign no round in which fewer accepted banks can share a weight. The default is 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub class_floor: Option<u32>,
     /// The founding operators.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<OperatorKey>,
@@ -66,6 +69,9 @@ pub enum ConsortiumError {
     /// The floor is out of range.
     #[error("participant_floor is {0}; expected 1 to {max}", max = crate::MAX_BANK_COUNT)]
     InvalidFloor(u32),
+    /// The floor of a weight class is out of range.
+    #[error("class_floor is {0}; expected 1 to {max}", max = crate::MAX_BANK_COUNT)]
+    InvalidClassFloor(u32),
     /// There is no operator, or two share an id or a key.
     #[error("expected one or more operators, each with its own id and key")]
     InvalidOperators,
@@ -94,6 +100,7 @@ impl Consortium {
             format_version: Self::FORMAT_VERSION,
             cluster_id,
             participant_floor: Some(participant_floor),
+            class_floor: None,
             operators,
             upgrade: None,
             coordinators,
@@ -110,6 +117,9 @@ impl Consortium {
             (1 | 2, ..) => return Err(ConsortiumError::InvalidCharter),
             (version, ..) => return Err(ConsortiumError::UnsupportedVersion(version)),
         }
+        if !(1..=crate::MAX_BANK_COUNT).contains(&self.get_class_floor()) {
+            return Err(ConsortiumError::InvalidClassFloor(self.get_class_floor()));
+        }
         self.to_committee().validate()?;
         let committees = self.to_chain()?;
         if let Some(upgrade) = &self.upgrade {
@@ -117,6 +127,11 @@ impl Consortium {
             verified.map_err(ConsortiumError::InvalidUpgrade)?;
         }
         self.get_charter().iter().try_for_each(Charter::validate)
+    }
+
+    /// Returns `class_floor`, or its default.
+    pub fn get_class_floor(&self) -> u32 {
+        self.class_floor.unwrap_or(crate::DEFAULT_CLASS_FLOOR)
     }
 
     /// Returns the charter with which the cluster was founded; `None` if that was in version 1.

@@ -26,6 +26,7 @@ mod submission;
 pub mod timeouts;
 pub mod v1;
 mod violation;
+mod weights;
 
 pub use charter::{Charter, OperatorKey};
 pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
@@ -43,6 +44,9 @@ pub use submission::{
     Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,
 };
 pub use violation::Violation;
+pub use weights::{
+    BankSizes, CLASS_COUNT, DEFAULT_CLASS_FLOOR, WeightClass, WeightClasses, Weights,
+};
 
 /// The messages of `proto/`.
 #[allow(missing_docs, clippy::all)]

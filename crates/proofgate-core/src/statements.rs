@@ -62,7 +62,9 @@ pub struct Announcement {
     pub plan: TrainingPlan,
     /// The time from opening to the scheduled deadline.
     pub duration_ms: u64,
-    /// The number of banks that may take part.
+    /// The number of banks that may take part, from which the masking modulus follows. In a round with
+    /// sizes, a bank counts as often as its weight: see
+    /// [`WeightClasses::compute_max_total_weight`](crate::WeightClasses::compute_max_total_weight).
     pub bank_count: u32,
     /// With fewer accepted updates, the round is aborted and nothing is unmasked.
     pub min_participants: u32,
@@ -137,12 +139,16 @@ impl Announcement {
             None => LayoutVersion::One,
             Some(_) => LayoutVersion::Two,
         };
-        let (bounds, subset_count) = (list_segment_bounds(&self.plan), self.subset_keys.len());
         Ok(RoundContext {
             cluster_id: self.cluster_id.0,
             round: self.round,
             model_hash: self.base.model.hash.0,
-            parameters: Parameters::from_version(version, &bounds, self.bank_count, subset_count)?,
+            parameters: derive_layout(
+                version,
+                &self.plan,
+                self.bank_count,
+                self.subset_keys.len(),
+            )?,
             subset_keys: self.subset_keys.iter().map(|key| key.0).collect(),
         })
     }
@@ -154,7 +160,22 @@ pub fn derive_parameters(
     bank_count: u32,
     subset_count: usize,
 ) -> Result<Parameters, ParameterError> {
-    Parameters::from_segments(&list_segment_bounds(plan), bank_count, subset_count)
+    derive_layout(LayoutVersion::Two, plan, bank_count, subset_count)
+}
+
+fn derive_layout(
+    version: LayoutVersion,
+    plan: &TrainingPlan,
+    bank_count: u32,
+    subset_count: usize,
+) -> Result<Parameters, ParameterError> {
+    let bounds = list_segment_bounds(plan);
+    let parameters = Parameters::from_version(version, &bounds, bank_count, subset_count)?;
+    // Heavy banks would otherwise control the median norm, and with it the bound.
+    Ok(match plan.report {
+        Some(_) => parameters.with_unweighted_last_segment(),
+        None => parameters,
+    })
 }
 
 /// Lists what a bank proves about each segment of `plan`.

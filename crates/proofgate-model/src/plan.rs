@@ -149,10 +149,12 @@ impl TrainingPlan {
     }
 
     /// Splits `sum` into the weights, the statistics and the report, of which the last two can be
-    /// empty. Refuses an invalid plan, and a sum that `participant_count` updates cannot produce.
+    /// empty. Refuses an invalid plan, and a sum that `participant_count` updates with weights of
+    /// `total_weight` in all cannot produce.
     pub(crate) fn split_sum<'a>(
         &self,
         sum: &'a [i32],
+        total_weight: u32,
         participant_count: u32,
     ) -> Result<[&'a [i32]; 3], ModelError> {
         self.validate()?;
@@ -168,10 +170,12 @@ impl TrainingPlan {
             return Err(ModelError::NoParticipants);
         }
         let (mut parts, mut start) = ([&sum[..0]; 3], 0);
-        for (part, segment) in parts.iter_mut().zip(self.list_optional_segments()) {
+        let term_counts = [total_weight, total_weight, participant_count];
+        let segments = self.list_optional_segments().into_iter().zip(term_counts);
+        for (part, (segment, term_count)) in parts.iter_mut().zip(segments) {
             let Some(segment) = segment else { continue };
             *part = &sum[start..start + segment.dimension];
-            let limit = u64::from(participant_count) * u64::from(segment.coordinate_bound);
+            let limit = u64::from(term_count) * u64::from(segment.coordinate_bound);
             // A search that can stop early is not vectorized, and takes as long as the step.
             let limit_u32 = u32::try_from(limit).unwrap_or(u32::MAX);
             let is_outside = |value: &i32| value.unsigned_abs() > limit_u32;

@@ -64,7 +64,8 @@ pub fn evaluate_aggregate(
     sum: &[i32],
     participant_count: u32,
 ) -> Result<Evaluation, ModelError> {
-    let [_, _, sum] = plan.split_sum(sum, participant_count)?;
+    // The server step checks the range of the weighted segments.
+    let [_, _, sum] = plan.split_sum(sum, u32::MAX, participant_count)?;
     let Some(report) = &plan.report else {
         return Ok(Evaluation {
             profile: *base,

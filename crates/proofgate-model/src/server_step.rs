@@ -15,8 +15,8 @@ pub struct StepResult {
     pub compact_step: Option<CompactStep>,
 }
 
-/// Applies the mean of `participant_count` equally weighted updates, whose integer sum is `sum`.
-/// The weights take the step of the optimizer, and the statistics the plain mean.
+/// Applies the mean of the updates whose integer sum is `sum`. `total_weight` is the sum of their banks'
+/// weights, or their number. The model's weights take the step of the optimizer, and the statistics the mean.
 ///
 /// The result has the same bytes on every machine, and is always finite. The moments in `state` are
 /// ignored if a different kind of optimizer produced them.
@@ -25,15 +25,15 @@ pub fn take_server_step(
     state: &OptimizerState,
     plan: &TrainingPlan,
     sum: &[i32],
-    participant_count: u32,
+    total_weight: u32,
 ) -> Result<StepResult, ModelError> {
-    let [sums, statistics_sum, _] = plan.split_sum(sum, participant_count)?;
+    let [sums, statistics_sum, _] = plan.split_sum(sum, total_weight, total_weight)?;
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
     let mut statistics = model.get_statistics();
     if let Some(segment) = &plan.statistics {
         segment.check_length("the model's statistics", 2 * statistics.len())?;
-        let unit = segment.scale / f64::from(participant_count);
+        let unit = segment.scale / f64::from(total_weight);
         for (moments, sums) in statistics.iter_mut().zip(statistics_sum.as_chunks().0) {
             *moments = apply_change(*moments, sums.map(|sum| f64::from(sum) * unit));
         }
@@ -42,7 +42,7 @@ pub fn take_server_step(
     let (next, optimizer_state) = state.modify_vectors(plan, |moments, next_remainders| {
         let source = StepSource {
             optimizer: plan.optimizer,
-            unit: plan.scale / f64::from(participant_count),
+            unit: plan.scale / f64::from(total_weight),
             sums,
             moments,
             remainders: state.get_remainders(),

@@ -39,6 +39,7 @@ pub use aggregation::commitment_sum::CommitmentSum;
 pub use aggregation::mask_sum::MaskSum;
 pub use aggregation::masked_sum::MaskedSum;
 pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
+pub use layout::multiplier::Multiplier;
 pub use layout::parameters::{Parameters, RoundContext};
 pub use layout::segment::{LayoutVersion, SegmentBounds};
 pub use primitives::keys::SecretKey;

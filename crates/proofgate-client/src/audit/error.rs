@@ -77,6 +77,12 @@ pub enum AuditError {
         "the aggregate is not the sum of the committed updates: it does not open the participants' commitments"
     )]
     AggregateMismatch,
+    #[error(
+        "the total weight in the aggregate does not follow from the sizes and the participants"
+    )]
+    TotalWeightMismatch,
+    #[error("class_floor of the round is {found}; consortium.toml requires at least {required}")]
+    ClassFloor { found: u32, required: u32 },
     #[error("the certified model does not follow from the aggregate: {0}")]
     ModelMismatch(String),
     #[error("the certified metrics and norms do not follow from the aggregate")]

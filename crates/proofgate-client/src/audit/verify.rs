@@ -6,10 +6,10 @@ use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
     Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Statement,
-    state::RoundOrders,
+    WeightClasses, state::RoundOrders,
 };
 use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
-use proofgate_proof::{Aggregate, CommitmentSum, RoundContext, verify_bounds};
+use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify_bounds};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -27,6 +27,9 @@ pub struct AuditReport {
     pub model_hash: Digest,
     /// The banks whose updates are in the model, in ascending order; none if the round was aborted.
     pub participants: Vec<BankId>,
+    /// The weight of each of `participants`; `None` in a round without weights.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weights: Option<Vec<u32>>,
     /// The bank whose receipted update is included exactly once, if a receipt was given.
     pub included_bank: Option<BankId>,
     /// The number of proofs whose bounds were verified; 0 if the bundle has none.
@@ -79,19 +82,39 @@ pub fn verify(
                 .publication
                 .as_ref()
                 .ok_or(AuditError::MissingPart("published data"))?;
-            participants =
-                verify_publication(announcement, certificate, publication, data, receipt)?;
+            participants = verify_parts(announcement, publication, data, receipt)?;
             data.proofs.as_ref().map_or(0, Vec::len)
         }
     };
     let orders = RoundOrders::verify(consortium, &committees, &bundle.orders, announcement)?;
+    let classes =
+        (orders.as_ref()).map_or_else(WeightClasses::default, |orders| orders.classes.clone());
+    if let Some((publication, data)) = certificate
+        .get_publication()
+        .zip(bundle.publication.as_ref())
+    {
+        let required = consortium.get_class_floor();
+        if let Some(found) = classes.get_class_floor().filter(|&found| found < required) {
+            return Err(AuditError::ClassFloor { found, required });
+        }
+        verify_result(
+            announcement,
+            (certificate, publication),
+            data,
+            (&participants, &classes),
+        )?;
+    }
     (orders.iter())
         .try_for_each(|orders| verify_authorization(orders, certificate, &participants))?;
+    let banks = Vec::from_iter(participants.0.iter().map(|one| one.header.statement.bank));
+    let weights = classes.assign_weights(banks.iter().copied());
+    let get_weight = |&bank: &BankId| weights.get_weight(classes.get_class(bank));
     Ok(AuditReport {
         round,
         result: certificate.result.clone(),
         model_hash: certificate.state.model.hash,
-        participants: Vec::from_iter(participants.0.iter().map(|one| one.header.statement.bank)),
+        weights: (weights.get_total_weight()).map(|_| banks.iter().map(get_weight).collect()),
+        participants: banks,
         included_bank: receipt.map(|receipt| receipt.acceptance.bank),
         verified_proof_count,
         verified_order_count: orders.map_or(0, |orders| orders.count_orders()),
@@ -186,9 +209,9 @@ fn verify_announcement<'a>(
     Ok(certificate)
 }
 
-fn verify_publication(
+/// Checks the parts of `data` against their hashes, and returns the verified participants.
+fn verify_parts(
     announcement: &Announcement,
-    certificate: &Certificate,
     publication: &Publication,
     data: &PublishedData,
     receipt: Option<&Receipt>,
@@ -217,9 +240,6 @@ fn verify_publication(
             },
         )?;
     }
-    let context = announcement
-        .to_context()
-        .map_err(|error| AuditError::from_malformed("announcement", error))?;
     let participants = Participants::decode(&data.participants)
         .map_err(|error| AuditError::from_malformed("participant list", error))?;
     verify_participants(announcement, publication, &participants)?;
@@ -235,10 +255,29 @@ fn verify_publication(
             AuditError::UpdateReplaced { bank },
         )?;
     }
+    Ok(participants)
+}
 
+/// Checks that the aggregate is the weighted sum of `participants`, and gives the certified result.
+fn verify_result(
+    announcement: &Announcement,
+    (certificate, publication): (&Certificate, &Publication),
+    data: &PublishedData,
+    (participants, classes): (&Participants, &WeightClasses),
+) -> Result<(), AuditError> {
+    let context = announcement
+        .to_context()
+        .map_err(|error| AuditError::from_malformed("announcement", error))?;
     let aggregate = Aggregate::decode(&context.parameters, &data.aggregate)
         .map_err(|error| AuditError::from_malformed("aggregate", error))?;
-    let commitments = sum_commitments(&context, &participants)?;
+    let weights =
+        classes.assign_weights(participants.0.iter().map(|one| one.header.statement.bank));
+    check_condition(
+        aggregate.get_total_weight() == weights.get_total_weight(),
+        AuditError::TotalWeightMismatch,
+    )?;
+    let get_multiplier = |bank| weights.get_multiplier(classes.get_class(bank));
+    let commitments = sum_commitments(&context, participants, get_multiplier)?;
     proofgate_proof::audit(&context.parameters, &commitments, &aggregate)
         .map_err(|_| AuditError::AggregateMismatch)?;
 
@@ -272,9 +311,8 @@ fn verify_publication(
         AuditError::ProfileMismatch,
     )?;
     data.proofs.as_ref().map_or(Ok(()), |proofs| {
-        verify_proofs(&context, &participants, proofs)
-    })?;
-    Ok(participants)
+        verify_proofs(&context, participants, proofs)
+    })
 }
 
 fn verify_participants(
@@ -339,13 +377,15 @@ fn verify_participants(
 fn sum_commitments(
     context: &RoundContext,
     participants: &Participants,
+    get_multiplier: impl Fn(BankId) -> Multiplier + Sync,
 ) -> Result<CommitmentSum, AuditError> {
     let create_sum = || CommitmentSum::new(&context.parameters);
     let partial_sums = participants
         .0
         .par_iter()
         .try_fold(create_sum, |mut sum, participant| {
-            sum.add(&participant.commitment.statement.bytes)
+            let multiplier = get_multiplier(participant.header.statement.bank);
+            sum.add_multiple(&participant.commitment.statement.bytes, multiplier)
                 .map_err(|error| AuditError::from_malformed("commitment", error))?;
             Ok(sum)
         });

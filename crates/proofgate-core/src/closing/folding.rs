@@ -8,9 +8,9 @@ use std::{
     time::Duration,
 };
 
-use super::ClusterHealth;
+use super::{ClusterHealth, FoldWeights};
 use crate::{
-    BlobRef, NodeRegistry, Principal, SiteId, SubmissionId,
+    BlobRef, NodeRegistry, Principal, SiteId, SubmissionId, WeightClasses,
     state::{Fold, Phase, Round, RoundCommand},
     timeouts::{FOLD_INTERVAL, TICK_INTERVAL},
 };
@@ -53,6 +53,8 @@ pub struct FoldInputs<'a> {
     pub health: &'a ClusterHealth,
     /// The nodes' sites.
     pub registry: &'a NodeRegistry,
+    /// The round's weight classes.
+    pub classes: &'a WeightClasses,
     /// The number of failed audits in this round, if the sealed sum is the one that failed last.
     pub audit_failure_count: Option<usize>,
 }
@@ -64,6 +66,8 @@ pub struct FoldPlan {
     pub base: Option<BlobRef>,
     /// The bodies that each holder adds.
     pub shares: BTreeMap<Principal, Vec<SubmissionId>>,
+    /// Their weights.
+    pub weights: FoldWeights,
     /// The number of acceptances in the result.
     pub participant_count: u32,
     /// The time that a holder gets for its share.
@@ -248,7 +252,10 @@ impl FoldScheduler {
     /// Plans the unfolded acceptances, up to the first that has no holder that is up.
     fn create_plan(&self, round: &Round, inputs: FoldInputs<'_>) -> Option<FoldPlan> {
         let FoldInputs {
-            health, registry, ..
+            health,
+            registry,
+            classes,
+            ..
         } = inputs;
         let base = round.fold.filter(|_| !self.needs_recount);
         let base_count = base.map_or(0, |fold| fold.participant_count);
@@ -287,10 +294,15 @@ impl FoldScheduler {
             _ => round.get_folded_count().max(base_count + 1),
         };
         let largest_share = shares.values().map(Vec::len).max().unwrap_or(0);
-        let sum_length = round.to_context().parameters.get_masked_update_len();
+        let folded = round.ledger.list_accepted(0).take(base_count as usize);
+        let added = shares.values().flatten().map(|id| id.bank);
+        let weights = FoldWeights::plan(classes, folded.map(|attempt| attempt.id.bank), added);
+        let sum_length =
+            round.to_context().parameters.get_masked_update_len() * (1 + weights.class_sums.len());
         let plan = FoldPlan {
             base: base.map(|fold| fold.masked_sum),
             shares,
+            weights,
             participant_count,
             timeout: health
                 .timeouts

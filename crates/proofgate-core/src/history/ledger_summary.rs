@@ -96,7 +96,7 @@ impl LedgerSummary {
     /// Summarizes `round` without its groups, which take time for each bank.
     pub fn from_counts(round: &Round) -> Self {
         Self {
-            bank_count: round.announcement.statement.bank_count,
+            bank_count: round.get_bank_count(),
             duration_ms: round.announcement.statement.duration_ms,
             extension_ms: round.clock.get_extension_ms(),
             accepted_count: round.ledger.get_accepted_count(),

@@ -7,7 +7,8 @@ use proofgate_proof::{KeyError, MaskClaim, RoundContext, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, CoordinatorId, Digest, Principal, PublicKey, Signed, Statement, Violation, encoding,
+    Committee, CoordinatorId, Digest, Principal, PublicKey, Signed, Statement, Violation,
+    WeightClasses, encoding,
 };
 
 /// The key that one subset of coordinators shares for one round.
@@ -101,6 +102,7 @@ pub struct UnusableKey {
 pub struct RoundKeys {
     pub(super) announcement: Digest,
     pub(super) context: RoundContext,
+    pub(super) classes: WeightClasses,
     /// By subset.
     pub(super) keys: Vec<Option<SecretKey>>,
     unusable_keys: Vec<UnusableKey>,
@@ -111,7 +113,7 @@ impl RoundKeys {
     pub(super) fn unwrap(
         (owner, wrapping_key): (CoordinatorId, &SecretKey),
         committee: &Committee,
-        (announcement, context): (Digest, RoundContext),
+        (announcement, context, classes): (Digest, RoundContext, WeightClasses),
         offers: &[Signed<SubsetKey>],
     ) -> Self {
         let (mut keys, mut unusable_keys) = (vec![None; context.subset_keys.len()], Vec::new());
@@ -139,6 +141,7 @@ impl RoundKeys {
         Self {
             announcement,
             context,
+            classes,
             keys,
             unusable_keys,
         }

@@ -62,6 +62,8 @@ pub struct Signer {
     issued: (Record, u64),
     /// From this coordinator's own `consortium.toml`, which no log can change.
     charter: Option<Charter>,
+    /// From the same file.
+    class_floor: u32,
     founding_committees: CommitteeChain,
     /// Verified by the signer itself, like `predecessor` and `round`.
     committees: CommitteeChain,
@@ -88,6 +90,7 @@ impl Signer {
             issued: (record.clone(), 0),
             record,
             charter: consortium.get_charter(),
+            class_floor: consortium.get_class_floor(),
             founding_committees: CommitteeChain::new(consortium),
             committees: CommitteeChain::new(consortium),
             predecessor: None,

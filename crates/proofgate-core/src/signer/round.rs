@@ -115,14 +115,18 @@ impl Signer {
         let round = state.round.as_ref().ok_or(Denial::NotReady)?;
         let announcement = &round.announcement.statement;
         if self.round.as_ref().map(|open| &open.announcement) != Some(announcement) {
-            let open = self.verify_announcement(round)?;
+            let open = self.verify_announcement(state, round)?;
             self.record.promises.announcement = Some(open.keys.announcement);
             self.round = Some(open);
         }
         Ok((round, self.round.as_mut().expect("the round is open")))
     }
 
-    fn verify_announcement(&self, round: &Round) -> Result<OpenRound, Denial> {
+    fn verify_announcement(
+        &self,
+        state: &ClusterState,
+        round: &Round,
+    ) -> Result<OpenRound, Denial> {
         let (rules, promises, committee) =
             (self.rules, &self.record.promises, self.get_committee());
         let announcement = &round.announcement.statement;
@@ -138,9 +142,14 @@ impl Signer {
             .charter
             .as_ref()
             .map_or(1, |charter| charter.get_floor(announcement.round));
+        // The announcement's digest thus determines the classes, and the seal the weights.
+        let classes = state.operator_chain.derive_classes(announcement);
+        let classes = classes.ok_or(Denial::NotReady)?;
+        let has_large_classes =
+            (classes.get_class_floor()).is_none_or(|found| found >= self.class_floor);
         rules.check(
             Rule::ParticipantFloor,
-            announcement.min_participants >= floor,
+            announcement.min_participants >= floor && has_large_classes,
         )?;
         // An honest signer of a majority has checked the offers. Version 1 did not sign them.
         if round.is_endorsed(&round.announcement) {
@@ -162,7 +171,12 @@ impl Signer {
             .to_context()
             .map_err(|_| Rule::ContinuesModel)?;
         let owner = (self.keys.id, &self.keys.wrapping_key);
-        let keys = RoundKeys::unwrap(owner, committee, (digest, context), &round.subset_keys);
+        let keys = RoundKeys::unwrap(
+            owner,
+            committee,
+            (digest, context, classes),
+            &round.subset_keys,
+        );
         Ok(OpenRound {
             announcement: announcement.clone(),
             keys: Arc::new(keys),

@@ -14,7 +14,7 @@ pub enum Rule {
     SignedPredecessor,
     #[error("the announcement does not continue the previous certificate and its model")]
     ContinuesModel,
-    #[error("min_participants of the announcement is below the floor in consortium.toml")]
+    #[error("min_participants or class_floor of the round is below the floor in consortium.toml")]
     ParticipantFloor,
     #[error("the signer has accepted another announcement for this round")]
     OneAnnouncement,

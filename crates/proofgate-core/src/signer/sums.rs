@@ -4,16 +4,20 @@
 //! [`RunningSums`] shows masks only encrypted. Only the signer turns it into [`SealedSums`], for the seal that a
 //! majority has signed. Only those give an [`Unmasked`] aggregate, and only its [`Audit`] makes the
 //! signer sign a model.
+//!
+//! The sums always have the weights that their banks would get from a seal. When an acceptance changes
+//! the weight of a small class, the terms of its banks are corrected. No sum of one class ever exists.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use proofgate_proof::{
-    Aggregate, AuditError, CommitmentSum, MaskSum, MaskedSum, SumError, audit, unmask_shards,
+    Aggregate, AuditError, CommitmentSum, MaskSum, MaskedSum, Multiplier, SumError, audit,
+    unmask_shards,
 };
 use rayon::prelude::*;
 
 use super::{Head, ReleaseKey, RoundKeys, Rule, Seal, rule::Rules};
-use crate::{Committee, CoordinatorId, Digest, Participant, Participants};
+use crate::{Committee, CoordinatorId, Digest, Participant, Participants, Weights};
 
 /// A decapsulation takes about as long as masking this many coordinates.
 const DECAPSULATION_WORK: usize = 1 << 15;
@@ -46,6 +50,7 @@ pub struct RunningSums {
     keys: Arc<RoundKeys>,
     head: Head,
     participants: Vec<Participant>,
+    weights: Weights,
     /// By subset; `None` for the subsets of other coordinators.
     masks: Vec<Option<MaskSum>>,
     commitments: CommitmentSum,
@@ -59,6 +64,7 @@ impl RunningSums {
         Self {
             head: Head::default(),
             participants: Vec::new(),
+            weights: Weights::default(),
             masks: keys.keys.iter().map(create_sum).collect(),
             commitments: CommitmentSum::new(parameters),
             keys,
@@ -114,28 +120,38 @@ impl RunningSums {
         if (additions.announcement, additions.first_head) != (self.keys.announcement, self.head) {
             return Err(Rule::SumsMatchSeal.into());
         }
-        let (context, participants) = (&self.keys.context, &additions.participants);
+        let (context, classes) = (&self.keys.context, &self.keys.classes);
+        let get_bank = |participant: &Participant| participant.header.statement.bank;
+        let get_class = |participant: &Participant| classes.get_class(get_bank(participant));
+        let added = additions.participants.iter();
+        let weights = classes.extend_weights(self.weights, added.clone().map(get_bank));
+        let mut terms =
+            Vec::from_iter(added.map(|added| (added, weights.get_multiplier(get_class(added)))));
+        for (class, correction) in self.weights.list_corrections(&weights) {
+            let members = (self.participants.iter()).filter(|summed| get_class(summed) == class);
+            terms.extend(members.map(|member| (member, correction)));
+        }
         let add_masks = |(subset, (sum, key)): (usize, (&mut Option<MaskSum>, &Option<_>))| {
             let Some((sum, key)) = sum.as_mut().zip(key.as_ref()) else {
                 return Ok(());
             };
-            let commitments = participants.iter().map(|participant| {
-                let bank = participant.header.statement.bank;
-                (bank.0, &participant.commitment.statement.bytes[..])
+            let commitments = terms.iter().map(|&(participant, multiplier)| {
+                let commitment = &participant.commitment.statement.bytes[..];
+                (get_bank(participant).0, commitment, multiplier)
             });
             sum.add_all(context, subset, key, commitments)
         };
-        let mut add_rows = |participant: &Participant| {
+        let mut add_rows = |&(participant, multiplier): &(&Participant, Multiplier)| {
             let commitment = &participant.commitment.statement.bytes;
             let is_accepted =
                 Digest::compute(commitment) == participant.header.statement.commitment;
             additions
                 .rules
                 .check(Rule::AcceptedCommitment, is_accepted)?;
-            Ok::<_, AdditionError>(self.commitments.add(commitment)?)
+            Ok::<_, AdditionError>(self.commitments.add_multiple(commitment, multiplier)?)
         };
-        let mut add_all_rows = || participants.iter().try_for_each(&mut add_rows);
-        let work = participants.len() * (context.parameters.get_dimension() + DECAPSULATION_WORK);
+        let mut add_all_rows = || terms.iter().try_for_each(&mut add_rows);
+        let work = terms.len() * (context.parameters.get_dimension() + DECAPSULATION_WORK);
         let (rows, masks) = if work < MIN_PARALLEL_WORK {
             let mut masks = self.masks.iter_mut().zip(&self.keys.keys).enumerate();
             (add_all_rows(), masks.try_for_each(add_masks))
@@ -145,7 +161,7 @@ impl RunningSums {
         };
         rows?;
         masks?;
-        self.head = additions.last_head;
+        (self.head, self.weights) = (additions.last_head, weights);
         self.participants.extend(additions.participants);
         Ok(self)
     }
@@ -178,7 +194,7 @@ impl SealedSums {
         let aggregate = unmask_shards(parameters, masked_sum, &masks, read_releases)?;
         Ok(Unmasked {
             sums: self.0.clone(),
-            aggregate,
+            aggregate: aggregate.with_total_weight(self.0.weights.get_total_weight()),
         })
     }
 }

@@ -125,7 +125,7 @@ impl Mandate {
                 self.settings = upgrade.settings;
                 self.round_limit = None;
             }
-            Operation::Abort { .. } | Operation::AddOperator(_) => {}
+            Operation::Abort { .. } | Operation::AddOperator(_) | Operation::SetSizes(_) => {}
         }
     }
 

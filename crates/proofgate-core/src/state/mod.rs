@@ -24,6 +24,7 @@ mod retained;
 mod roster;
 mod round;
 mod round_orders;
+mod sizes;
 mod state_check;
 mod succession;
 mod verdicts;
@@ -289,7 +290,7 @@ impl ClusterState {
             operator_chain: (self.operator_chain.get_charter())
                 .map(|_| self.operator_chain.get_head()),
             duration_ms: self.settings.duration.as_millis() as u64,
-            bank_count,
+            bank_count: (self.roster).compute_max_total_weight(self.operator_chain.get_sizes()),
             min_participants: self.settings.resolve_min_participants(bank_count, floor),
             subset_keys: self
                 .next_subset_keys
@@ -310,6 +311,7 @@ impl ClusterState {
             self.settings.clone(),
             subset_keys,
         );
+        round.bank_count = Some(bank_count).filter(|&count| count != round.get_bank_count());
         if let Some(previous) = self.archive.back() {
             round.clock.keep_cadence(&previous.clock);
         }

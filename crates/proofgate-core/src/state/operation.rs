@@ -10,8 +10,9 @@ use super::{
     registration::check_new_key,
 };
 use crate::{
-    AbortReason, BankId, BlobRef, CoordinatorId, Member, ModelState, OperatorKey, Principal,
-    PublicKey, Refusal, Registration, Role, RoundSettings, statements::derive_parameters,
+    AbortReason, BankId, BankSizes, BlobRef, CoordinatorId, Member, ModelState, OperatorKey,
+    Principal, PublicKey, Refusal, Registration, Role, RoundSettings,
+    statements::derive_parameters,
 };
 
 const MAX_REASON_BYTES: usize = 1_000;
@@ -70,6 +71,8 @@ pub enum Operation {
     /// Revokes a coordinator and the other nodes of its site. It takes effect through a
     /// [`Restart`](super::Restart), never through the log.
     Evict(CoordinatorId),
+    /// Replaces or removes the banks' sizes, from the next round on.
+    SetSizes(Option<BankSizes>),
 }
 
 impl Operation {
@@ -118,6 +121,12 @@ impl fmt::Display for Operation {
                 write!(formatter, "add coordinator {} at {:?}", new.id, new.address)
             }
             Self::Evict(evicted) => write!(formatter, "evict coordinator {evicted} and its site"),
+            Self::SetSizes(None) => write!(formatter, "remove the sizes"),
+            Self::SetSizes(Some(BankSizes { sizes, class_floor })) => write!(
+                formatter,
+                "set the sizes of {} banks, with class_floor {class_floor}",
+                sizes.len()
+            ),
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {
@@ -191,6 +200,10 @@ impl ClusterState {
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
             Operation::Evict(evicted) => self.evict_site(evicted)?,
+            Operation::SetSizes(sizes) => {
+                sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
+                self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())?;
+            }
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
                 return Err(OperationError::NoModel);
@@ -231,6 +244,17 @@ impl ClusterState {
         model: Option<(ModelState, u64)>,
         roster: &Roster,
     ) -> Result<(), OperationError> {
+        self.check_capacity(settings, model, roster, self.operator_chain.get_sizes())
+    }
+
+    /// Does the same as [`Self::check_feasible`], with `sizes` instead of those in force.
+    fn check_capacity(
+        &self,
+        settings: &RoundSettings,
+        model: Option<(ModelState, u64)>,
+        roster: &Roster,
+        sizes: Option<&BankSizes>,
+    ) -> Result<(), OperationError> {
         settings.validate()?;
         let (profile, dimension) = model.map_or((UpdateProfile::EMPTY, 1), |(state, dimension)| {
             (state.profile, dimension)
@@ -240,7 +264,11 @@ impl ClusterState {
             .resolve_round(dimension as usize, &profile)?;
         if model.is_some() {
             let subset_count = self.committees.get_latest().count_subsets();
-            derive_parameters(&plan, roster.banks.len().max(1) as u32, subset_count)?;
+            derive_parameters(
+                &plan,
+                roster.compute_max_total_weight(sizes).max(1),
+                subset_count,
+            )?;
         }
         Ok(())
     }

@@ -29,6 +29,12 @@ pub enum OperationError {
     BelowFloor { found: u32, floor: u32 },
     #[error("bank {0} is not enrolled")]
     NotEnrolled(BankId),
+    #[error("the size of bank {0} is 0; expected a positive size")]
+    ZeroSize(BankId),
+    #[error(
+        "every enrolled bank needs a size; {count} have none, the first of which is bank {first}"
+    )]
+    MissingSizes { first: BankId, count: usize },
     #[error("bank {0} is enrolled with another key; rotate its key instead")]
     AlreadyEnrolled(BankId),
     #[error("key {key} of {owner} is not a valid Ed25519 key")]

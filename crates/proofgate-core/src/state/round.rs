@@ -39,6 +39,8 @@ pub struct Round {
     pub committee: Arc<Committee>,
     /// The settings at the time of opening.
     pub settings: RoundSettings,
+    /// The number of banks on the roster, if weights make the announcement's differ. It is only displayed.
+    pub bank_count: Option<u32>,
     /// The subset keys, by index. They are dropped when the round is archived.
     pub subset_keys: Vec<Signed<SubsetKey>>,
     /// The phase.
@@ -72,6 +74,7 @@ impl Round {
             committee: Arc::new(committee),
             clock: RoundClock::new(&settings, Body::get_length(parameters)),
             settings,
+            bank_count: None,
             subset_keys,
             phase: Phase::Open,
             ledger: Ledger::default(),
@@ -86,6 +89,11 @@ impl Round {
     /// Returns the round number.
     pub fn get_number(&self) -> u64 {
         self.announcement.statement.round
+    }
+
+    /// Returns the number of banks on the round's roster.
+    pub fn get_bank_count(&self) -> u32 {
+        (self.bank_count).unwrap_or(self.announcement.statement.bank_count)
     }
 
     /// Returns the public inputs of the round's proofs.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use super::{Mandate, Operation, Order};
 use crate::{
     AbortReason, Announcement, BankId, CommitteeChain, Consortium, PublicKey, Signed, Statement,
-    Violation,
+    Violation, WeightClasses,
 };
 
 /// The operators' chain, split at the head that a round's announcement names.
 pub struct RoundOrders<'a> {
     /// The result of the orders up to that head.
     pub mandate: Mandate,
+    /// The weight classes that follow from those orders.
+    pub classes: WeightClasses,
     later: &'a [Arc<Signed<Order>>],
 }
 
@@ -58,8 +60,10 @@ impl<'a> RoundOrders<'a> {
         let is_loaded = mandate
             .initial_model
             .is_none_or(|(initial, _)| initial == base);
+        let classes = WeightClasses::from_sizes(mandate.chain.get_sizes());
+        let max_total_weight = classes.compute_max_total_weight(mandate.banks.keys().copied());
         let checks = [
-            ("bank_count", announcement.bank_count == bank_count),
+            ("bank_count", announcement.bank_count == max_total_weight),
             (
                 "min_participants",
                 announcement.min_participants
@@ -74,7 +78,11 @@ impl<'a> RoundOrders<'a> {
         ];
         match checks.into_iter().find(|(_, holds)| !holds) {
             Some((field, _)) => Err(OrdersError::UnorderedField(field)),
-            None => Ok(Some(Self { mandate, later })),
+            None => Ok(Some(Self {
+                mandate,
+                classes,
+                later,
+            })),
         }
     }
 

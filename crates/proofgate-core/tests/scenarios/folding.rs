@@ -35,6 +35,7 @@ impl Scenario {
             let inputs = FoldInputs {
                 health: &self.leader.health,
                 registry: &self.cluster.state.registry,
+                classes: &self.cluster.state.derive_current_classes(),
                 audit_failure_count: self.audit_failure_count,
             };
             let (round, now) = (self.cluster.get_round(), self.leader.now);

@@ -22,6 +22,7 @@ mod snapshots;
 #[path = "../support/mod.rs"]
 mod support;
 mod trust;
+mod weights;
 
 /// Asserts that `$value` matches `$pattern`, and prints it otherwise.
 macro_rules! assert_matches {

@@ -26,6 +26,7 @@ impl World {
         let inputs = FoldInputs {
             health,
             registry: &self.head.registry,
+            classes: &self.head.derive_current_classes(),
             audit_failure_count: None,
         };
         let now = Duration::from_millis(self.now_ms);

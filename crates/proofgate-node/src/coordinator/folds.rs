@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use proofgate_core::{
-    BlobRef, Participants,
+    BlobRef, CLASS_COUNT, Participants,
     closing::FoldError,
     state::{ClusterState, Round},
 };
@@ -45,6 +45,10 @@ impl FoldStore {
         if request.job.shares.is_empty() {
             return Err(Status::invalid_argument("a fold needs a share"));
         }
+        if request.class_sums.len().max(request.corrections.len()) > CLASS_COUNT {
+            let message = format!("a fold has at most {CLASS_COUNT} class sums and corrections");
+            return Err(Status::invalid_argument(message));
+        }
         let context = self
             .coordinator
             .leader_connection
@@ -58,19 +62,16 @@ impl FoldStore {
     async fn store_fold(
         &self,
         parameters: Parameters,
-        StoreFold {
-            job,
-            base,
-            participant_count,
-        }: StoreFold,
+        request: StoreFold,
     ) -> Result<BlobRef, FoldError> {
         let coordinator = &self.coordinator;
         let load_base = async {
-            let bytes = OptionFuture::from(base.map(|base| coordinator.get_blob(base))).await;
-            bytes.transpose().map_err(|_| FoldError::BaseMissing)
+            let bytes =
+                OptionFuture::from(request.base.map(|base| coordinator.get_blob(base))).await;
+            (bytes.transpose().map(Option::unwrap_or_default)).map_err(|_| FoldError::BaseMissing)
         };
-        let fold = compute_fold(&coordinator.node.client, parameters, &job, load_base);
-        let position = (job.round, participant_count);
+        let fold = compute_fold(&coordinator.node.client, parameters, &request, load_base);
+        let position = (request.job.round, request.participant_count);
         self.requested.send_replace(position);
         let mut requests = self.requested.subscribe();
         // Otherwise the folds that a slow coordinator has not finished would pile up on its link.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    BlobRef, Charter, Digest, Principal, Signed, Violation,
+    BankSizes, BlobRef, Charter, Digest, Principal, Signed, Violation,
     state::{ClusterState, Command, Operation, Order, Phase},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -147,6 +147,17 @@ async fn operate(
         .is_none();
     if is_new && let Err(error) = coordinator.check_availability(&order.statement.operation) {
         return Ok(OrderOutcome::Refused(error.to_string()));
+    }
+    let floor = coordinator.node.consortium.get_class_floor();
+    // The signers would sign no further round.
+    if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
+        && is_new
+        && class_floor < floor
+    {
+        return Ok(OrderOutcome::Refused(format!(
+            "class_floor is {class_floor}; consortium.toml of coordinator {} requires at least {floor}",
+            coordinator.id
+        )));
     }
     match (
         log_order(&coordinator, order.clone()).await?,

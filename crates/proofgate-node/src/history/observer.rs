@@ -85,7 +85,7 @@ impl History {
             }
             let has_ended = number <= progress.ended;
             if previous.is_some() && !(has_ended && record.arrivals.is_empty()) {
-                let bank_count = round.announcement.statement.bank_count;
+                let bank_count = round.get_bank_count();
                 let min_change = u32::from(!has_ended) * bank_count.div_ceil(SAMPLE_RESOLUTION);
                 record.record_sample(take_sample(round, *closed_at), min_change);
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofgate_proof::MaskedSum;
+use proofgate_proof::{MaskedSum, Multiplier};
 use proofgate_transport::{Peer, Status};
 
 use super::Ingest;
@@ -19,6 +19,7 @@ pub(super) async fn handle_sum(
     SumRange {
         round,
         submissions,
+        weights,
         blocks,
     }: SumRange,
 ) -> Result<Bytes, Status> {
@@ -31,7 +32,8 @@ pub(super) async fn handle_sum(
         let (mut sum, mut missing) = (MaskedSum::new_range(&parameters, blocks), submissions);
         missing.retain(|&id| {
             let update = bodies.read_masked_update(id, byte_range.clone());
-            update.is_none_or(|update| sum.add(&update).is_err())
+            let multiplier = Multiplier::from_weight(weights.get(&id.bank).copied().unwrap_or(1));
+            update.is_none_or(|update| sum.add_multiple(&update, multiplier).is_err())
         });
         (sum.encode(), missing)
     })

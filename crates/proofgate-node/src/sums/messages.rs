@@ -1,8 +1,11 @@
 //! The RPCs of a fold.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use proofgate_core::{BlobRef, SubmissionId};
+use proofgate_core::{
+    BankId, BlobRef, SubmissionId,
+    closing::{ClassSum, WeightCorrection},
+};
 use proofgate_transport::Endpoint;
 
 /// The bodies that one fold adds.
@@ -14,6 +17,8 @@ pub struct FoldJob {
     pub nonce: u64,
     /// The holders, each with the bodies that it adds.
     pub shares: Vec<(Endpoint, Vec<SubmissionId>)>,
+    /// The weights of those bodies, except for those of 1.
+    pub weights: BTreeMap<BankId, u32>,
     /// The time that a holder gets for its share.
     pub timeout: Duration,
 }
@@ -27,6 +32,10 @@ pub struct StoreFold {
     pub base: Option<BlobRef>,
     /// The number of acceptances in the result.
     pub participant_count: u32,
+    /// The class sums of `base` whose weight changes.
+    pub corrections: Vec<WeightCorrection>,
+    /// The class sums that follow the weighted sum in the result.
+    pub class_sums: Vec<ClassSum>,
 }
 
 /// Asks a reducer for some blocks of the sum of all bodies of `job`.
@@ -45,6 +54,8 @@ pub struct SumRange {
     pub round: u64,
     /// The submissions.
     pub submissions: Vec<SubmissionId>,
+    /// Their weights, except for those of 1.
+    pub weights: BTreeMap<BankId, u32>,
     /// The blocks.
     pub blocks: Range<usize>,
 }

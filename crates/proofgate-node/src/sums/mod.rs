@@ -11,7 +11,7 @@ mod reducer;
 
 use std::{collections::BTreeMap, ops::Range};
 
-pub(crate) use increment::compute_fold;
+pub(crate) use increment::{compute_fold, find_sum};
 pub use messages::{FoldJob, ReduceRange, StoreFold, SumRange};
 use proofgate_core::closing::FoldError;
 use proofgate_proof::Parameters;

@@ -8,7 +8,9 @@ use futures::{
     future::{BoxFuture, Shared, try_join_all},
 };
 use parking_lot::Mutex;
-use proofgate_core::{Digest, closing::FoldError, protobuf::Message, timeouts::FOLD_INTERVAL};
+use proofgate_core::{
+    Digest, SubmissionId, closing::FoldError, protobuf::Message, timeouts::FOLD_INTERVAL,
+};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_transport::{Client, Peer, Status};
 use tokio::time::sleep;
@@ -71,7 +73,9 @@ async fn reduce_range(
 ) -> Result<Bytes, FoldError> {
     let mut calls = Vec::new();
     for (holder, submissions) in &job.shares {
+        let find_weight = |id: &SubmissionId| Some((id.bank, *job.weights.get(&id.bank)?));
         let request = SumRange {
+            weights: submissions.iter().filter_map(find_weight).collect(),
             round: job.round,
             submissions: submissions.clone(),
             blocks: blocks.clone(),

@@ -18,22 +18,40 @@ use crate::primitives::generators::{Generators, sum_multiples};
 use crate::primitives::stream::draw_weights;
 use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
 
+/// The first byte of an aggregate with a total weight. That weight and the encoding without it follow.
+const WEIGHTED_FORMAT_VERSION: u8 = 2;
+
 /// The sum of the accepted updates, with the blinders that open the sum of their commitments.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Aggregate {
     parameters: Parameters,
     values: Vec<i32>,
     row_blinders: Vec<Scalar>,
+    total_weight: Option<u32>,
 }
 
 impl Aggregate {
+    /// Records the sum of the banks' weights, or `None` if the round has no weights. [`audit`] does
+    /// not check it.
+    pub fn with_total_weight(self, total_weight: Option<u32>) -> Self {
+        Self {
+            total_weight,
+            ..self
+        }
+    }
+
+    /// The value of [`Self::with_total_weight`].
+    pub fn get_total_weight(&self) -> Option<u32> {
+        self.total_weight
+    }
+
     /// The sum of each coordinate of all segments.
     pub fn get_values(&self) -> &[i32] {
         &self.values
     }
 
-    /// Returns the canonical encoding: the version, one bit width per block of 256 values, the row
-    /// blinders, and the zigzag-coded blocks at their minimal widths.
+    /// Returns the canonical encoding: any total weight, the version, one bit width per block of 256
+    /// values, the row blinders, and the zigzag-coded blocks at their minimal widths.
     pub fn encode(&self) -> Vec<u8> {
         let encode_zigzag = |value: &i32| (value << 1 ^ value >> 31).cast_unsigned();
         let select_width = |values: &[i32]| {
@@ -44,7 +62,13 @@ impl Aggregate {
             )
         };
         let widths = Vec::from_iter(self.values.chunks(BLOCK_LEN).map(select_width));
-        let mut output = [&[FORMAT_VERSION], &widths[..]].concat();
+        let mut output = Vec::new();
+        if let Some(total_weight) = self.total_weight {
+            output.push(WEIGHTED_FORMAT_VERSION);
+            output.extend(total_weight.to_le_bytes());
+        }
+        output.push(FORMAT_VERSION);
+        output.extend(&widths);
         write_scalars(&mut output, &self.row_blinders);
         output.reserve_exact(widths.iter().copied().map(compute_block_len).sum());
         let mut buffer = [0; BLOCK_LEN];
@@ -62,6 +86,12 @@ impl Aggregate {
 
     /// The inverse of [`Self::encode`]. It accepts no other encoding of the same aggregate.
     pub fn decode(parameters: &Parameters, bytes: &[u8]) -> Result<Self, SumError> {
+        let (total_weight, bytes) = match bytes.split_first_chunk::<5>() {
+            Some((&[WEIGHTED_FORMAT_VERSION, ref weight @ ..], rest)) => {
+                (Some(u32::from_le_bytes(*weight)), rest)
+            }
+            _ => (None, bytes),
+        };
         let block_count = parameters.get_dimension().div_ceil(BLOCK_LEN);
         let packed_len: usize = bytes
             .iter()
@@ -101,6 +131,7 @@ impl Aggregate {
             parameters: *parameters,
             values,
             row_blinders,
+            total_weight,
         })
     }
 }
@@ -176,6 +207,7 @@ pub fn unmask_shards(
     let row_blinders = Executor::new(parameters.get_dimension()).map(shards, unmask_shard);
     Ok(Aggregate {
         parameters: *parameters,
+        total_weight: None,
         row_blinders: row_blinders
             .into_iter()
             .collect::<Result<Vec<_>, _>>()?

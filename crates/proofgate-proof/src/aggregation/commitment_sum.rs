@@ -5,6 +5,7 @@ use curve25519_dalek::RistrettoPoint;
 
 use crate::arithmetic::multilinear::add_elements;
 use crate::error::{SumError, VerifyError};
+use crate::layout::multiplier::Multiplier;
 use crate::layout::parameters::Parameters;
 use crate::primitives::generators::decompress_point;
 use crate::protocol::messages::Commitment;
@@ -28,12 +29,28 @@ impl CommitmentSum {
 
     /// Adds a commitment. On error the sum is unchanged.
     pub fn add(&mut self, commitment: &[u8]) -> Result<(), SumError> {
+        self.add_multiple(commitment, Multiplier::ONE)
+    }
+
+    /// Adds a multiple of a commitment. On error the sum is unchanged.
+    pub fn add_multiple(
+        &mut self,
+        commitment: &[u8],
+        multiplier: Multiplier,
+    ) -> Result<(), SumError> {
         let commitment = Commitment::decode(&self.parameters, commitment)?;
-        let rows = commitment
+        let mut rows = commitment
             .rows
             .iter()
             .map(|bytes| Point::decode(bytes).ok_or(VerifyError::InvalidPoint))
             .collect::<Result<Vec<_>, _>>()?;
+        for segment in self.parameters.get_segments() {
+            let factor = multiplier.get_factor(segment.is_weighted);
+            for row in rows[segment.get_rows()].iter_mut().filter(|_| factor != 1) {
+                let product = *row * factor.unsigned_abs();
+                *row = if factor < 0 { -product } else { product };
+            }
+        }
         add_elements(&mut self.rows, &rows);
         Ok(())
     }

@@ -9,6 +9,7 @@ use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, Modulus};
 use crate::arithmetic::multilinear::add_elements;
 use crate::arithmetic::parallel::Executor;
 use crate::error::SumError;
+use crate::layout::multiplier::Multiplier;
 use crate::layout::parameters::{Parameters, RoundContext};
 use crate::primitives::keys::SecretKey;
 use crate::primitives::stream::ResidueStream;
@@ -61,17 +62,17 @@ impl MaskSum {
         commitment: &[u8],
         key: &SecretKey,
     ) -> Result<(), SumError> {
-        self.add_all(context, subset, key, [(bank, commitment)])
+        self.add_all(context, subset, key, [(bank, commitment, Multiplier::ONE)])
     }
 
-    /// Adds the masks of banks, each given with its commitment, in one pass over the sum. From 65,536
-    /// coordinates on it uses the ambient rayon pool. On error the sum is unchanged.
+    /// Adds multiples of the masks of banks, each given with its commitment, in one pass over the sum.
+    /// From 65,536 coordinates on it uses the ambient rayon pool. On error the sum is unchanged.
     pub fn add_all<'a>(
         &mut self,
         context: &RoundContext,
         subset: usize,
         key: &SecretKey,
-        commitments: impl IntoIterator<Item = (u32, &'a [u8]), IntoIter: ExactSizeIterator>,
+        commitments: impl IntoIterator<Item = (u32, &'a [u8], Multiplier), IntoIter: ExactSizeIterator>,
     ) -> Result<(), SumError> {
         let parameters = &context.parameters;
         if self.parameters != *parameters || self.blocks != parameters.list_blocks() {
@@ -85,18 +86,23 @@ impl MaskSum {
         let commitments = commitments.into_iter();
         // The full capacity is reserved so that growth leaves no copy of a secret in freed memory.
         let mut seeds = Vec::with_capacity(commitments.len());
-        for (bank, commitment) in commitments {
+        for (bank, commitment, multiplier) in commitments {
             let encapsulation = Commitment::decode(parameters, commitment)?.encapsulations[subset];
             let seed = MaskSeed::decapsulate(context, bank, subset, &encapsulation, key);
-            seeds.push(seed.ok_or(SumError::Decapsulation { subset })?);
+            seeds.push((seed.ok_or(SumError::Decapsulation { subset })?, multiplier));
         }
         for segment in parameters.get_segments() {
             for group in seeds.chunks(MAX_STREAM_COUNT) {
-                let open_stream = |seed: &MaskSeed| {
+                let open_stream = |(seed, multiplier): &(MaskSeed, Multiplier)| {
+                    let factor = multiplier.get_factor(segment.is_weighted);
                     let seed = seed.derive_segment_seed(segment);
-                    let blinders = seed.derive_row_blinders(segment);
+                    let mut blinders = seed.derive_row_blinders(segment);
+                    if factor != 1 {
+                        let factor = Scalar::from(factor);
+                        blinders.iter_mut().for_each(|blinder| *blinder *= factor);
+                    }
                     add_elements(&mut self.row_blinders[segment.get_rows()], &blinders);
-                    seed.open_mask_stream(segment.modulus)
+                    (seed.open_mask_stream(segment.modulus), factor)
                 };
                 let masks = Vec::from_iter(group.iter().map(open_stream));
                 let tasks = self.residues[segment.get_coordinates()].chunks_mut(TASK_LEN);
@@ -148,13 +154,13 @@ impl MaskSum {
     }
 }
 
-/// Adds `masks`, from their index `start` on, to `sums`.
-fn add_masks(modulus: Modulus, masks: &[ResidueStream], start: usize, sums: &mut [u32]) {
+/// Adds `masks`, each times its factor, from their index `start` on, to `sums`.
+fn add_masks(modulus: Modulus, masks: &[(ResidueStream, i64)], start: usize, sums: &mut [u32]) {
     let buffer = &mut Chunk::new().0;
     for (index, sums) in sums.chunks_mut(CHUNK_LEN).enumerate() {
-        for mask in masks {
+        for (mask, factor) in masks {
             mask.fill(start + index * CHUNK_LEN, &mut buffer[..sums.len()]);
-            modulus.add_vector(sums, &**buffer);
+            modulus.add_multiple(sums, &**buffer, *factor);
         }
     }
 }

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
 use crate::error::SumError;
-use crate::layout::blocks::{VectorOperation, assert_within};
+use crate::layout::blocks::assert_within;
+use crate::layout::multiplier::Multiplier;
 use crate::layout::parameters::Parameters;
 use crate::protocol::encoding::{FORMAT_VERSION, Reader, check_length};
 
@@ -40,25 +41,34 @@ impl MaskedSum {
 
     /// Adds a masked update. On error the sum is unchanged.
     pub fn add(&mut self, masked_update: &[u8]) -> Result<(), SumError> {
+        self.add_multiple(masked_update, Multiplier::ONE)
+    }
+
+    /// Adds a multiple of a masked update. On error the sum is unchanged.
+    pub fn add_multiple(
+        &mut self,
+        masked_update: &[u8],
+        multiplier: Multiplier,
+    ) -> Result<(), SumError> {
         let packed_len = self.parameters.get_packed_range(self.get_blocks()).len();
         check_length("masked update", masked_update, packed_len)?;
-        let mut apply_until_error = |operation: VectorOperation| {
+        let mut apply_until_error = |multiplier: Multiplier| {
             let mut buffer = [0; CHUNK_LEN];
             for part in self.parameters.list_parts(self.blocks.clone()) {
                 let (modulus, packed) = (part.modulus, &masked_update[part.bytes]);
+                let factor = multiplier.get_factor(part.is_weighted);
                 for (index, sums) in self.residues[part.residues]
                     .chunks_mut(CHUNK_LEN)
                     .enumerate()
                 {
                     modulus.unpack(packed, index * CHUNK_LEN, &mut buffer[..sums.len()])?;
-                    operation(modulus, sums, &buffer);
+                    modulus.add_multiple(sums, &buffer, factor);
                 }
             }
             Ok(())
         };
         // The second pass reverts the chunks before the malformed one.
-        apply_until_error(Modulus::add_vector)
-            .or_else(|_| apply_until_error(Modulus::subtract_vector))
+        apply_until_error(multiplier).or_else(|_| apply_until_error(-multiplier))
     }
 
     /// Adds another sum. Panics if it has other parameters, or a block that this sum lacks.
@@ -78,12 +88,24 @@ impl MaskedSum {
         );
     }
 
-    /// Adds this sum's blocks of `encoded`, the encoding of a sum of whole masked updates. On error
-    /// the sum is unchanged.
-    pub fn merge_encoded(&mut self, encoded: &[u8]) -> Result<(), SumError> {
+    /// Adds a multiple of this sum's blocks of `encoded`, the encoding of a sum of whole masked updates.
+    /// On error the sum is unchanged.
+    pub fn merge_encoded(
+        &mut self,
+        encoded: &[u8],
+        multiplier: Multiplier,
+    ) -> Result<(), SumError> {
         let packed_len = self.parameters.get_masked_update_len();
         let packed = Reader::new("masked sum", encoded, 1 + packed_len)?.read_bytes(packed_len);
-        self.add(&packed[self.parameters.get_packed_range(self.get_blocks())])
+        self.add_multiple(
+            &packed[self.parameters.get_packed_range(self.get_blocks())],
+            multiplier,
+        )
+    }
+
+    /// The byte length of the encoding of a sum of whole masked updates.
+    pub fn get_encoded_len(parameters: &Parameters) -> usize {
+        1 + parameters.get_masked_update_len()
     }
 
     /// Returns the versioned, canonical encoding. It does not name the blocks.

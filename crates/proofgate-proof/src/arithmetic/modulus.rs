@@ -89,6 +89,15 @@ impl Modulus {
         add_residues(sums, terms, self.value);
     }
 
+    /// Adds `factor` times `terms`.
+    pub fn add_multiple(self, sums: &mut [u32], terms: &[u32], factor: i64) {
+        match factor.rem_euclid(self.value.into()) as u32 {
+            0 => {}
+            1 => self.add_vector(sums, terms),
+            factor => add_multiplied_residues(sums, terms, factor, self.value),
+        }
+    }
+
     pub fn subtract_vector(self, sums: &mut [u32], terms: &[u32]) {
         subtract_residues(sums, terms, self.value);
     }
@@ -162,6 +171,18 @@ fn add_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
     for (sum, &term) in sums.iter_mut().zip(terms) {
         let unreduced = sum.wrapping_add(term);
         *sum = unreduced.min(unreduced.wrapping_sub(modulus));
+    }
+}
+
+/// Shoup's multiplication: the estimated quotient is too low by 1 at most, and `2 * modulus` fits 32 bits.
+#[multiversion(targets = "simd")]
+fn add_multiplied_residues(sums: &mut [u32], terms: &[u32], factor: u32, modulus: u32) {
+    let ratio = ((u64::from(factor) << 32) / u64::from(modulus)) as u32;
+    let reduce = |value: u32| value.min(value.wrapping_sub(modulus));
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        let quotient = (u64::from(term).wrapping_mul(ratio.into()) >> 32) as u32;
+        let product = (term.wrapping_mul(factor)).wrapping_sub(quotient.wrapping_mul(modulus));
+        *sum = reduce(sum.wrapping_add(reduce(product)));
     }
 }
 

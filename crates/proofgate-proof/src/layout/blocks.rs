@@ -13,11 +13,12 @@ use crate::layout::parameters::Parameters;
 const SHARD_BLOCK_COUNT: usize = 1024;
 
 /// `Modulus::add_vector` or `Modulus::subtract_vector`.
-pub type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
+type VectorOperation = fn(Modulus, &mut [u32], &[u32]);
 
 /// The blocks of one segment within a range of blocks. Both ranges start at that range's start.
 pub struct Part {
     pub modulus: Modulus,
+    pub is_weighted: bool,
     pub residues: Range<usize>,
     pub bytes: Range<usize>,
 }
@@ -73,6 +74,7 @@ impl Parameters {
             });
             let part = Part {
                 modulus: segment.modulus,
+                is_weighted: segment.is_weighted,
                 residues: residue_count..residue_count + (end - start),
                 bytes: byte_count..byte_count + segment.modulus.get_packed_len(end - start),
             };

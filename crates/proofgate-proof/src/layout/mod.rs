@@ -2,5 +2,6 @@
 
 pub mod blocks;
 pub mod digits;
+pub mod multiplier;
 pub mod parameters;
 pub mod segment;

@@ -34,8 +34,8 @@ impl Parameters {
     }
 
     /// Checks every limit, and selects per segment the smallest masking modulus in which
-    /// `max_participants` updates sum without overflow. A sum of more updates can overflow, and
-    /// then fails the audit.
+    /// `max_participants` updates sum without overflow; one of weight `w` counts `w` times. A sum of
+    /// more updates can overflow, and then fails the audit.
     pub fn from_segments(
         bounds: &[SegmentBounds],
         max_participants: u32,
@@ -79,6 +79,12 @@ impl Parameters {
             segments,
             segment_count: bounds.len(),
         })
+    }
+
+    /// Makes every bank count once in the sum of the last segment, whatever its weight.
+    pub fn with_unweighted_last_segment(mut self) -> Self {
+        self.segments[self.segment_count - 1].is_weighted = false;
+        self
     }
 
     /// The bounds of the first segment.

@@ -66,6 +66,8 @@ pub struct SegmentParameters {
     pub column_count: usize,
     pub digits: Digits,
     pub modulus: Modulus,
+    /// Whether a bank's weight multiplies this segment in a sum. No proof depends on it.
+    pub is_weighted: bool,
 }
 
 impl SegmentParameters {
@@ -105,6 +107,7 @@ impl SegmentParameters {
             subset_count,
             column_count,
             digits,
+            is_weighted: true,
             modulus: Modulus::select(u64::from(max_participants) * u64::from(coordinate_bound))
                 .ok_or(ParameterError::Headroom {
                     max_participants,

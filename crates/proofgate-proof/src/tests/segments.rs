@@ -401,7 +401,9 @@ fn sums_of_ranges_merge_into_the_whole_sum() {
                     .unwrap();
             }
             let mut extracted = MaskedSum::new_range(parameters, blocks.clone());
-            extracted.merge_encoded(&whole.encode()).unwrap();
+            extracted
+                .merge_encoded(&whole.encode(), crate::Multiplier::ONE)
+                .unwrap();
             assert_eq!(sum.encode(), extracted.encode());
             sum.extend_encoding(&mut encoded);
             assert_eq!(

@@ -131,12 +131,15 @@ fn masks_added_together_equal_those_added_one_by_one() {
     let (context, key) = (&round.context, &round.keys[1]);
     let banks = (0..40).map(|index| (index % 3, &updates[index as usize % 3].commitment[..]));
     let [mut together, mut one_by_one] = [(); 2].map(|()| MaskSum::new(&context.parameters));
-    together.add_all(context, 1, key, banks.clone()).unwrap();
+    let to_term = |(bank, commitment)| (bank, commitment, Multiplier::ONE);
+    together
+        .add_all(context, 1, key, banks.clone().map(to_term))
+        .unwrap();
     for (bank, commitment) in banks {
         one_by_one.add(context, bank, 1, commitment, key).unwrap();
     }
     assert_eq!(together.encode(), one_by_one.encode());
-    let with_malformed = [(0, &updates[0].commitment[..]), (1, &[][..])];
+    let with_malformed = [(0, &updates[0].commitment[..]), (1, &[][..])].map(to_term);
     assert!(together.add_all(context, 1, key, with_malformed).is_err());
     assert_eq!(together.encode(), one_by_one.encode());
 }
@@ -270,4 +273,55 @@ fn aggregate_has_one_encoding() {
             Err(SumError::NonCanonicalBlock { block: 0 })
         );
     }
+}
+
+#[test]
+fn multiples_and_corrections_unmask_to_the_weighted_sum() {
+    let bounds = [300, 5].map(|dimension| SegmentBounds {
+        dimension,
+        coordinate_bound: 32_767,
+        squared_norm_bound: 1 << 50,
+    });
+    // The modulus is the largest one.
+    let parameters = Parameters::from_segments(&bounds, 32_769, 3).unwrap();
+    let parameters = parameters.with_unweighted_last_segment();
+    let (round, mut rng) = (Round::new(parameters), StdRng::seed_from_u64(4));
+    let values = [(); 2].map(|()| generate_update(&mut rng, 305, 32_767));
+    let updates = [0, 1].map(|bank| prove(&round.context, bank, &values[bank as usize]).unwrap());
+    let (mut masked_sum, mut mask_sums, mut commitments) = round.sum_updates(&[]);
+    for (bank, multiplier) in [
+        (0, Multiplier::from_weight(64)),
+        (1, Multiplier::ONE),
+        (0, Multiplier::from_weight_change(64, 2)),
+        (1, Multiplier::from_weight_change(1, 32_000)),
+    ] {
+        let update = &updates[bank as usize];
+        masked_sum
+            .add_multiple(&update.masked_update, multiplier)
+            .unwrap();
+        commitments
+            .add_multiple(&update.commitment, multiplier)
+            .unwrap();
+        for (subset, (sum, key)) in mask_sums.iter_mut().zip(&round.keys).enumerate() {
+            let term = (bank, &update.commitment[..], multiplier);
+            sum.add_all(&round.context, subset, key, [term]).unwrap();
+        }
+    }
+    let aggregate = unmask(&parameters, &masked_sum, &mask_sums).unwrap();
+    let expected = (0..305).map(|index| {
+        let weights = if index < 300 { [2, 32_000] } else { [1, 1] };
+        weights[0] * i32::from(values[0][index]) + weights[1] * i32::from(values[1][index])
+    });
+    assert_eq!(aggregate.get_values(), Vec::from_iter(expected));
+    assert_eq!(audit(&parameters, &commitments, &aggregate), Ok(()));
+    let unweighted = round.sum_updates(&updates).2;
+    assert_eq!(
+        audit(&parameters, &unweighted, &aggregate),
+        Err(AuditError::Mismatch)
+    );
+    let aggregate = aggregate.with_total_weight(Some(32_002));
+    assert_eq!(
+        Aggregate::decode(&parameters, &aggregate.encode()),
+        Ok(aggregate)
+    );
 }

@@ -4,7 +4,7 @@ use proofgate_core::{AbortReason, Role, closing::RoundWait};
 
 use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
 
-async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
+pub async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
     wait_until("a fold", async || {
         let status = cluster.operator.get_status().await.unwrap();
         status.rounds[0].folded_count == participant_count

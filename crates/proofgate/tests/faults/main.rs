@@ -29,6 +29,7 @@ mod lying_evidence;
 mod lying_proposals;
 mod lying_raft;
 mod lying_signers;
+mod sizes;
 mod support;
 mod unmasking;
 mod uploads;

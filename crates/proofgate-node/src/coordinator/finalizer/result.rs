@@ -12,22 +12,26 @@ use proofgate_model::{
     CompactStep, Evaluation, Model, OptimizerState, StepResult, evaluate_aggregate,
     take_server_step,
 };
-use proofgate_proof::{MaskSum, MaskedSum};
+use proofgate_proof::{Aggregate, MaskSum, MaskedSum};
 use proofgate_transport::Status;
 
 use super::{Failure, Finalizer, releases::Ciphertext};
-use crate::{coordinator::delivery::store_aggregate, failpoint, node::run_blocking};
+use crate::{
+    coordinator::delivery::store_aggregate, failpoint, node::run_blocking, sums::find_sum,
+};
 
 type Weights = (Model, OptimizerState);
 
 fn apply_and_evaluate(
     announcement: &Announcement,
     (model, optimizer_state): Weights,
-    values: &[i32],
+    aggregate: &Aggregate,
     participant_count: u32,
 ) -> anyhow::Result<(StepResult, Evaluation)> {
     let (plan, profile) = (&announcement.plan, &announcement.base.profile);
-    let next = take_server_step(&model, &optimizer_state, plan, values, participant_count)
+    let values = aggregate.get_values();
+    let total_weight = aggregate.get_total_weight().unwrap_or(participant_count);
+    let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
         .context("cannot apply the aggregate")?;
     let statistic_count = model.get_statistic_count();
     let evaluation = evaluate_aggregate(plan, profile, statistic_count, values, participant_count)?;
@@ -50,8 +54,8 @@ impl Finalizer<'_> {
                 self.announcement.clone(),
             );
             let take_step = move || {
-                let values = summed.get_aggregate().get_values();
-                apply_and_evaluate(&announcement.statement, base?, values, participant_count)
+                let aggregate = summed.get_aggregate();
+                apply_and_evaluate(&announcement.statement, base?, aggregate, participant_count)
             };
             let (audit, step, aggregate) = tokio::join!(
                 run_blocking(move || audited.audit()),
@@ -157,6 +161,7 @@ impl Finalizer<'_> {
                 }
                 result => result?,
             };
+            let bytes = find_sum(&parameters, &bytes, 0).unwrap_or(bytes);
             let decoded = run_blocking(move || MaskedSum::decode(&parameters, &bytes)).await;
             Ok((blob, decoded))
         };

@@ -35,6 +35,7 @@ impl Leader {
         let (applied, origin) = (&self.coordinator.applied, Instant::now());
         let mut audit_failures = self.coordinator.audit_failures.subscribe();
         let mut scheduler = FoldScheduler::default();
+        let classes = applied.read().derive_current_classes();
         let (mut running, mut result) = (Box::pin(Fuse::terminated()), None);
         loop {
             let (health, failures) = (self.build_health(), *audit_failures.borrow_and_update());
@@ -45,6 +46,7 @@ impl Leader {
                 let inputs = FoldInputs {
                     health: &health,
                     registry: &registry,
+                    classes: &classes,
                     audit_failure_count: is_current.then_some(failures.count),
                 };
                 let action = scheduler.step(round, inputs, result.take(), origin.elapsed());
@@ -106,10 +108,13 @@ impl Leader {
         let request = StoreFold {
             base: plan.base,
             participant_count: plan.participant_count,
+            corrections: plan.weights.corrections,
+            class_sums: plan.weights.class_sums,
             job: Arc::new(FoldJob {
                 round,
                 nonce: rand::random(),
                 shares: shares.collect::<Result<_, _>>()?,
+                weights: plan.weights.weights,
                 timeout: plan.timeout,
             }),
         };

@@ -39,6 +39,8 @@ pub struct Round<'a> {
     pub number: u64,
     announcement: Announcement,
     context: RoundContext,
+    /// The weights that the banks are expected to get, except for those of 1.
+    pub expected_weights: BTreeMap<u32, i32>,
     receipts: RefCell<BTreeMap<u32, (Proven, Receipt)>>,
 }
 
@@ -84,6 +86,7 @@ impl Cluster {
             number,
             announcement,
             context,
+            expected_weights: BTreeMap::new(),
             receipts: RefCell::default(),
         }
     }
@@ -279,11 +282,12 @@ impl Round<'_> {
     pub async fn expect_publication(&self) {
         let (submissions, receipts): (Vec<_>, Vec<_>) =
             self.receipts.borrow().values().cloned().unzip();
+        let get_weight = |proven: &Proven| *self.expected_weights.get(&proven.bank).unwrap_or(&1);
         let sum: Vec<i32> = (0..DIMENSION)
             .map(|index| {
                 submissions
                     .iter()
-                    .map(|proven| i32::from(proven.update[index]))
+                    .map(|proven| get_weight(proven) * i32::from(proven.update[index]))
                     .sum()
             })
             .collect();
@@ -293,7 +297,7 @@ impl Round<'_> {
             &optimizer_state,
             &self.announcement.plan,
             &sum,
-            receipts.len() as u32,
+            submissions.iter().map(get_weight).sum::<i32>() as u32,
         )
         .unwrap();
         self.cluster

@@ -1,0 +1,199 @@
+//! The banks' sizes, and the weights with which their updates count. `docs/sizes.md` has the rule.
+//!
+//! Sizes give each bank a class, whatever happens in a round. The accepted set then gives each class
+//! a weight. Both steps are integer functions of signed data, so every party derives the same weights.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use proofgate_proof::Multiplier;
+use serde::{Deserialize, Serialize};
+
+use crate::BankId;
+
+/// The default of `class_floor` in `consortium.toml`.
+pub const DEFAULT_CLASS_FLOOR: u32 = 3;
+/// The number of classes. Their nominal weights are the powers of two from 1 to 64.
+pub const CLASS_COUNT: usize = 7;
+/// The nominal weight of a bank of mean size.
+const MEAN_WEIGHT: u128 = 4;
+
+/// What an operator signs about the banks' sizes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BankSizes {
+    /// Each bank's size, in any unit.
+    pub sizes: BTreeMap<BankId, u64>,
+    /// The fewest accepted banks that share a weight.
+    pub class_floor: u32,
+}
+
+/// A weight class. The default is the lightest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WeightClass(u8);
+
+impl WeightClass {
+    /// Returns the weight of this class while it has enough accepted banks.
+    pub fn get_nominal_weight(self) -> u32 {
+        1 << self.0
+    }
+
+    fn list_all() -> impl DoubleEndedIterator<Item = Self> {
+        (0..CLASS_COUNT as u8).map(Self)
+    }
+
+    fn get_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// The class of each bank. The default has every bank in the lightest class, like a round without sizes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WeightClasses {
+    /// The banks outside the lightest class.
+    heavier_banks: BTreeMap<BankId, WeightClass>,
+    /// Zero if all banks are in one class.
+    class_floor: u32,
+}
+
+impl WeightClasses {
+    /// Caps the sizes at the `class_floor`-th largest, and assigns each bank the power of two that is
+    /// nearest to 4 times its size over the mean. The lightest class in use is then scaled to weight 1.
+    pub fn from_sizes(sizes: Option<&BankSizes>) -> Self {
+        let Some(BankSizes { sizes, class_floor }) = sizes else {
+            return Self::default();
+        };
+        let largest = sizes.values().k_largest(*class_floor as usize);
+        let cap = largest.last().copied().unwrap_or(0);
+        let capped = sizes.values().map(|&size| u128::from(size.min(cap)));
+        let (count, total) = (sizes.len() as u128, capped.clone().sum::<u128>());
+        let select_exponent = |size: u128| {
+            // The midpoint between a weight and the next is 3 / 2 of it.
+            let is_above_midpoint =
+                |exponent: &u8| 2 * MEAN_WEIGHT * size * count >= (3 * total) << exponent;
+            (0..CLASS_COUNT as u8 - 1)
+                .take_while(is_above_midpoint)
+                .count() as u8
+        };
+        let exponents = Vec::from_iter(capped.map(select_exponent));
+        let lowest = exponents.iter().copied().min().unwrap_or(0);
+        let heavier_banks: BTreeMap<_, _> = (sizes.keys().zip(exponents))
+            .filter(|&(_, exponent)| exponent > lowest)
+            .map(|(&bank, exponent)| (bank, WeightClass(exponent - lowest)))
+            .collect();
+        Self {
+            class_floor: if heavier_banks.is_empty() {
+                0
+            } else {
+                *class_floor
+            },
+            heavier_banks,
+        }
+    }
+
+    /// Returns the class of `bank`. A bank without a size is in the lightest.
+    pub fn get_class(&self, bank: BankId) -> WeightClass {
+        self.heavier_banks.get(&bank).copied().unwrap_or_default()
+    }
+
+    /// Returns the fewest accepted banks that share a weight, or `None` if every bank has weight 1.
+    pub fn get_class_floor(&self) -> Option<u32> {
+        (!self.heavier_banks.is_empty()).then_some(self.class_floor)
+    }
+
+    /// Returns a bound on the total weight of every subset of `roster`. Without sizes it is the number
+    /// of banks.
+    pub fn compute_max_total_weight(&self, roster: impl IntoIterator<Item = BankId>) -> u32 {
+        let (mut count, mut total, mut heaviest) = (0u32, 0u32, 1);
+        for bank in roster {
+            let weight = self.get_class(bank).get_nominal_weight();
+            (count, total, heaviest) = (count + 1, total + weight, heaviest.max(weight));
+        }
+        // Fewer than `class_floor` banks get more than their nominal weight.
+        let promoted_count = self.class_floor.saturating_sub(1).min(count);
+        (total + promoted_count * (heaviest - 1)).min(count * heaviest)
+    }
+
+    /// Returns the weights if exactly `accepted` are accepted.
+    pub fn assign_weights(&self, accepted: impl IntoIterator<Item = BankId>) -> Weights {
+        self.extend_weights(Weights::default(), accepted)
+    }
+
+    /// Returns the weights after the banks of `weights` and `added` are accepted.
+    ///
+    /// From the heaviest class down, a class with fewer than `class_floor` banks, demoted ones
+    /// included, joins the next lower one. Those that remain below the lightest class join the lightest
+    /// group that has enough banks.
+    pub fn extend_weights(
+        &self,
+        weights: Weights,
+        added: impl IntoIterator<Item = BankId>,
+    ) -> Weights {
+        let mut counts = weights.counts;
+        for bank in added {
+            counts[self.get_class(bank).get_index()] += 1;
+        }
+        let mut groups = [WeightClass::default(); CLASS_COUNT];
+        let (mut group_end, mut member_count) = (CLASS_COUNT, 0);
+        for class in WeightClass::list_all().rev() {
+            member_count += counts[class.get_index()];
+            if member_count >= self.class_floor.max(1) {
+                // The lower classes stay in this group unless they form another.
+                groups[..group_end].fill(class);
+                (group_end, member_count) = (class.get_index(), 0);
+            }
+        }
+        Weights {
+            counts,
+            groups,
+            class_floor: self.class_floor,
+        }
+    }
+}
+
+/// The weight of each class, for one set of accepted banks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Weights {
+    /// The accepted banks of each class.
+    counts: [u32; CLASS_COUNT],
+    /// For each class, the one whose nominal weight it has.
+    groups: [WeightClass; CLASS_COUNT],
+    class_floor: u32,
+}
+
+impl Weights {
+    /// Returns the weight of the accepted banks of `class`.
+    pub fn get_weight(&self, class: WeightClass) -> u32 {
+        self.groups[class.get_index()].get_nominal_weight()
+    }
+
+    /// Returns the sum of the accepted banks' weights, or `None` in a round without weights.
+    pub fn get_total_weight(&self) -> Option<u32> {
+        let get_class_total =
+            |class: WeightClass| self.counts[class.get_index()] * self.get_weight(class);
+        (self.class_floor > 0).then(|| WeightClass::list_all().map(get_class_total).sum())
+    }
+
+    /// Lists the classes with accepted banks whose weight further acceptances can change, lightest
+    /// first. A class with `class_floor` banks of its own keeps its nominal weight.
+    pub fn list_provisional_classes(&self) -> impl Iterator<Item = WeightClass> {
+        WeightClass::list_all()
+            .filter(|class| (1..self.class_floor).contains(&self.counts[class.get_index()]))
+    }
+
+    /// Returns the multiplier that adds a bank of `class` to a sum.
+    pub fn get_multiplier(&self, class: WeightClass) -> Multiplier {
+        Multiplier::from_weight(self.get_weight(class))
+    }
+
+    /// Lists the provisional classes whose weight differs in `later`, each with the multiplier that
+    /// corrects a sum.
+    pub fn list_corrections(
+        &self,
+        later: &Self,
+    ) -> impl Iterator<Item = (WeightClass, Multiplier)> {
+        self.list_provisional_classes().filter_map(|class| {
+            let (old, new) = (self.get_weight(class), later.get_weight(class));
+            (old != new).then(|| (class, Multiplier::from_weight_change(old, new)))
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! From sizes to weights, and what the operator's order, a snapshot and the signer do with them.
+
+use itertools::Itertools;
+use proofgate_core::{closing::FoldWeights, signer::*, state::*, *};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use crate::support::{cluster::*, *};
+
+const TEN_SIZES: [u64; 10] = [
+    60_000, 25_000, 10_000, 4_000, 2_000, 1_200, 800, 500, 400, 300,
+];
+
+fn create_sizes(sizes: &[u64], class_floor: u32) -> BankSizes {
+    let sizes = (0..).map(BankId).zip(sizes.iter().copied()).collect();
+    BankSizes { sizes, class_floor }
+}
+
+fn create_classes(sizes: &[u64], class_floor: u32) -> WeightClasses {
+    WeightClasses::from_sizes(Some(&create_sizes(sizes, class_floor)))
+}
+
+fn list_weights(classes: &WeightClasses, accepted: &[u32]) -> Vec<u32> {
+    let banks = accepted.iter().copied().map(BankId);
+    let weights = classes.assign_weights(banks.clone());
+    Vec::from_iter(banks.map(|bank| weights.get_weight(classes.get_class(bank))))
+}
+
+fn set_sizes(cluster: &mut Cluster, sizes: &[u64], class_floor: u32) -> Result<(), String> {
+    cluster.operate(Operation::SetSizes(Some(create_sizes(sizes, class_floor))))
+}
+
+#[test]
+fn sizes_are_capped_and_rounded_to_powers_of_two() {
+    let list_nominal_weights = |sizes: &[u64]| {
+        let classes = create_classes(sizes, 3);
+        let banks = (0..=sizes.len() as u32).map(BankId);
+        Vec::from_iter(banks.map(|bank| classes.get_class(bank).get_nominal_weight()))
+    };
+    // The last bank has no size.
+    assert_eq!(
+        list_nominal_weights(&TEN_SIZES),
+        [8, 8, 8, 4, 2, 1, 1, 1, 1, 1, 1]
+    );
+    let extreme = [&[u64::MAX; 3][..], &[1; 997]].concat();
+    assert_eq!(list_nominal_weights(&extreme)[..4], [64, 64, 64, 1]);
+    for similar in [
+        &[100, 110, 90, 105][..],
+        &[1, 1_000_000],
+        &[1, 1, 5_000, 9_000],
+    ] {
+        assert_eq!(create_classes(similar, 3), WeightClasses::default());
+    }
+}
+
+#[test]
+fn small_class_joins_the_next_lower_one_and_the_lightest_joins_a_higher_one() {
+    let classes = create_classes(&TEN_SIZES, 3);
+    for (accepted, expected) in [
+        (&[0, 1, 2, 3, 4, 5, 6][..], &[8, 8, 8, 1, 1, 1, 1][..]),
+        (&[0, 1, 3, 4, 5, 6], &[4, 4, 4, 1, 1, 1]),
+        (&[0, 3, 4, 5, 6, 7], &[2, 2, 2, 1, 1, 1]),
+        (&[0, 1, 5, 6, 7], &[1; 5]),
+        (&[0, 1, 2, 3, 9], &[8; 5]),
+        (&[0, 9], &[1; 2]),
+    ] {
+        assert_eq!(list_weights(&classes, accepted), expected, "{accepted:?}");
+    }
+}
+
+/// Each bank's update is a unit vector, so a sum is the list of the banks' weights.
+#[test]
+fn every_fold_has_the_weights_of_its_seal_and_no_weight_is_rare() {
+    for seed in 0..500 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (count, floor) = (rng.random_range(1..40), rng.random_range(1..6));
+        let sizes = Vec::from_iter((0..count).map(|_| 1 << rng.random_range(0..12)));
+        let (classes, mut order) = (create_classes(&sizes, floor), Vec::from_iter(0..count));
+        let max_total_weight = classes.compute_max_total_weight((0..count).map(BankId));
+        order.shuffle(&mut rng);
+        let (mut sums, mut start) = (vec![vec![0; order.len()]], 0);
+        while start < order.len() {
+            let end = order.len().min(start + rng.random_range(1..4));
+            let list_banks = |range: std::ops::Range<_>| order[range].iter().copied().map(BankId);
+            let plan = FoldWeights::plan(&classes, list_banks(0..start), list_banks(start..end));
+            let mut next = vec![sums[0].clone()];
+            for correction in &plan.corrections {
+                for (sum, term) in next[0]
+                    .iter_mut()
+                    .zip(&sums[correction.base_index as usize])
+                {
+                    *sum = *sum + term * correction.new_weight - term * correction.old_weight;
+                }
+            }
+            for (index, bank) in (start..).zip(list_banks(start..end)) {
+                next[0][index] = plan.weights.get(&bank).copied().unwrap_or(1);
+            }
+            for class_sum in &plan.class_sums {
+                let base = class_sum
+                    .base_index
+                    .map(|index| sums[index as usize].clone());
+                let mut sum = base.unwrap_or(vec![0; order.len()]);
+                for bank in &class_sum.banks {
+                    sum[order.iter().position(|&id| id == bank.0).unwrap()] += 1;
+                }
+                next.push(sum);
+            }
+            (sums, start) = (next, end);
+            let weights = list_weights(&classes, &order[..end]);
+            assert_eq!(sums[0][..end], weights, "seed {seed}");
+            let rarest = weights.iter().counts().into_values().min().unwrap();
+            assert!(
+                rarest >= end.min(floor as usize),
+                "seed {seed}: {weights:?}"
+            );
+            let total = classes
+                .assign_weights(list_banks(0..end))
+                .get_total_weight();
+            assert_eq!(total.unwrap_or(end as u32), weights.iter().sum::<u32>());
+            assert!(
+                total.unwrap_or(end as u32) <= max_total_weight,
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sizes_need_exactly_the_enrolled_banks() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    for (sizes, floor, expected) in [
+        (&[5, 5][..], 3, "2 have none, the first of which is bank 2"),
+        (&[5; 5], 3, "bank 4 is not enrolled"),
+        (&[5, 0, 5, 5], 3, "the size of bank 1 is 0"),
+        (&[5; 4], 0, "class_floor is 0"),
+    ] {
+        let error = set_sizes(&mut cluster, sizes, floor).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    assert_eq!(cluster.state.operator_chain.get_sizes(), None);
+}
+
+#[test]
+fn round_keeps_the_classes_of_its_announcement() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    set_sizes(&mut cluster, &[90, 90, 90, 10], 3).unwrap();
+    cluster.advance();
+    cluster.operate(Operation::SetSizes(None)).unwrap();
+    let (state, round) = (&cluster.state, cluster.get_round());
+    assert_eq!(
+        state.derive_current_classes(),
+        create_classes(&[90, 90, 90, 10], 3)
+    );
+    // The light bank can be promoted to weight 4.
+    assert_eq!(
+        (
+            round.announcement.statement.bank_count,
+            round.get_bank_count()
+        ),
+        (16, 4)
+    );
+    state.verify_evidence(&create_consortium(3)).unwrap();
+}
+
+#[test]
+fn signer_refuses_a_class_floor_below_its_own() {
+    for (floor, expected) in [
+        (None, Some(Denial::Rule(Rule::ParticipantFloor))),
+        (Some(2), None),
+    ] {
+        let mut cluster = Cluster::configure(&create_consortium(3));
+        set_sizes(&mut cluster, &[90, 90, 10, 10], 2).unwrap();
+        cluster.offer_keys();
+        let mut consortium = create_consortium(3);
+        consortium.class_floor = floor;
+        let mut signer = create_signer(CoordinatorId(3), &consortium, Record::default());
+        assert_eq!(signer.get_round_keys(&cluster.state).err(), expected);
+    }
+}
