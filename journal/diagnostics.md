@@ -41,4 +41,15 @@ That tells a proxy from a rotated authority, and still names the proxy after som
 ## Measuring the link
 
 A real blob could serve for the download, but none exists before round 1, and nothing comparable exists for the upload. Two RPCs therefore move zeros, for 4 s or 8 MiB. The receiver measures, since a sender sees only its buffers fill, and
-it skips the first quarter as slow start. A node gives a bank 12 transfers in an hour, 96 MiB, which is about what the bank's rounds move anyway.
+it skips the first quarter as slow start. A node gives a bank 12 transfers in an hour, 96 MiB at most.
+
+On links emulated packet by packet between two network namespaces, one run each on a loaded machine:
+
+| Link | Bank's congestion control | Round trip | Upload, download (Mbit/s) | Time |
+|---|---|---|---|---|
+| 100 Mbit/s, 40 ms | BBR | 42 ms | 96.5, 96.5 | 2.5 s |
+| 2 Mbit/s, 80 ms | BBR | 83 ms | 1.90, 1.76 | 9.8 s |
+| 25 Mbit/s, 250 ms, 1% loss | BBR | 252 ms | 14.5, 15.1 | 12.7 s |
+| The same | CUBIC | 252 ms | 0.42, 19.6 | 12.9 s |
+
+A missing BBR made no difference on the first two links, so it is a warning; on the third, `slow_link` is the error. Under loss, 4 s give a figure well below the link's capacity.

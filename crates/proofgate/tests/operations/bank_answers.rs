@@ -4,13 +4,14 @@ use std::sync::{Arc, Mutex};
 
 use proofgate_client::{Bank, BankConfig, Error, SendOptions};
 use proofgate_core::{BankId, Refusal, RoundSettings};
+use proofgate_proto::{bank::SignRefusal, get_endpoint};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
     net::{TcpListener, TcpStream},
 };
 
 use crate::support::{
-    DIMENSION, STEP, assert_contains,
+    DIMENSION, STEP, TIMEOUT, assert_contains,
     cluster::{TestCluster, create_long_settings, create_settings},
     command::Shell,
     parse_principal, train_model, wait_until,
@@ -121,6 +122,14 @@ async fn a_submission_that_was_saved_before_a_key_rotation_is_accepted_under_the
     let round = bank.await_next_round().await.unwrap();
     let prepared = bank.prepare(&round, vec![STEP; DIMENSION]).await.unwrap();
     let rotated_bank = rotate_key(&cluster, &bank).await;
+
+    // The revoked key gets no notice about a header that its successor has signed.
+    let resumed = rotated_bank.prepare(&round, vec![STEP; DIMENSION]).await;
+    let header = resumed.unwrap().load_submission().await.unwrap().header;
+    let (session, commitment) = (bank.get_session(), None);
+    let endpoint = get_endpoint(&session.get_committees().get_latest().members[0]);
+    let call = (session.get_client()).call(&endpoint, SignRefusal { header, commitment }, TIMEOUT);
+    assert_eq!(call.await.unwrap(), None);
 
     let accepted = rotated_bank.submit(&round, vec![STEP; DIMENSION]).await;
     assert_eq!(
