@@ -35,6 +35,7 @@ fn print_times<T>(label: &str, mut operation: impl FnMut() -> T) -> T {
 /// Creates rounds in which every bank is accepted. They have no certificates, so no server step is timed.
 fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Event> {
     let run = Run {
+        sizes: None,
         version: HISTORY_VERSION,
         coordinator_count: 1,
         bank_count,

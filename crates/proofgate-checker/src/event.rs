@@ -58,6 +58,9 @@ pub struct Run {
     /// The version of that model's file.
     #[serde(default)]
     pub model_file_version: ModelFileVersion,
+    /// The banks' sizes; absent if every bank has weight 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sizes: Option<crate::Sizes>,
     /// The behaviors that the workload lists. Each must occur in a [`Submission`].
     pub planned_behaviors: Vec<Behavior>,
     /// The number of faults that the workload lists. Each index below it must occur in a [`Fault`].

@@ -15,6 +15,7 @@ mod report;
 mod scan;
 mod timeliness;
 mod update;
+mod weights;
 
 pub use checks::check;
 pub use event::*;
@@ -24,3 +25,4 @@ pub use model::{InitialModel, Model, ModelFileVersion, ServerStep, hash_aggregat
 pub use report::{Check, Latency, Report, RoundOutcome, RoundReport, Violation};
 pub use scan::{ScanTarget, Scanner};
 pub use update::{Bounds, Cheat, Update, UpdateDescriptor, UpdateError, UpdateKind, derive_seed};
+pub use weights::Sizes;

@@ -87,11 +87,12 @@ impl Model {
         &self.weights
     }
 
-    /// Takes the server step for the integer `sum` of `count` updates. It is compact if `step_bits` is set.
+    /// Takes the server step for the integer `sum` of updates whose weights add up to `total_weight`.
+    /// It is compact if `step_bits` is set.
     pub fn apply_aggregate(
         &mut self,
         sum: &[i64],
-        count: usize,
+        total_weight: usize,
         scale: f64,
         server_step: &ServerStep,
         step_bits: Option<u8>,
@@ -104,7 +105,7 @@ impl Model {
         if self.moments.len() != moment_count {
             self.moments = vec![vec![0.0; self.weights.len()]; moment_count];
         }
-        let unit = scale / count as f64;
+        let unit = scale / total_weight as f64;
         let (mut steps, remainders) = (Vec::new(), std::mem::take(&mut self.remainders));
         for (index, total) in sum.iter().enumerate().take(self.weights.len()) {
             let mut update_moment = |moment_index: usize, decay: f64, increment: f64| {

@@ -11,6 +11,7 @@ pub mod link_probe;
 pub mod operator;
 pub mod status;
 pub mod upload;
+pub mod weights;
 
 pub use files::{FileError, load_consortium, read_toml};
 use proofgate_core::Member;

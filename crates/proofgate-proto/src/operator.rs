@@ -95,6 +95,8 @@ pub struct Administration {
     pub settings: RoundSettings,
     /// The banks and the exclusions.
     pub roster: Arc<Roster>,
+    /// The banks' sizes, if an operator has signed them.
+    pub sizes: Option<proofgate_core::BankSizes>,
     /// The key and the site of every node.
     pub registry: Arc<NodeRegistry>,
     /// Every operator action, oldest first.

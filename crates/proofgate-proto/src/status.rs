@@ -11,6 +11,8 @@ use proofgate_core::{
 use proofgate_model::{RoundReport, TrainingPlan};
 use serde::{Deserialize, Serialize};
 
+use crate::weights::WeightSummary;
+
 /// One coordinator's view of the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -34,6 +36,8 @@ pub struct ClusterStatus {
     pub is_paused: bool,
     /// The number of enrolled banks.
     pub bank_count: u32,
+    /// Their weights from the next round on, if an operator has signed sizes.
+    pub weights: Option<WeightSummary>,
     /// The hash of the latest certified model.
     pub model_hash: Option<Digest>,
     /// The bounds of the round in progress, or else of the next one. `None` without a model.

@@ -1,5 +1,6 @@
 //! Fetches audit bundles, and verifies bundles and receipts offline.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -197,6 +198,16 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
         "verified: the participants are banks {}",
         BankSet::from_iter(report.participants.iter().copied())
     ))?;
+    let mut banks_by_weight = BTreeMap::<_, Vec<_>>::new();
+    for (weight, &bank) in report.weights.iter().flatten().zip(&report.participants) {
+        banks_by_weight.entry(weight).or_default().push(bank);
+    }
+    for (weight, banks) in banks_by_weight.into_iter().rev() {
+        let banks = BankSet::from_iter(banks);
+        print_line(format_args!(
+            "verified: the signed sizes give weight {weight} to banks {banks}"
+        ))?;
+    }
     print_line(format_args!(
         "verified: model {model_hash} follows from the aggregate"
     ))?;

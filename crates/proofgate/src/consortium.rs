@@ -34,6 +34,9 @@ pub struct CreateOptions {
     operators: Vec<PathBuf>,
     #[command(flatten)]
     floor: FloorOption,
+    /// In a round with sizes, the fewest accepted banks that share a weight [default: 3]
+    #[arg(long, value_name = "COUNT")]
+    class_floor: Option<u32>,
     #[command(flatten)]
     identity: IdentityOption,
 }
@@ -66,7 +69,9 @@ impl CreateOptions {
         let operators = (operators.collect::<Result<_, _>>())
             .context("--operator must name the certificate of an operator")?;
         let floor = self.floor.participant_floor;
-        let consortium = Consortium::new(Digest(rand::random()), coordinators, operators, floor);
+        let mut consortium =
+            Consortium::new(Digest(rand::random()), coordinators, operators, floor);
+        consortium.class_floor = self.class_floor;
         consortium.validate()?;
         print_line(toml::to_string(&consortium)?.trim_end())
     }

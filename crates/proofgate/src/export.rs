@@ -5,7 +5,7 @@ mod verify;
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use proofgate_client::{Error, Operator, Session};
 use proofgate_core::{BlobRef, Certificate, Digest, Refusal, Signed, encoding, state::Order};
 use proofgate_proto::operator::Administration;
@@ -16,6 +16,7 @@ use self::layout::{ExportDirectory, FORMAT_VERSION, Index, ORDERS_VERSION};
 use crate::{
     files::{read_bytes, write_file},
     output::print_line,
+    sizes_file::format_sizes,
 };
 
 /// Writes the export to `path`. `docs/operator-guide.md` lists its files.
@@ -51,6 +52,13 @@ pub async fn export_cluster(operator: &Operator, path: &Path) -> anyhow::Result<
     write_file(&directory.get_settings_path(), toml::to_string(settings)?)?;
     let roster = serde_json::to_vec_pretty(&administration.roster)?;
     write_file(&directory.get_roster_path(), roster)?;
+    let sizes_path = directory.get_sizes_path();
+    match &administration.sizes {
+        Some(sizes) => write_file(&sizes_path, format_sizes(sizes, &administration.roster))?,
+        None if sizes_path.exists() => std::fs::remove_file(&sizes_path)
+            .with_context(|| format!("cannot remove {}", sizes_path.display()))?,
+        None => {}
+    }
     let operations = serde_json::to_vec_pretty(&administration.operations)?;
     write_file(&path.join("operations.json"), operations)?;
     let orders = encoding::encode_versioned(ORDERS_VERSION, &orders);

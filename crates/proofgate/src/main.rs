@@ -19,6 +19,7 @@ mod operator;
 mod output;
 mod report;
 mod runtime;
+mod sizes_file;
 mod status;
 mod submit;
 

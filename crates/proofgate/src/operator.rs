@@ -13,11 +13,12 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, CoordinatorId, Digest, NodeRegistry, Principal, PublicKey, Registration, Role, SiteId,
+    BankId, BankSizes, CoordinatorId, Digest, NodeRegistry, Principal, PublicKey, Registration,
+    Role, SiteId, WeightClasses,
     state::{Operation, OperationRecord, Roster},
 };
 use proofgate_model::{OptimizerState, TensorRole};
-use proofgate_proto::read_toml;
+use proofgate_proto::{load_consortium, read_toml, weights::WeightSummary};
 use proofgate_transport::Peer;
 
 use crate::{
@@ -28,6 +29,7 @@ use crate::{
     identity::{read_subject, read_subjects},
     output::{print_json, print_line},
     report::format_comments,
+    sizes_file::read_sizes,
 };
 
 #[derive(Args)]
@@ -62,7 +64,7 @@ enum OperatorCommand {
     },
     /// Print the next round's settings, as a file for `configure`, with the bounds in force and the latest report as comments
     Settings,
-    /// Print the enrolled banks, the revocations and the drained nodes
+    /// Print the enrolled banks with their sizes and weights, the revocations and the drained nodes
     Roster {
         /// Print JSON
         #[arg(long)]
@@ -109,6 +111,13 @@ enum Action {
         #[arg(required = true)]
         certificates: Vec<PathBuf>,
     },
+    /// Weight each bank's update by its size, from the next round on. Every member can read the sizes
+    SetSizes {
+        /// A CSV file with the columns `bank` and `size`, and a row for each enrolled bank. A size is a whole number in any unit, such as training rows
+        file: PathBuf,
+    },
+    /// Give every bank the same weight, from the next round on
+    RemoveSizes,
     /// Pin the keys of nodes and assign them to a site. An ingest node or a verifier gets no work before that
     Register {
         /// The site of the organization that runs them: the id of its founding coordinator
@@ -182,11 +191,18 @@ impl OperatorOptions {
             OperatorCommand::LoadModel(options) => options.load_model(&operator).await,
             OperatorCommand::Configure(options) => options.run(&operator).await,
             OperatorCommand::Action(action) => {
-                let operation = action.into_operation(&operator).await?;
+                let operation = action.into_operation(&operator, &self.client).await?;
                 operator.operate(operation.clone()).await?;
                 match operation {
                     Operation::Enroll(banks) => {
                         print_line(format_args!("done: enroll {} banks", banks.len()))
+                    }
+                    Operation::SetSizes(Some(sizes)) => {
+                        let summary = WeightSummary::new(&sizes, sizes.sizes.keys().copied());
+                        print_line(format_args!(
+                            "done: set the sizes of {} banks, from the next round on\nweights: {summary}",
+                            sizes.sizes.len()
+                        ))
                     }
                     operation => print_line(format_args!("done: {operation}")),
                 }
@@ -224,12 +240,8 @@ impl OperatorOptions {
                 print_line(format_args!("{comments}{}", settings.trim_end()))
             }
             OperatorCommand::Roster { json } => {
-                let roster = operator.get_administration().await?.roster;
-                if json {
-                    print_json(&roster)
-                } else {
-                    print_roster(&roster)
-                }
+                let administration = operator.get_administration().await?;
+                print_roster(&administration.roster, administration.sizes.as_ref(), json)
             }
             OperatorCommand::Registry { json } => {
                 let registry = operator.get_administration().await?.registry;
@@ -282,13 +294,22 @@ impl LoadModelOptions {
 }
 
 impl Action {
-    async fn into_operation(self, operator: &Operator) -> anyhow::Result<Operation> {
+    async fn into_operation(
+        self,
+        operator: &Operator,
+        client: &ClientOptions,
+    ) -> anyhow::Result<Operation> {
         Ok(match self {
             Self::Enroll { certificates } => {
                 let subjects = read_subjects(&certificates)?.into_iter();
                 let keys = subjects.map(|(path, subject)| get_bank_key(&path, subject));
                 Operation::Enroll(keys.collect::<Result<_, _>>()?)
             }
+            Self::SetSizes { file } => Operation::SetSizes(Some(BankSizes {
+                sizes: read_sizes(&file)?,
+                class_floor: load_consortium(&client.load_config()?.consortium)?.get_class_floor(),
+            })),
+            Self::RemoveSizes => Operation::SetSizes(None),
             Self::Register { site, certificates } => {
                 let nodes = read_registrations(SiteId(site), &certificates)?;
                 check_sites(&operator.get_administration().await?.registry, &nodes)?;
@@ -375,11 +396,31 @@ fn check_sites(registry: &NodeRegistry, nodes: &[(Principal, Registration)]) -> 
     Ok(())
 }
 
-fn print_roster(roster: &Roster) -> anyhow::Result<()> {
+fn print_roster(roster: &Roster, sizes: Option<&BankSizes>, json: bool) -> anyhow::Result<()> {
+    let classes = WeightClasses::from_sizes(sizes);
+    let find_size = |bank: &BankId| {
+        let weight = classes.get_class(*bank).get_nominal_weight();
+        Some((sizes?.sizes.get(bank), weight))
+    };
+    if json {
+        let mut value = serde_json::to_value(roster)?;
+        for (bank, (size, weight)) in
+            (roster.banks.keys()).filter_map(|bank| Some((bank, find_size(bank)?)))
+        {
+            let entry = &mut value["banks"][bank.to_string()];
+            (entry["size"], entry["weight"]) = (size.copied().into(), weight.into());
+        }
+        return print_json(&value);
+    }
     let exclusions = &roster.exclusions;
     let banks = roster.banks.iter().map(|(bank, enrollment)| {
+        let size = match find_size(bank) {
+            Some((Some(size), weight)) => format!(", size {size}, weight {weight}"),
+            Some((None, weight)) => format!(", no size, weight {weight}"),
+            None => String::new(),
+        };
         format!(
-            "enrolled bank-{bank} with key {} from round {}",
+            "enrolled bank-{bank} with key {} from round {}{size}",
             enrollment.key, enrollment.first_round
         )
     });

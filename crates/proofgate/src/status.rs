@@ -10,6 +10,7 @@ use proofgate_proto::{
     bank::RoundInfo,
     health::Health,
     status::{ClusterStatus, RoundStatus},
+    weights::list_advice,
 };
 use serde_json::json;
 
@@ -190,8 +191,14 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
             .map_or("not loaded".into(), |hash| hash.to_string())
     )?;
     writeln!(text, "banks   {}", status.bank_count)?;
+    if let Some(weights) = &status.weights {
+        writeln!(text, "weights {weights}")?;
+    }
     if let Some(bounds) = status.bounds {
         writeln!(text, "bounds  {}", format_bounds(bounds))?;
+    }
+    for advice in list_advice(status) {
+        writeln!(text, "advice  {advice}")?;
     }
     if let Some(newcomer) = status.newcomer {
         let condition = match newcomer.has_caught_up {

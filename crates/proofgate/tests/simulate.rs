@@ -112,6 +112,14 @@ async fn assert_faults_tolerated(cluster: &str, faults: &[&str]) {
 }
 
 #[tokio::test]
+async fn checker_recomputes_the_models_of_banks_with_sizes() {
+    let workload = format_workload("", "over_norm late", &[]);
+    let keys = "count = 24, size_sigma = 1.5, participation = 0.7";
+    let rounds = simulate_successfully(&workload.replace("count = 24", keys)).await;
+    assert!(rounds.iter().all(|round| round["outcome"] == "published"));
+}
+
+#[tokio::test]
 async fn every_behavior_has_its_expected_outcome() {
     let behaviors = "over_norm over_coordinate stale_model replay stolen_proof swapped_update equivocate late commit_only
         slow_upload disconnect wrong_blinder wrong_mask flood";

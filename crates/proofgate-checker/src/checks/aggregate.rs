@@ -1,6 +1,6 @@
 //! Regenerates the updates, tests their bounds, and recomputes every aggregate and model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
@@ -24,7 +24,17 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
                 Err(error) => return report.invalidate(format!("initial_model: {error}")),
             }
         }
-        let sum = sum_updates(round, parameters, report);
+        let banks = BTreeSet::from_iter(
+            round
+                .find_accepted()
+                .iter()
+                .map(|attempt| attempt.submission.bank),
+        );
+        let weights = match &history.run.sizes {
+            Some(sizes) => sizes.assign_weights(&banks),
+            None => banks.into_iter().map(|bank| (bank, 1)).collect(),
+        };
+        let sum = sum_updates(round, parameters, &weights, report);
         // After a mismatch the model is unknown. Later rounds still have their aggregates checked.
         if let Some(hash) = model
             .as_ref()
@@ -40,7 +50,7 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
         }
         match round.get_outcome() {
             RoundOutcome::Published => {
-                check_exactly_once(round, parameters, &sum, &mut model, report)
+                check_exactly_once(round, parameters, &sum, &weights, &mut model, report)
             }
             RoundOutcome::Aborted => {}
             RoundOutcome::Stalled => model = None,
@@ -48,8 +58,13 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
     }
 }
 
-/// Marks the round's out-of-bounds updates, and returns the sum of the accepted ones.
-fn sum_updates(round: &mut Round, parameters: &RoundParameters, report: &mut Report) -> Vec<i64> {
+/// Marks the round's out-of-bounds updates, and returns the weighted sum of the accepted ones.
+fn sum_updates(
+    round: &mut Round,
+    parameters: &RoundParameters,
+    weights: &BTreeMap<u32, u32>,
+    report: &mut Report,
+) -> Vec<i64> {
     let accepted: BTreeSet<_> = round
         .find_accepted()
         .iter()
@@ -66,7 +81,7 @@ fn sum_updates(round: &mut Round, parameters: &RoundParameters, report: &mut Rep
                     attempt.is_out_of_bounds = values.len() != parameters.dimension
                         || !parameters.bounds.contains(&values);
                     if accepted.contains(&(submission.bank, &submission.id)) {
-                        add_values(&mut sum, &values);
+                        add_values(&mut sum, &values, weights[&submission.bank]);
                     }
                 }
                 Some(Err(error)) => errors.push(format!("{attempt}: {error}")),
@@ -84,7 +99,7 @@ fn sum_updates(round: &mut Round, parameters: &RoundParameters, report: &mut Rep
         .collect();
     let mut sum = Vec::new();
     for (partial_sum, errors) in partial_sums {
-        add_values(&mut sum, &partial_sum);
+        add_values(&mut sum, &partial_sum, 1);
         for error in errors {
             report.invalidate(format!("round {}: {error}", round.number));
         }
@@ -92,10 +107,10 @@ fn sum_updates(round: &mut Round, parameters: &RoundParameters, report: &mut Rep
     sum
 }
 
-fn add_values<T: Copy + Into<i64>>(sum: &mut Vec<i64>, values: &[T]) {
+fn add_values<T: Copy + Into<i64>>(sum: &mut Vec<i64>, values: &[T], weight: u32) {
     sum.resize(sum.len().max(values.len()), 0);
     for (total, value) in sum.iter_mut().zip(values) {
-        *total += (*value).into();
+        *total += i64::from(weight) * (*value).into();
     }
 }
 
@@ -103,6 +118,7 @@ fn check_exactly_once(
     round: &Round,
     parameters: &RoundParameters,
     sum: &[i64],
+    weights: &BTreeMap<u32, u32>,
     model: &mut Option<Model>,
     report: &mut Report,
 ) {
@@ -148,9 +164,10 @@ fn check_exactly_once(
         }
     }
     if let (Some(current), Some(certificate)) = (model.as_mut(), round.get_certificate()) {
+        let get_weight = |attempt: &&Attempt| weights[&attempt.submission.bank] as usize;
         current.apply_aggregate(
             sum,
-            count,
+            accepted.iter().map(get_weight).sum(),
             parameters.scale,
             &parameters.server_step,
             parameters.step_bits,

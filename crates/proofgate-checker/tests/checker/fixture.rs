@@ -118,6 +118,7 @@ impl Fixture {
             planned_fault_count: 0,
             model_file_version: ModelFileVersion::V1,
             has_unlisted_outages: false,
+            sizes: None,
             tolerances: Tolerances::default(),
         };
         let mut fixture = Self {

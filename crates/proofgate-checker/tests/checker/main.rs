@@ -9,3 +9,4 @@ mod report;
 mod scanner;
 mod timeliness;
 mod violations;
+mod weights;

@@ -290,6 +290,7 @@ async fn get_administration(
     Ok(Administration {
         settings,
         roster: state.roster.clone(),
+        sizes: state.operator_chain.get_sizes().cloned(),
         registry: state.registry.clone(),
         operations: state.operations.clone(),
     })

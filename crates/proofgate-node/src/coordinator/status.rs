@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use proofgate_core::{Principal, Role, state::ClusterState};
 use proofgate_proto::status::{ClusterStatus, NewcomerStatus, NodeStatus};
+use proofgate_proto::weights::WeightSummary;
 
 use super::Coordinator;
 use crate::{leader_connection::ReceivedView, view::is_up};
@@ -36,6 +37,8 @@ impl Coordinator {
             }),
             is_paused: state.round_limit == Some(0),
             bank_count: state.roster.banks.len() as u32,
+            weights: (state.operator_chain.get_sizes())
+                .map(|sizes| WeightSummary::new(sizes, state.roster.banks.keys().copied())),
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),
             bounds: state.resolve_current_plan().as_ref().map(Into::into),
             rounds: (state.list_rounds())

@@ -20,6 +20,7 @@ use proofgate_core::Principal;
 use proofgate_proto::{
     health::Health,
     status::{Alarm, ClusterStatus},
+    weights::list_advice,
 };
 use proofgate_transport::Identity;
 use serde::Serialize;
@@ -57,6 +58,10 @@ struct NodeReport {
     alarms: Vec<Alarm>,
     /// What the current round waits for, in words.
     waits: Vec<String>,
+    /// The banks' weights in words, if an operator has signed sizes.
+    weights: Option<String>,
+    /// What the operator should know or do about large banks and sizes.
+    advice: Vec<String>,
     /// Only a coordinator has a view of the cluster.
     cluster: Option<ClusterStatus>,
 }
@@ -152,6 +157,9 @@ impl Monitor {
             waits: Vec::from_iter(
                 (cluster.iter()).flat_map(|cluster| cluster.waits.iter().map(ToString::to_string)),
             ),
+            weights: (cluster.as_ref())
+                .and_then(|cluster| Some(cluster.weights.as_ref()?.to_string())),
+            advice: cluster.iter().flat_map(list_advice).collect(),
             cluster,
         }
     }

@@ -8,9 +8,10 @@ use proofgate_checker::{
     hash_aggregate,
 };
 use proofgate_client::Operator;
-use proofgate_core::{Participants, RoundResult, state::Operation};
+use proofgate_core::{BankSizes, Participants, RoundResult, state::Operation};
 use proofgate_model::Model;
 use proofgate_proof::Aggregate;
+use proofgate_proto::load_consortium;
 
 use super::{Recorder, RoundFollower, load_config, recorder::describe_certificate};
 use crate::{ClusterDirectory, bootstrap::bootstrap_cluster, workload::Workload};
@@ -32,8 +33,34 @@ pub fn describe_run(workload: &Workload) -> Run {
         planned_fault_count: workload.faults.len() as u32,
         model_file_version: ModelFileVersion::V2,
         has_unlisted_outages: false,
+        sizes: None,
         tolerances: Tolerances::default(),
     }
+}
+
+/// Gives the cluster the sizes of `workload`, or removes its sizes, and returns them.
+async fn sign_sizes(
+    operator: &Operator,
+    workload: &Workload,
+    directory: &ClusterDirectory,
+) -> anyhow::Result<Option<history::Sizes>> {
+    let administration = operator.get_administration().await?;
+    let class_floor = load_consortium(&directory.get_consortium_path())?.get_class_floor();
+    let banks = administration.roster.banks.keys();
+    let sizes: Option<_> = banks
+        .map(|&bank| Some((bank, workload.draw_size(bank)?)))
+        .collect();
+    let sizes = sizes.map(|sizes| BankSizes { sizes, class_floor });
+    if sizes != administration.sizes {
+        operator.operate(Operation::SetSizes(sizes.clone())).await?;
+    }
+    Ok(sizes.map(|BankSizes { sizes, .. }| history::Sizes {
+        banks: sizes
+            .into_iter()
+            .map(|(bank, size)| (bank.0, size))
+            .collect(),
+        class_floor: class_floor as usize,
+    }))
 }
 
 /// Opens the rounds of a workload.
@@ -91,6 +118,7 @@ impl RoundDriver {
             run.model_file_version = ModelFileVersion::V1;
         }
         run.coordinator_count = session.get_committees().get_latest().members.len() as u32;
+        run.sizes = sign_sizes(&operator, workload, directory).await?;
         recorder.record_event(EventKind::Run(Box::new(run)));
         operator
             .operate(Operation::Configure(workload.to_settings()))

@@ -157,6 +157,9 @@ pub struct Banks {
     /// The probability that a bank takes part in a round.
     #[serde(default = "get_one")]
     pub participation: f64,
+    /// If set, the operator signs log-normal sizes whose logarithms have this standard deviation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size_sigma: Option<f64>,
     /// The share of the banks without a behavior that train for as long as the library advises,
     /// instead of sending on the schedule.
     #[serde(default)]

@@ -119,6 +119,8 @@ impl Workload {
                 processes: Some(generator.random_range(2..=8)),
                 update: UpdateKind::Mixed,
                 participation: choose(generator, &[1.0, 1.0, 0.8]),
+                // It takes no draw, so that a seed keeps its other keys.
+                size_sigma: (seed % 4 == 3).then_some(1.5),
                 advised_fraction: 0.0,
             },
             arrival: Arrival {

@@ -80,6 +80,13 @@ impl Workload {
         )
     }
 
+    /// Returns the size of `bank`, if the workload has sizes. The median is 1,000,000.
+    pub fn draw_size(&self, bank: BankId) -> Option<u64> {
+        let distribution = rand_distr::LogNormal::new(0.0, self.banks.size_sigma?).ok()?;
+        let size: f64 = self.create_generator("size", bank.0).sample(distribution);
+        Some((1e6 * size).ceil() as u64)
+    }
+
     pub(super) fn shuffle_indices(&self, generator: &mut ChaCha8Rng) -> Vec<usize> {
         let mut indices: Vec<_> = (0..self.banks.count as usize).collect();
         indices.shuffle(generator);

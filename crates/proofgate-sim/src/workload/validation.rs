@@ -96,6 +96,11 @@ impl Workload {
         }
         check_range("banks.count", banks.count, 1..=1_000_000)?;
         check_range("banks.processes", banks.processes.unwrap_or(1), 1..=10_000)?;
+        check_range(
+            "banks.size_sigma",
+            banks.size_sigma.unwrap_or(0.0),
+            0.0..=4.0,
+        )?;
         check_range("banks.participation", banks.participation, 0.0..=1.0)?;
         check_range("banks.advised_fraction", banks.advised_fraction, 0.0..=1.0)?;
         check_range("arrival.burst_fraction", arrival.burst_fraction, 0.0..=1.0)?;

@@ -50,6 +50,10 @@ impl ExportDirectory<'_> {
         self.0.join("roster.json")
     }
 
+    pub fn get_sizes_path(self) -> PathBuf {
+        self.0.join("sizes.csv")
+    }
+
     pub fn get_bundle_path(self, round: u64) -> PathBuf {
         self.0.join(format!("audits/{round}.audit"))
     }

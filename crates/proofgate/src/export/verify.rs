@@ -11,7 +11,7 @@ use proofgate_core::{
 use proofgate_proto::read_toml;
 
 use super::layout::{ExportDirectory, Index, ORDERS_VERSION};
-use crate::{files::read_bytes, output::print_line};
+use crate::{files::read_bytes, output::print_line, sizes_file::format_sizes};
 
 /// Checks every file of the export at `path` that a signature covers, and prints what was verified.
 pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()> {
@@ -150,6 +150,14 @@ fn verify_orders(
         roster.list_keys().eq(ordered.banks)
             && found.revoked_keys.is_superset(&revoked.revoked_keys)
             && (found.revoked_principals).is_superset(&revoked.revoked_principals),
+        "{} does not follow from the operators' chain",
+        path.display()
+    );
+    let path = directory.get_sizes_path();
+    let expected =
+        (ordered.chain.get_sizes()).map(|sizes| format_sizes(sizes, &roster).into_bytes());
+    ensure!(
+        path.exists().then(|| read_bytes(&path)).transpose()? == expected,
         "{} does not follow from the operators' chain",
         path.display()
     );

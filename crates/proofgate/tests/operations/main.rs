@@ -18,5 +18,6 @@ mod page;
 mod releases;
 mod retention;
 mod rounds;
+mod sizes;
 mod stand_in;
 mod support;

@@ -3,7 +3,7 @@
 import { renderArrivals, renderTrends } from "./charts.js";
 import { renderBank, renderRefusals, renderRoundDetail } from "./details.js";
 import { formatCount, formatTime, getElement, hasEnded, setChildren } from "./elements.js";
-import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds } from "./overview.js";
+import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds, renderWeights } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 3000;
@@ -69,7 +69,7 @@ async function fetchView() {
   return { status, selection, detail: detail?.value ?? null, outcomes };
 }
 
-function renderView({ status: { node, health, alarms, waits, cluster }, selection, detail, outcomes }) {
+function renderView({ status: { node, health, alarms, waits, weights, advice, cluster }, selection, detail, outcomes }) {
   document.title = `${health.level} · ${node} · proofgate`;
   renderHealth(health);
   renderAlarms(alarms);
@@ -85,7 +85,9 @@ function renderView({ status: { node, health, alarms, waits, cluster }, selectio
   renderRefusals(view === "overview" ? cluster.rounds.slice(0, 2) : detail ? [detail.status] : []);
   // The chart takes its height from the refusals beside it.
   if (detail) renderArrivals(detail);
+  getElement("weights-card").hidden = view !== "overview" || !(weights || advice.length);
   if (view !== "overview") return;
+  renderWeights(weights, advice);
   const rounds = updateHistory(cluster.rounds);
   renderCurrentRound(cluster, waits);
   renderPastRounds(rounds, rowCount);

@@ -24,6 +24,11 @@ export function renderAlarms(alarms) {
     createElement("small", {}, alarm.age_s < 60 ? "in the last minute" : `${Math.floor(alarm.age_s / 60)} min ago`))));
 }
 
+export function renderWeights(weights, advice) {
+  setChildren("weights", weights ? `Weight ${weights}.` : "Every bank has the same weight.");
+  setChildren("advice", ...advice.map((text) => createElement("li", {}, text)));
+}
+
 function formatCountdown(ms) {
   const seconds = Math.ceil(ms / 1000);
   return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;

@@ -1,0 +1,64 @@
+//! An implementation of `docs/sizes.md`: the weight of each accepted bank.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 4, 8, 16, 32, 64];
+
+/// The sizes that the operator signed before the first round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sizes {
+    /// Pairs of a bank and its size.
+    pub banks: Vec<(u32, u64)>,
+    /// The fewest accepted banks that share a weight.
+    pub class_floor: usize,
+}
+
+impl Sizes {
+    /// Returns the weight of each bank of `accepted`.
+    pub fn assign_weights(&self, accepted: &BTreeSet<u32>) -> BTreeMap<u32, u32> {
+        let nominal = self.compute_nominal_weights();
+        let (mut weights, mut group, mut last_weight) = (BTreeMap::new(), Vec::new(), 1);
+        for weight in NOMINAL_WEIGHTS.into_iter().rev() {
+            group.extend(
+                (accepted.iter()).filter(|bank| *nominal.get(bank).unwrap_or(&1) == weight),
+            );
+            if group.len() >= self.class_floor {
+                weights.extend(group.drain(..).map(|bank: u32| (bank, weight)));
+                last_weight = weight;
+            }
+        }
+        weights.extend(group.into_iter().map(|bank| (bank, last_weight)));
+        weights
+    }
+
+    fn compute_nominal_weights(&self) -> BTreeMap<u32, u32> {
+        let mut descending = Vec::from_iter(self.banks.iter().map(|&(_, size)| u128::from(size)));
+        descending.sort_by(|first, second| second.cmp(first));
+        let cap = *descending
+            .iter()
+            .take(self.class_floor)
+            .next_back()
+            .unwrap_or(&0);
+        let total: u128 = descending.iter().map(|&size| size.min(cap)).sum();
+        let round_size = |size: u64| {
+            // Each distance is multiplied by `total`. A tie goes to the larger weight.
+            let target = 4 * u128::from(size).min(cap) * descending.len() as u128;
+            let get_distance = |&weight: &u32| (u128::from(weight) * total).abs_diff(target);
+            NOMINAL_WEIGHTS
+                .into_iter()
+                .rev()
+                .min_by_key(get_distance)
+                .unwrap_or(1)
+        };
+        let rounded = self
+            .banks
+            .iter()
+            .map(|&(bank, size)| (bank, round_size(size)));
+        let lightest = rounded.clone().map(|(_, weight)| weight).min().unwrap_or(1);
+        rounded
+            .map(|(bank, weight)| (bank, weight / lightest))
+            .collect()
+    }
+}

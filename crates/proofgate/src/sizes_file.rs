@@ -1,0 +1,255 @@
+//! Reads and writes a table of the banks' sizes, as a spreadsheet saves it in a text format.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Context, bail, ensure};
+use proofgate_core::{BankId, BankSizes, WeightClasses, state::Roster};
+
+use crate::files::read_bytes;
+
+/// Each delimiter, with the thousands separator of the locales that use it.
+const DELIMITERS: [(u8, Option<char>); 3] = [(b',', Some(',')), (b';', Some('.')), (b'\t', None)];
+/// Every integer below this has an exact `f64`.
+const MAX_SIZE: f64 = 1e15;
+
+/// The cells of a row that are not empty, by column index.
+struct Row {
+    line: u64,
+    cells: BTreeMap<usize, String>,
+}
+
+/// Where a table has its data.
+struct TableLayout {
+    first_row: usize,
+    bank_column: usize,
+    size_column: usize,
+    last_column: usize,
+}
+
+/// Reads the size of each bank from the CSV file at `path`.
+pub fn read_sizes(path: &Path) -> anyhow::Result<BTreeMap<BankId, u64>> {
+    let bytes = read_bytes(path)?;
+    parse_sizes(&bytes).with_context(|| path.display().to_string())
+}
+
+/// Returns the table of the banks of `roster` that have a size, which [`read_sizes`] reads.
+pub fn format_sizes(sizes: &BankSizes, roster: &Roster) -> String {
+    let classes = WeightClasses::from_sizes(Some(sizes));
+    let enrolled = (sizes.sizes.iter()).filter(|(bank, _)| roster.banks.contains_key(bank));
+    let rows = enrolled.map(|(&bank, size)| {
+        format!(
+            "{bank},{size},{}\n",
+            classes.get_class(bank).get_nominal_weight()
+        )
+    });
+    ["bank,size,weight\n".to_owned()]
+        .into_iter()
+        .chain(rows)
+        .collect()
+}
+
+fn parse_sizes(bytes: &[u8]) -> anyhow::Result<BTreeMap<BankId, u64>> {
+    // A byte order mark selects UTF-16. Invalid bytes can only be in cells that are not read.
+    let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    for (delimiter, separator) in DELIMITERS {
+        let rows = split_rows(&text, delimiter)?;
+        if let Some(layout) = find_layout(&rows) {
+            return read_rows(&rows[layout.first_row..], &layout, separator);
+        }
+    }
+    bail!("expected CSV text with the columns `bank` and `size`; in a spreadsheet, use Save As CSV")
+}
+
+fn split_rows(text: &str, delimiter: u8) -> csv::Result<Vec<Row>> {
+    // Each line ends with LF, since the reader counts only those.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let mut reader = csv::ReaderBuilder::new();
+    reader
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true);
+    let mut rows = Vec::new();
+    for record in reader.from_reader(text.as_bytes()).records() {
+        let record = record?;
+        let position = record.position().expect("a reader sets the position");
+        // The position precedes any empty lines.
+        let skipped = text
+            .bytes()
+            .skip(position.byte() as usize)
+            .take_while(|&byte| byte == b'\n');
+        let cells = record.iter().map(|cell| cell.trim().to_owned()).enumerate();
+        rows.push(Row {
+            line: position.line() + skipped.count() as u64,
+            cells: cells.filter(|(_, cell)| !cell.is_empty()).collect(),
+        });
+    }
+    rows.retain(|row| !row.cells.is_empty());
+    Ok(rows)
+}
+
+/// Finds the header, or else the first row of two cells that starts with a bank. Titles may precede both.
+fn find_layout(rows: &[Row]) -> Option<TableLayout> {
+    let read_header = |(index, Row { cells, .. }): (usize, &Row)| {
+        let find_column = |names: &[&str]| {
+            let is_named =
+                |cell: &str| names.contains(&&*cell.to_lowercase().replace([' ', '_', '-'], ""));
+            cells
+                .iter()
+                .find_map(|(&column, cell)| is_named(cell).then_some(column))
+        };
+        let bank_column = find_column(&["bankid", "id"]).or_else(|| find_column(&["bank"]))?;
+        let other = cells
+            .keys()
+            .copied()
+            .find(|&column| column != bank_column && cells.len() == 2);
+        Some(TableLayout {
+            first_row: index + 1,
+            bank_column,
+            size_column: find_column(&["size"]).or(other)?,
+            last_column: *cells.keys().last()?,
+        })
+    };
+    let read_data = |(first_row, Row { cells, .. }): (usize, &Row)| {
+        let [bank_column, size_column] = Vec::from_iter(cells.keys().copied()).try_into().ok()?;
+        parse_bank(&cells[&bank_column])?;
+        Some(TableLayout {
+            first_row,
+            bank_column,
+            size_column,
+            last_column: size_column,
+        })
+    };
+    let rows = || rows.iter().enumerate();
+    rows()
+        .find_map(read_header)
+        .or_else(|| rows().find_map(read_data))
+}
+
+fn read_rows(
+    rows: &[Row],
+    layout: &TableLayout,
+    separator: Option<char>,
+) -> anyhow::Result<BTreeMap<BankId, u64>> {
+    let mut sizes = BTreeMap::new();
+    for Row { line, cells } in rows {
+        let get_cell = |column| cells.get(&column).map_or("", String::as_str);
+        let (bank, size) = (get_cell(layout.bank_column), get_cell(layout.size_column));
+        let bank = parse_bank(bank).with_context(|| {
+            format!("line {line}: the bank is {bank:?}; expected an id, such as 17 or bank-17")
+        })?;
+        // An unquoted 60,000 would otherwise be read as 60.
+        if let Some((_, cell)) = cells.range(layout.last_column + 1..).next() {
+            bail!("line {line}: the cell {cell:?} is beyond the last column");
+        }
+        let size = parse_size(size, separator).with_context(|| {
+            format!(
+                "line {line}: the size of bank {bank} is {size:?}; expected a whole number from 1 to below {MAX_SIZE:e}, such as 60000, best without separators"
+            )
+        })?;
+        ensure!(
+            sizes.insert(bank, size).is_none(),
+            "line {line}: bank {bank} is listed twice"
+        );
+    }
+    ensure!(!sizes.is_empty(), "the table lists no bank");
+    Ok(sizes)
+}
+
+fn parse_bank(cell: &str) -> Option<BankId> {
+    let cell = cell.to_lowercase();
+    let id = cell
+        .strip_prefix("bank")
+        .map_or(&*cell, |id| id.trim_start_matches([' ', '-']));
+    id.parse().ok().map(BankId)
+}
+
+/// Parses a whole number with any thousands separators, zero decimals or exponent. `1.234` and `1,234`
+/// are ambiguous, so they need `separator`.
+fn parse_size(cell: &str, separator: Option<char>) -> Option<u64> {
+    let cell = cell.replace(
+        |character: char| character.is_whitespace() || "'’".contains(character),
+        "",
+    );
+    let marks = Vec::from_iter(cell.matches(['.', ',']));
+    let last_group = cell.rsplit(['.', ',']).next()?;
+    let is_group =
+        |group: &str| group.len() == 3 && group.bytes().all(|byte| byte.is_ascii_digit());
+    let has_decimals = match marks[..] {
+        [] => false,
+        [mark] if is_group(last_group) => {
+            (Some(mark.chars().next()?) == separator).then_some(false)?
+        }
+        [_] => true,
+        [first, .., last] => first != last,
+    };
+    let (integer, decimals) = match has_decimals {
+        true => (&cell[..cell.len() - last_group.len() - 1], last_group),
+        false => (&*cell, ""),
+    };
+    // Indian grouping has two digits in all groups but the last.
+    let mut groups = integer
+        .split(['.', ','])
+        .skip(1)
+        .collect::<Vec<_>>()
+        .into_iter()
+        .rev();
+    if !(groups.next().is_none_or(is_group) && groups.all(|group| (2..=3).contains(&group.len()))) {
+        return None;
+    }
+    let point = if has_decimals { "." } else { "" };
+    let size: f64 = format!("{}{point}{decimals}", integer.replace(['.', ','], ""))
+        .parse()
+        .ok()?;
+    ((1.0..MAX_SIZE).contains(&size) && size.fract() == 0.0).then_some(size as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spreadsheet_formats_give_the_same_sizes() {
+        let utf16 = "\u{feff}bank\tsize\r\n1\t1200000\r\n2\t4500\r\n".encode_utf16();
+        for file in [
+            &b"1,1200000\n2,4500"[..],
+            b"\xef\xbb\xbfBank,Size\r\nbank-1,\"1,200,000\"\r\nBank 2,\"4,500\"\r\n,\r\n",
+            b"Sizes, 2026;;\r;;\rName;Bank ID;Size\rZ\xfcrich, AG;1;1.200.000,00\rB;2;4.500\r",
+            b",rows,bank\n\n, 1.2E+06 ,1\n,4500.0,2\n",
+            "sep=;\nMember;Rows\n1;1\u{a0}200\u{a0}000\n2;4'500\n".as_bytes(),
+            &Vec::from_iter(utf16.flat_map(u16::to_le_bytes)),
+        ] {
+            let expected = [(BankId(1), 1_200_000), (BankId(2), 4_500)];
+            assert_eq!(
+                parse_sizes(file).unwrap(),
+                expected.into(),
+                "{}",
+                file.escape_ascii()
+            );
+        }
+    }
+
+    #[test]
+    fn invalid_or_ambiguous_cell_is_named_with_its_line() {
+        for (file, expected) in [
+            (
+                "bank,size\r\n\r\n1,4.500",
+                r#"line 3: the size of bank 1 is "4.500""#,
+            ),
+            ("bank\tsize\n1\t4,500", r#"is "4,500""#),
+            ("1;4,5", r#"is "4,5""#),
+            ("1,\"4,5,6\"", r#"is "4,5,6""#),
+            ("1,5\n2,60,000", r#"line 2: the cell "000" is beyond"#),
+            ("1,0", r#"is "0""#),
+            ("1,-5", r#"is "-5""#),
+            ("1,NaN", r#"is "NaN""#),
+            ("1,5\n2,", r#"the size of bank 2 is """#),
+            ("1,5\nTotal,5", r#"line 2: the bank is "Total""#),
+            ("1,5\nbank-1,6", "line 2: bank 1 is listed twice"),
+            ("bank,size\n", "lists no bank"),
+            ("PK\x03\x04", "Save As CSV"),
+        ] {
+            let error = parse_sizes(file.as_bytes()).unwrap_err().to_string();
+            assert!(error.contains(expected), "{file:?}: {error}");
+        }
+    }
+}
