@@ -83,9 +83,9 @@ async fn get_round_requirements(
     coordinator.check_member(&peer).await?;
     let state = coordinator.applied.read();
     let subset_count = state.committees.get_latest().count_subsets();
-    let bank_count = state.roster.banks.len() as u32;
+    let total_weight = (state.roster).compute_max_total_weight(state.operator_chain.get_sizes());
     let body_length = (state.resolve_current_plan())
-        .and_then(|plan| derive_parameters(&plan, bank_count, subset_count).ok())
+        .and_then(|plan| derive_parameters(&plan, total_weight, subset_count).ok())
         .map_or(0, |parameters| Body::get_length(&parameters));
     let model_length = state.model.map_or(0, |(base, _)| base.model.length);
     let publication =
