@@ -78,7 +78,15 @@ def run_client(
     for training_round in bank.iterate_rounds(round_count):
         model, number = training_round.model, training_round.number
         order = _find_order(model, tensor_names)
-        arrays = model.convert_to_initial_dtypes() | kept_arrays
+        arrays = model.convert_to_initial_dtypes()
+        # The operator may have replaced the model by one with other tensors.
+        arrays |= {
+            name: array
+            for name, array in kept_arrays.items()
+            if name in model
+            and model.get_role(name) in kept_roles
+            and array.shape == arrays[name].shape
+        }
         arrays = {name: arrays[name] for name in order or model}
         exchange = _Exchange(app, context, number, arrays, order)
         evaluation: _Metrics = {}

@@ -77,6 +77,7 @@ impl Session {
             match certificate.get_publication().map(|it| it.compact_step) {
                 Some(Some(step)) => steps.insert(0, step),
                 Some(None) => return Ok(Vec::new()),
+                None if certificate.get_replacement().is_some() => return Ok(Vec::new()),
                 None => {}
             }
         }

@@ -151,9 +151,12 @@ pub(crate) fn check_link(previous: &Certificate, next: &Certificate) -> Result<(
     check_abort(next, previous.state)
 }
 
-/// Checks that `certificate` names `base`, the model from which its round started, if it is an abort.
+/// Checks that `certificate` names `base`, the model from which its round started, if it is an abort
+/// without a replacement.
 pub(crate) fn check_abort(certificate: &Certificate, base: ModelState) -> Result<(), AnswerError> {
-    if certificate.get_publication().is_none() && certificate.state != base {
+    let keeps_model =
+        certificate.get_publication().is_none() && certificate.get_replacement().is_none();
+    if keeps_model && certificate.state != base {
         return Err(AnswerError::AbortChangesModel(certificate.round));
     }
     Ok(())

@@ -48,7 +48,7 @@ pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
-pub use operator::Operator;
+pub use operator::{Operator, ReplacementProgress};
 pub use reads::CertifiedRound;
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};
 pub use round::{Accepted, EndedRound, PreparedSubmission, Round};

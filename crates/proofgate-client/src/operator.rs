@@ -1,6 +1,7 @@
 //! An operator: changes settings and membership, and reads the status.
 
 mod eviction;
+mod replacement;
 
 use std::{
     sync::Arc,
@@ -22,6 +23,7 @@ use proofgate_proto::{
 };
 use proofgate_transport::{Status, call_hedged};
 
+pub use self::replacement::ReplacementProgress;
 use crate::{
     Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule,
     observation::Request,
@@ -58,9 +60,20 @@ impl Operator {
         self.send_order(operation, Schedule::BULK, Operate).await
     }
 
-    /// Sets the initial model and optimizer state. This is possible only before round 1.
+    /// Sets the initial model and optimizer state. From round 1 on, use [`Self::replace_model`].
     pub async fn load_model(
         &self,
+        model: &Model,
+        optimizer_state: &OptimizerState,
+    ) -> Result<(), Error> {
+        let operation = Operation::from_model(model, optimizer_state)?;
+        self.send_model(operation, model, optimizer_state).await
+    }
+
+    /// Signs `operation`, and sends it with the blobs that it names.
+    async fn send_model(
+        &self,
+        operation: Operation,
         model: &Model,
         optimizer_state: &OptimizerState,
     ) -> Result<(), Error> {
@@ -74,7 +87,6 @@ impl Operator {
             attachments: &blobs,
             ..schedule
         };
-        let operation = Operation::from_model(model, optimizer_state)?;
         self.send_order(operation, schedule, LoadModel).await
     }
 

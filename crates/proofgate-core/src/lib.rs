@@ -23,6 +23,7 @@ pub mod signer;
 pub mod state;
 mod statements;
 mod submission;
+pub mod text;
 pub mod timeouts;
 pub mod v1;
 mod violation;
@@ -37,8 +38,8 @@ pub use registry::{NodeRegistry, Registration};
 pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RangeError, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
-    AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, RoundResult,
-    derive_parameters, list_segment_bounds,
+    AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, Replacement,
+    RoundResult, derive_parameters, list_segment_bounds,
 };
 pub use submission::{
     Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,

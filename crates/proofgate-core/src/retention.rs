@@ -28,7 +28,8 @@ impl From<&ClusterState> for Retention {
             .take(state.settings.retained_rounds as usize)
             .filter(|&number| state.get_round(number).is_err() && state.get_epoch() > 0);
         // If such a round ran without `retain_proofs`, its proofs were deleted while it was archived.
-        let unarchived = (state.retained_announcements.iter()).map(|signed| signed.statement.round);
+        let unarchived =
+            (state.split_announcements().1.iter()).map(|signed| signed.statement.round);
         Self {
             certified_count,
             proof_rounds: (unarchived.chain(with_proofs.map(|round| round.get_number())))

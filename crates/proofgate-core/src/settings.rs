@@ -80,16 +80,8 @@ impl RoundSettings {
 
     /// Checks the ranges of all settings but `training`, which depends on the model.
     pub fn validate(&self) -> Result<(), RangeError> {
-        const DURATIONS: RangeInclusive<Duration> =
-            Duration::from_millis(100)..=Duration::from_secs(7 * 86_400);
-        for (name, value) in [
-            ("duration", self.duration),
-            ("recovery_window", self.recovery_window),
-        ] {
-            if !DURATIONS.contains(&value) {
-                return Err(RangeError::Duration { name, value });
-            }
-        }
+        check_duration("duration", self.duration)?;
+        check_duration("recovery_window", self.recovery_window)?;
         for (name, value, range) in [
             (
                 "min_upload_rate",
@@ -104,10 +96,21 @@ impl RoundSettings {
             ("verdict_quorum", self.verdict_quorum, 1..=3),
             ("retained_rounds", self.retained_rounds, 1..=1_000),
         ] {
-            if !range.contains(&value) {
-                return Err(RangeError::Number { name, value, range });
-            }
+            check_number(name, value, range)?;
         }
         Ok(())
     }
+}
+
+pub(crate) fn check_duration(name: &'static str, value: Duration) -> Result<(), RangeError> {
+    let range = Duration::from_millis(100)..=Duration::from_secs(7 * 86_400);
+    (range.contains(&value).then_some(())).ok_or(RangeError::Duration { name, value })
+}
+
+pub(crate) fn check_number(
+    name: &'static str,
+    value: u32,
+    range: RangeInclusive<u32>,
+) -> Result<(), RangeError> {
+    (range.contains(&value).then_some(())).ok_or(RangeError::Number { name, value, range })
 }

@@ -1,12 +1,17 @@
 //! What a majority of coordinators signs when a round opens and when it ends.
 
-use proofgate_model::{RoundReport, TrainingPlan, UpdateProfile};
+use std::fmt;
+
+use proofgate_model::{
+    Model, ModelError, OptimizerState, RoundReport, TrainingPlan, UpdateProfile,
+};
 use proofgate_proof::{LayoutVersion, ParameterError, Parameters, RoundContext, SegmentBounds};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    CommitteeChain, Digest, Endorsed, Principal, PublicKey, SignatureError, Statement, encoding, v1,
+    CommitteeChain, Digest, Endorsed, Principal, PublicKey, SignatureError, Statement, encoding,
+    text::quote_text, v1,
 };
 
 /// Names immutable bytes, such as a model, by their SHA-256 hash.
@@ -41,6 +46,16 @@ pub struct ModelState {
 }
 
 impl ModelState {
+    /// Returns the state of `model` before any round has measured norms.
+    pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
+        optimizer_state.check_dimension(model.get_dimension())?;
+        Ok(Self {
+            model: BlobRef::compute(model.as_bytes()),
+            optimizer_state: BlobRef::compute(optimizer_state.as_bytes()),
+            profile: UpdateProfile::new(model),
+        })
+    }
+
     /// Lists both blobs.
     pub fn list_blobs(&self) -> [BlobRef; 2] {
         [self.model, self.optimizer_state]
@@ -198,7 +213,7 @@ pub struct Certificate {
     pub previous_certificate: Digest,
     /// The digest of the round's announcement.
     pub announcement: Digest,
-    /// The model after the round. An aborted round leaves it unchanged.
+    /// The model after the round. An aborted round leaves it unchanged, unless it has a [`Replacement`].
     pub state: ModelState,
     /// Whether the round was published or aborted.
     pub result: RoundResult,
@@ -268,6 +283,14 @@ impl Certificate {
         }
     }
 
+    /// Returns the order that replaced the model, if the round carried one out.
+    pub fn get_replacement(&self) -> Option<Replacement> {
+        match &self.result {
+            RoundResult::Published(_) => None,
+            RoundResult::Aborted(reason) => reason.get_replacement(),
+        }
+    }
+
     /// Returns the norms and the metrics, if the round was published and had a report segment.
     pub fn get_report(&self) -> Option<&RoundReport> {
         self.get_publication()?.report.as_deref()
@@ -326,8 +349,49 @@ pub enum AbortReason {
         "every copy of {lost_count} accepted updates was lost, and their banks did not upload them again"
     )]
     DataLost { lost_count: u32 },
-    #[error("{operator} aborted the round: {reason:?}")]
+    #[error("{operator} aborted the round: {}", quote_text(reason))]
     Operator { operator: Principal, reason: String },
+    #[error("{0}")]
+    ModelReplaced(Replacement),
+}
+
+impl AbortReason {
+    /// Returns the order that replaced the model, if that is the reason.
+    pub fn get_replacement(&self) -> Option<Replacement> {
+        match *self {
+            Self::ModelReplaced(replacement) => Some(replacement),
+            _ => None,
+        }
+    }
+}
+
+/// Names the order for which a round took no update, and ended with the ordered model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// The operator who signed the order.
+    pub operator: Principal,
+    /// The index of the order in the operators' chain.
+    pub order_index: u64,
+    /// For a rollback, the round whose model is restored.
+    pub source_round: Option<u64>,
+    /// The number of trained coordinates of the new model.
+    pub dimension: u64,
+}
+
+impl fmt::Display for Replacement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (operator, dimension) = (self.operator, self.dimension);
+        match self.source_round {
+            Some(round) => write!(
+                formatter,
+                "{operator} rolled the model back to round {round}"
+            ),
+            None => write!(
+                formatter,
+                "{operator} loaded a model with {dimension} trained parameters"
+            ),
+        }
+    }
 }
 
 impl CommitteeChain {

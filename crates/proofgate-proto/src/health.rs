@@ -51,6 +51,7 @@ impl Health {
         }
         let ended = (status.rounds.iter()).find(|round| round.model_hash.is_some());
         if let Some((round, reason)) = ended.and_then(|one| Some((one, one.abort_reason.as_ref()?)))
+            && reason.get_replacement().is_none()
         {
             problems.push(format!("Round {} was aborted: {reason}.", round.round));
         }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use proofgate_core::{
-    AbortReason, CoordinatorId, Digest, Principal, SiteId,
+    AbortReason, CoordinatorId, Digest, Principal, Replacement, SiteId,
     closing::RoundWait,
     history::{ArrivalSample, BankGroup, RoundTimes},
-    state::Phase,
+    state::{CheckpointPolicy, Phase},
 };
 use proofgate_model::{RoundReport, TrainingPlan};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,12 @@ pub struct ClusterStatus {
     pub weights: Option<WeightSummary>,
     /// The hash of the latest certified model.
     pub model_hash: Option<Digest>,
+    /// The hash of the model that an operator has ordered to replace it, until that is certified.
+    pub ordered_model_hash: Option<Digest>,
+    /// The published rounds whose models are kept for a rollback, oldest first.
+    pub restorable_rounds: Vec<u64>,
+    /// Which models are kept beyond `retained_rounds`, if an operator has set that.
+    pub checkpoint_policy: Option<CheckpointPolicy>,
     /// The bounds of the round in progress, or else of the next one. `None` without a model.
     pub bounds: Option<Bounds>,
     /// The current round and the retained ones, newest first.
@@ -112,6 +118,13 @@ pub struct RoundStatus {
     pub bank_count: u32,
     /// When it opened, closed and ended.
     pub times: RoundTimes,
+}
+
+impl RoundStatus {
+    /// Returns the order that replaced the model, if the round carried one out. That is no failure.
+    pub fn get_replacement(&self) -> Option<Replacement> {
+        self.abort_reason.as_ref()?.get_replacement()
+    }
 }
 
 /// One round with the outcome of every bank.

@@ -9,7 +9,7 @@ use proofgate_client::{
     audit::{self, AuditBundle, AuditReport},
     read_receipt, read_refusal,
 };
-use proofgate_core::{RoundResult, history::BankSet};
+use proofgate_core::{AbortReason, RoundResult, history::BankSet};
 use proofgate_proto::load_consortium;
 
 use crate::{
@@ -185,6 +185,11 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
     }?;
     let (participant_count, round_report) = match &report.result {
         RoundResult::Published(publication) => (publication.participant_count, &publication.report),
+        RoundResult::Aborted(AbortReason::ModelReplaced(replacement)) => {
+            return print_line(format_args!(
+                "verified: model {model_hash} is the one in a signed order: {replacement}"
+            ));
+        }
         RoundResult::Aborted(reason) => {
             return print_line(format_args!(
                 "verified: the round left model {model_hash} unchanged, because {reason}"

@@ -6,6 +6,7 @@ mod verify;
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use proofgate_client::{Error, Operator, Session};
 use proofgate_core::{BlobRef, Certificate, Digest, Refusal, Signed, encoding, state::Order};
 use proofgate_proto::operator::Administration;
@@ -38,13 +39,17 @@ pub async fn export_cluster(operator: &Operator, path: &Path) -> anyhow::Result<
         model_rounds.insert(latest.round);
     }
     let published = statements.filter(|statement| statement.get_publication().is_some());
-    for certificate in published.take(settings.retained_rounds as usize) {
+    let restorable_rounds = operator.get_status().await?.restorable_rounds;
+    for (index, certificate) in published.enumerate() {
+        let is_recent = index < settings.retained_rounds as usize;
         let round = certificate.round;
-        if is_retained(export_model(session, &sources, certificate, directory).await)? {
+        if (is_recent || restorable_rounds.contains(&round))
+            && is_retained(export_model(session, &sources, certificate, directory).await)?
+        {
             model_rounds.insert(round);
         }
         let bundle = export_bundle(session, certificate, settings.retain_proofs, directory);
-        if is_retained(bundle.await)? {
+        if is_recent && is_retained(bundle.await)? {
             audit_rounds.insert(round);
         }
     }
@@ -79,6 +84,15 @@ pub async fn export_cluster(operator: &Operator, path: &Path) -> anyhow::Result<
         index.model_rounds.len(),
         index.audit_rounds.len()
     ))
+}
+
+/// Reads the model and the optimizer state after `round` from the export at `path`.
+pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]> {
+    let [model, optimizer_state] = ExportDirectory(path).get_model_paths(round);
+    Ok([
+        read_bytes(&model)?.into(),
+        read_bytes(&optimizer_state)?.into(),
+    ])
 }
 
 /// Returns the rounds whose models, and those whose bundles, remain of an earlier export.
@@ -138,7 +152,7 @@ async fn export_model(
     let is_intact = |(path, blob): &(_, BlobRef)| {
         read_bytes(Path::new(path)).is_ok_and(|bytes| BlobRef::compute(&bytes) == *blob)
     };
-    for (path, blob) in files.into_iter().filter(|file| !is_intact(file)) {
+    for (path, blob) in files.filter(|file| !is_intact(file)) {
         write_file(&path, session.download(sources, blob).await?)?;
     }
     Ok(())

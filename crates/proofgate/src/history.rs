@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use proofgate_core::BankId;
+use proofgate_core::{BankId, text::escape_text};
 use proofgate_proto::status::{BankOutcome, RoundDetail};
 
 use crate::{report::format_report, status::format_round};
@@ -48,12 +48,11 @@ pub fn format_bank_outcomes(bank: BankId, outcomes: &[BankOutcome]) -> String {
 
 /// Escapes control characters, since a detail can quote a node's text.
 fn format_outcome(outcome: &str, detail: &str) -> String {
-    let text = format!("{outcome}: {detail}");
-    text.escape_debug().to_string().replace("\\'", "'")
+    escape_text(&format!("{outcome}: {detail}"))
 }
 
 /// Formats a coordinator's time, which may lie beyond the year 9999, the last of RFC 3339.
-fn format_time(unix_ms: u64) -> String {
+pub fn format_time(unix_ms: u64) -> String {
     const MAX_UNIX_MS: u64 = 253_402_300_799_000;
     let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
     humantime::format_rfc3339_seconds(time).to_string()

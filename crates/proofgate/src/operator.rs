@@ -1,6 +1,7 @@
 //! The operator's commands.
 
 mod configure;
+mod models;
 
 use std::{
     collections::BTreeSet,
@@ -13,11 +14,11 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, BankSizes, CoordinatorId, Digest, NodeRegistry, Principal, PublicKey, Registration,
-    Role, SiteId, WeightClasses,
+    BankId, BankSizes, CoordinatorId, NodeRegistry, Principal, PublicKey, Registration, Role,
+    SiteId, WeightClasses,
     state::{Operation, OperationRecord, Roster},
+    text::restore_text,
 };
-use proofgate_model::{OptimizerState, TensorRole};
 use proofgate_proto::{load_consortium, read_toml, weights::WeightSummary};
 use proofgate_transport::Peer;
 
@@ -25,7 +26,6 @@ use crate::{
     client_options::ClientOptions,
     consortium::{FloorOption, read_operator_key},
     export::export_cluster,
-    files::{import_model, read_bytes},
     identity::{read_subject, read_subjects},
     output::{print_json, print_line},
     report::format_comments,
@@ -42,8 +42,12 @@ pub struct OperatorOptions {
 
 #[derive(Subcommand)]
 enum OperatorCommand {
-    /// Set the initial model, before round 1
-    LoadModel(LoadModelOptions),
+    /// Set the initial model, or replace the model between two rounds. It may have other tensors
+    LoadModel(models::LoadModelOptions),
+    /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
+    Rollback(models::RollbackOptions),
+    /// List the rounds that `rollback` can restore, or change how many checkpoints are kept
+    Checkpoints(models::CheckpointOptions),
     /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
     Configure(configure::ConfigureOptions),
     #[command(flatten)]
@@ -88,18 +92,6 @@ enum OperatorCommand {
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },
-}
-
-#[derive(Args)]
-struct LoadModelOptions {
-    /// A safetensors file
-    model: PathBuf,
-    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
-    #[arg(long = "exclude", value_name = "PATTERN")]
-    excluded_patterns: Vec<String>,
-    /// The optimizer state to continue from, as `export` writes it
-    #[arg(long, value_name = "FILE")]
-    optimizer_state: Option<PathBuf>,
 }
 
 /// The commands that map to one [`Operation`].
@@ -188,7 +180,9 @@ impl OperatorOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let operator = Operator::from_session(self.client.open_session()?)?;
         match self.command {
-            OperatorCommand::LoadModel(options) => options.load_model(&operator).await,
+            OperatorCommand::LoadModel(options) => options.run(&operator).await,
+            OperatorCommand::Rollback(options) => options.run(&operator).await,
+            OperatorCommand::Checkpoints(options) => options.run(&operator).await,
             OperatorCommand::Configure(options) => options.run(&operator).await,
             OperatorCommand::Action(action) => {
                 let operation = action.into_operation(&operator, &self.client).await?;
@@ -204,7 +198,7 @@ impl OperatorOptions {
                             sizes.sizes.len()
                         ))
                     }
-                    operation => print_line(format_args!("done: {operation}")),
+                    operation => print_line(restore_text(&format!("done: {operation}"))),
                 }
             }
             OperatorCommand::Upgrade { floor, sites } => {
@@ -264,32 +258,6 @@ impl OperatorOptions {
             }
             OperatorCommand::Export { output } => export_cluster(&operator, &output).await,
         }
-    }
-}
-
-impl LoadModelOptions {
-    async fn load_model(&self, operator: &Operator) -> anyhow::Result<()> {
-        let model = import_model(&self.model, &self.excluded_patterns)?;
-        let optimizer_state = match &self.optimizer_state {
-            Some(path) => OptimizerState::decode(read_bytes(path)?.into())
-                .with_context(|| path.display().to_string())?,
-            None => OptimizerState::default(),
-        };
-        operator.load_model(&model, &optimizer_state).await?;
-        print_line(format_args!(
-            "done: load model {} with {} trained parameters",
-            Digest(model.get_hash()),
-            model.get_dimension()
-        ))?;
-        for tensor in model.get_tensors() {
-            let description = match model.get_role(&tensor.name)? {
-                TensorRole::Trained => continue,
-                TensorRole::Statistic => "averaged as a running statistic",
-                TensorRole::Frozen | TensorRole::Local => "excluded from training",
-            };
-            print_line(format_args!("{description}: {:?}", tensor.name))?;
-        }
-        Ok(())
     }
 }
 
@@ -459,6 +427,6 @@ fn print_record(record: &OperationRecord) -> anyhow::Result<()> {
         "{} {} {}{refusal}",
         humantime::format_rfc3339_seconds(time),
         record.operator,
-        record.description
+        restore_text(&record.description)
     ))
 }

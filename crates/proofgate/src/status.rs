@@ -5,7 +5,7 @@ use std::{fmt::Write, time::Duration};
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{BankId, Principal, Role, state::Phase};
+use proofgate_core::{BankId, Principal, Role, state::Phase, text::quote_text};
 use proofgate_proto::{
     bank::RoundInfo,
     health::Health,
@@ -133,6 +133,9 @@ fn format_phase(phase: Phase, remaining_ms: u64) -> String {
 }
 
 pub fn format_round(round: &RoundStatus) -> String {
+    if let Some(replacement) = round.get_replacement() {
+        return replacement.to_string();
+    }
     let mut parts = vec![
         format_phase(round.phase, round.remaining_ms),
         match round.phase {
@@ -190,6 +193,12 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
             .model_hash
             .map_or("not loaded".into(), |hash| hash.to_string())
     )?;
+    if let Some(hash) = status.ordered_model_hash {
+        writeln!(
+            text,
+            "        {hash} replaces it when the current round has ended"
+        )?;
+    }
     writeln!(text, "banks   {}", status.bank_count)?;
     if let Some(weights) = &status.weights {
         writeln!(text, "weights {weights}")?;
@@ -264,10 +273,10 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     for alarm in &status.alarms {
         writeln!(
             text,
-            "ALARM {} on {}: {:?}, {} s ago",
+            "ALARM {} on {}: {}, {} s ago",
             alarm.kind.escape_debug(),
             alarm.node,
-            alarm.message,
+            quote_text(&alarm.message),
             alarm.age_s
         )?;
     }

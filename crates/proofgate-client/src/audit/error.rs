@@ -35,6 +35,10 @@ pub enum AuditError {
     Orders(#[from] OrdersError),
     #[error("round {round} was aborted in an operator's name, but no order aborts it")]
     UnorderedAbort { round: u64 },
+    #[error("round {round} replaced the model, but no order asks for that replacement")]
+    UnorderedReplacement { round: u64 },
+    #[error("round {round} trained a model that an operator had ordered to replace")]
+    SkippedReplacement { round: u64 },
     #[error("no operator enrolled bank {bank} with its key before the round")]
     NotEnrolled { bank: BankId },
     #[error("the bundle lacks the {0} of the round")]

@@ -14,7 +14,7 @@ use proofgate_core::{
     v1::{self, Upgrade},
 };
 use serde::{Deserialize, Serialize};
-pub use verify::{AuditReport, verify, verify_certificates};
+pub use verify::{AuditReport, verify, verify_certificates, verify_replacements};
 
 const MAGIC: &[u8] = b"PGAUDIT";
 const FORMAT_VERSION: u8 = 2;

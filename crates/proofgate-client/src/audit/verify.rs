@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
-    Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Statement,
-    WeightClasses, state::RoundOrders,
+    Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Signed, Statement,
+    WeightClasses,
+    state::{Order, RoundOrders, find_due_replacement},
 };
 use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
 use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify_bounds};
@@ -65,7 +66,7 @@ pub fn verify(
     let verified_proof_count = match &certificate.result {
         RoundResult::Aborted(reason) => {
             check_condition(
-                certificate.state == announcement.base,
+                certificate.state == announcement.base || reason.get_replacement().is_some(),
                 AuditError::AbortChangedModel { round },
             )?;
             check_condition(
@@ -104,8 +105,16 @@ pub fn verify(
             (&participants, &classes),
         )?;
     }
-    (orders.iter())
-        .try_for_each(|orders| verify_authorization(orders, certificate, &participants))?;
+    verify_replacements(&bundle.orders, &bundle.certificates)?;
+    if let Some(orders) = &orders {
+        verify_authorization(orders, certificate, &participants)?;
+        // An eviction may abort the round of a replacement, which the next round then carries out.
+        let due = orders.find_replacement(&bundle.certificates[..bundle.certificates.len() - 1]);
+        check_condition(
+            due.is_none() || certificate.get_publication().is_none(),
+            AuditError::SkippedReplacement { round },
+        )?;
+    }
     let banks = Vec::from_iter(participants.0.iter().map(|one| one.header.statement.bank));
     let weights = classes.assign_weights(banks.iter().copied());
     let get_weight = |&bank: &BankId| weights.get_weight(classes.get_class(bank));
@@ -119,6 +128,35 @@ pub fn verify(
         verified_proof_count,
         verified_order_count: orders.map_or(0, |orders| orders.count_orders()),
     })
+}
+
+/// Checks that each replacement of the model in the verified `certificates` carries out one of the verified
+/// `orders` for the first time, and that a rollback restores the model of the round that it names.
+pub fn verify_replacements(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+) -> Result<(), AuditError> {
+    for (index, signed) in certificates.iter().enumerate() {
+        let Some((replacement, state)) = signed.statement.get_replaced_model() else {
+            continue;
+        };
+        let earlier = &certificates[..index];
+        let ordered = (orders.get(..=replacement.order_index as usize))
+            .and_then(|orders| find_due_replacement(orders, earlier));
+        // No certificate names the initial model.
+        let is_restored = (replacement
+            .source_round
+            .and_then(|round| round.checked_sub(1)))
+        .is_none_or(|source| {
+            (earlier.get(source as usize)).is_some_and(|source| source.statement.state == state)
+        });
+        let round = signed.statement.round;
+        check_condition(
+            ordered == Some((replacement, state)) && is_restored,
+            AuditError::UnorderedReplacement { round },
+        )?;
+    }
+    Ok(())
 }
 
 /// Checks that operators enrolled the participants, and ordered an abort that is in their name.

@@ -130,6 +130,11 @@ fn describe_outcome(round: &Round, bank: BankId) -> (&'static str, Cow<'static, 
         _ if round.ledger.get_commitment_digest(bank).is_some() => {
             (ABSENT, "the log has the bank's commitment, but no header")
         }
+        _ if (round.certificate.iter())
+            .any(|signed| signed.statement.get_replacement().is_some()) =>
+        {
+            (ABSENT, "the round replaced the model, and took no update")
+        }
         _ if round.phase == Phase::Open => (ABSENT, "the bank has not submitted yet"),
         _ => (ABSENT, "no submission of the bank is recorded"),
     };

@@ -35,6 +35,7 @@ impl Canonical for crate::Committee {}
 impl Canonical for crate::Member {}
 impl Canonical for crate::ModelState {}
 impl Canonical for crate::Refusal {}
+impl Canonical for crate::state::CheckpointPolicy {}
 impl Canonical for signer::Eviction {}
 impl Canonical for signer::ReleaseKey {}
 impl Canonical for signer::Seal {}

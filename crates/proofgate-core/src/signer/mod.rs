@@ -64,6 +64,7 @@ pub struct Signer {
     charter: Option<Charter>,
     /// From the same file.
     class_floor: u32,
+    consortium: Consortium,
     founding_committees: CommitteeChain,
     /// Verified by the signer itself, like `predecessor` and `round`.
     committees: CommitteeChain,
@@ -91,6 +92,7 @@ impl Signer {
             record,
             charter: consortium.get_charter(),
             class_floor: consortium.get_class_floor(),
+            consortium: consortium.clone(),
             founding_committees: CommitteeChain::new(consortium),
             committees: CommitteeChain::new(consortium),
             predecessor: None,

@@ -7,8 +7,9 @@ use super::{
     chain::Chain, record::SignedResult,
 };
 use crate::{
-    AbortReason, Announcement, Certificate, Digest, Endorsed, RoundResult, Signed, Statement,
-    state::{ClusterState, Phase, Round, Subject, Vote},
+    AbortReason, Announcement, Certificate, Digest, Endorsed, ModelState, Replacement, RoundResult,
+    Signed, Statement,
+    state::{ClusterState, ModelChange, Operation, Phase, Round, RoundOrders, Subject, Vote},
 };
 
 /// What the signer has verified of the record's round.
@@ -246,14 +247,43 @@ impl Signer {
             .statement;
         rules.check(Rule::OwnAudit, certificate.get_publication().is_none())?;
         if let RoundResult::Aborted(reason) = &certificate.result {
-            let keeps_model = certificate.is_end_of(&open.announcement)
-                && certificate.state == open.announcement.base;
+            let announcement = open.announcement.clone();
+            let is_model_allowed = match certificate.get_replaced_model() {
+                None => certificate.state == announcement.base,
+                replaced => replaced == self.verify_replacement(state, &announcement),
+            };
+            let keeps_model = certificate.is_end_of(&announcement) && is_model_allowed;
             rules.check(Rule::AbortKeepsModel, keeps_model)?;
             let is_by_operator = matches!(reason, AbortReason::Operator { .. });
             let is_allowed = is_by_operator || !self.record.promises.is_sealed;
             rules.check(Rule::OperatorAbortsAfterSeal, is_allowed)?;
         }
         self.promise_certificate(certificate)
+    }
+
+    /// Returns the replacement that an operator has ordered for the round of `announcement`. It verifies
+    /// the chain from this coordinator's own `consortium.toml`, and the certificates that could have
+    /// carried out the order against the signed predecessor.
+    fn verify_replacement(
+        &self,
+        state: &ClusterState,
+        announcement: &Announcement,
+    ) -> Option<(Replacement, ModelState)> {
+        let all_orders = state.operator_chain.get_orders();
+        let orders =
+            RoundOrders::verify(&self.consortium, &self.committees, all_orders, announcement);
+        let (replacement, model) = orders.ok()??.find_replacement(&state.certificates)?;
+        let order = &all_orders[replacement.order_index as usize].statement;
+        let Operation::ReplaceModel(ModelChange { ended_round, .. }) = order.operation else {
+            return None;
+        };
+        let mut later = state.certificates[ended_round as usize..].iter().rev();
+        let first_link = later.try_fold(announcement.previous_certificate, |digest, signed| {
+            let certificate = &signed.statement;
+            (certificate.compute_digest() == digest).then_some(certificate.previous_certificate)
+        });
+        let is_complete = state.certificates.len() as u64 + 1 == announcement.round;
+        (first_link.is_some() && is_complete).then_some((replacement, model))
     }
 
     fn promise_certificate(&mut self, certificate: &Certificate) -> Result<Digest, Denial> {

@@ -46,7 +46,9 @@ pub enum Rule {
     OneCertificate,
     #[error("the signer has not audited the aggregate that the certificate names")]
     OwnAudit,
-    #[error("the abort changes the model or belongs to another announcement")]
+    #[error(
+        "the abort changes the model without an operator's order, or belongs to another announcement"
+    )]
     AbortKeepsModel,
     #[error("only the operator can abort a sealed round")]
     OperatorAbortsAfterSeal,

@@ -174,7 +174,7 @@ impl ClusterState {
         let Some(mut round) = round.filter(|round| round.is_ended_by(statement)) else {
             self.model = self
                 .model
-                .map(|(_, dimension)| (statement.state, dimension));
+                .map(|(_, dimension)| statement.to_model(dimension));
             return self.certificates.push(Arc::new(certificate));
         };
         let refusal = Refusal::RoundAborted { round: number };

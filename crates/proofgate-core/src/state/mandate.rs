@@ -125,7 +125,11 @@ impl Mandate {
                 self.settings = upgrade.settings;
                 self.round_limit = None;
             }
-            Operation::Abort { .. } | Operation::AddOperator(_) | Operation::SetSizes(_) => {}
+            Operation::Abort { .. }
+            | Operation::ReplaceModel(_)
+            | Operation::SetCheckpoints(_)
+            | Operation::SetSizes(_)
+            | Operation::AddOperator(_) => {}
         }
     }
 

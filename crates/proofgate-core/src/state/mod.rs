@@ -20,6 +20,7 @@ mod operation_error;
 mod order;
 mod proposal;
 mod registration;
+mod replacement;
 mod retained;
 mod roster;
 mod round;
@@ -53,6 +54,8 @@ use proofgate_model::TrainingPlan;
 pub(crate) use proposal::check_size;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES, MAX_STATEMENT_BYTES};
 pub use registration::Upgrade;
+pub use replacement::{ModelChange, find_due_replacement};
+pub use retained::CheckpointPolicy;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
@@ -245,10 +248,8 @@ impl ClusterState {
             .certificate
             .clone()
             .expect("a certified round has a certificate");
-        self.model = Some((
-            certificate.statement.state,
-            round.announcement.statement.plan.dimension as u64,
-        ));
+        let trained_dimension = round.announcement.statement.plan.dimension as u64;
+        self.model = Some(certificate.statement.to_model(trained_dimension));
         self.certificates.push(Arc::new(certificate));
         round.subset_keys = Vec::new();
         round.ledger.compact();
@@ -261,7 +262,8 @@ impl ClusterState {
 
     fn open_round(&mut self) {
         let committee = self.committees.get_latest();
-        let is_ready = self.round_limit != Some(0)
+        let replacement = self.find_pending_replacement();
+        let is_ready = (self.round_limit != Some(0) || replacement.is_some())
             && self.next_committee.is_none()
             && self.next_subset_keys.len() == committee.count_subsets();
         let Some((base, dimension)) = self.model.filter(|_| is_ready) else {
@@ -315,7 +317,10 @@ impl ClusterState {
         if let Some(previous) = self.archive.back() {
             round.clock.keep_cadence(&previous.clock);
         }
+        match replacement {
+            Some((replacement, state)) => round.replace_model(replacement, state),
+            None => self.round_limit = self.round_limit.map(|limit| limit - 1),
+        }
         self.round = Some(round);
-        self.round_limit = self.round_limit.map(|limit| limit - 1);
     }
 }

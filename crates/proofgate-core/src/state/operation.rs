@@ -6,13 +6,12 @@ use proofgate_model::{Model, ModelError, OptimizerState, UpdateProfile};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Changes, ClusterState, Enrollment, Exclusions, OperationError, Roster, Upgrade,
-    registration::check_new_key,
+    Changes, CheckpointPolicy, ClusterState, Enrollment, Exclusions, ModelChange, OperationError,
+    Roster, Upgrade, registration::check_new_key,
 };
 use crate::{
-    AbortReason, BankId, BankSizes, BlobRef, CoordinatorId, Member, ModelState, OperatorKey,
-    Principal, PublicKey, Refusal, Registration, Role, RoundSettings,
-    statements::derive_parameters,
+    AbortReason, BankId, BankSizes, CoordinatorId, Member, ModelState, OperatorKey, Principal,
+    PublicKey, Refusal, Registration, Role, RoundSettings, statements::derive_parameters,
 };
 
 const MAX_REASON_BYTES: usize = 1_000;
@@ -73,18 +72,17 @@ pub enum Operation {
     Evict(CoordinatorId),
     /// Replaces or removes the banks' sizes, from the next round on.
     SetSizes(Option<BankSizes>),
+    /// Replaces the model in the round after the current one, which takes no update.
+    ReplaceModel(ModelChange),
+    /// Sets which models are kept beyond `retained_rounds`.
+    SetCheckpoints(CheckpointPolicy),
 }
 
 impl Operation {
     /// Creates the operation that loads `model` and `optimizer_state`.
     pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
-        optimizer_state.check_dimension(model.get_dimension())?;
         Ok(Self::LoadModel {
-            state: ModelState {
-                model: BlobRef::compute(model.as_bytes()),
-                optimizer_state: BlobRef::compute(optimizer_state.as_bytes()),
-                profile: UpdateProfile::new(model),
-            },
+            state: ModelState::from_model(model, optimizer_state)?,
             dimension: model.get_dimension() as u64,
         })
     }
@@ -127,6 +125,8 @@ impl fmt::Display for Operation {
                 "set the sizes of {} banks, with class_floor {class_floor}",
                 sizes.len()
             ),
+            Self::ReplaceModel(change) => change.fmt(formatter),
+            Self::SetCheckpoints(policy) => write!(formatter, "keep {policy}"),
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {
@@ -204,6 +204,17 @@ impl ClusterState {
                 sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
                 self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())?;
             }
+            Operation::ReplaceModel(change) => {
+                if self.model.is_none() {
+                    return Err(OperationError::NoModel);
+                }
+                if change.ended_round > self.certificates.len() as u64 {
+                    return Err(OperationError::NotEnded(change.ended_round));
+                }
+                let model = Some((change.state, change.dimension));
+                self.check_feasible(&self.settings, model, &self.roster)?;
+            }
+            Operation::SetCheckpoints(policy) => policy.validate()?,
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
                 return Err(OperationError::NoModel);
@@ -256,6 +267,14 @@ impl ClusterState {
         sizes: Option<&BankSizes>,
     ) -> Result<(), OperationError> {
         settings.validate()?;
+        // What is changed while a replacement is pending must suit both models.
+        if let Some((replacement, state)) = self.find_pending_replacement()
+            && let next = Some((state, replacement.dimension))
+            && model == self.model
+            && model != next
+        {
+            self.check_capacity(settings, next, roster, sizes)?;
+        }
         let (profile, dimension) = model.map_or((UpdateProfile::EMPTY, 1), |(state, dimension)| {
             (state.profile, dimension)
         });

@@ -63,6 +63,8 @@ pub enum OperationError {
     InvalidConsortium(#[from] ConsortiumError),
     #[error("the reason has {length} bytes; the limit is {limit}")]
     ReasonTooLong { length: usize, limit: usize },
+    #[error("round {0} has not ended")]
+    NotEnded(u64),
     #[error("round {0} is not in progress")]
     NotInProgress(u64),
     #[error("the operators' keys are pinned already; only a cluster of version 1 needs an upgrade")]

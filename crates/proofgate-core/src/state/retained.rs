@@ -1,35 +1,130 @@
 //! The published rounds whose models and audit data are kept after their ledgers have left the archive.
 //!
 //! The archive counts ended rounds, because a ledger is large whether its round was published or not. What
-//! an audit needs besides blobs is only the announcement, so aborted rounds expire no audit record. No
-//! command reads these announcements, and each is a majority-signed statement that a certificate names.
+//! an audit needs besides blobs is only the announcement, so aborted rounds expire no audit record. Older
+//! announcements mark the checkpoints, of which only the model is kept. No command reads these
+//! announcements, and each is a majority-signed statement that a certificate names.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
-use super::{ClusterState, Round};
-use crate::{Announcement, BlobRef, Certificate, Endorsed, Refusal, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Operation, Phase, Round};
+use crate::{Announcement, BlobRef, Certificate, Endorsed, RangeError, Refusal, Statement};
+
+type SignedAnnouncement = Arc<Endorsed<Announcement>>;
+
+/// Until an operator sets a policy, the checkpoints take at most this much of a coordinator's disk.
+const DEFAULT_CHECKPOINT_BYTES: u64 = 32 << 30;
+
+/// Which models are kept for a rollback, beyond `retained_rounds`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointPolicy {
+    /// The number of checkpoints.
+    pub count: u32,
+    /// The round time between two checkpoints. Time during a pause does not count.
+    #[serde(with = "crate::duration")]
+    pub interval: Duration,
+}
+
+impl Default for CheckpointPolicy {
+    fn default() -> Self {
+        Self {
+            count: 35,
+            interval: Duration::from_secs(86_400),
+        }
+    }
+}
+
+impl CheckpointPolicy {
+    pub(super) fn validate(&self) -> Result<(), RangeError> {
+        crate::settings::check_duration("interval", self.interval)?;
+        crate::settings::check_number("the number of checkpoints", self.count, 0..=1_000)
+    }
+
+    /// Returns whether the round of `announcement` is the first published one of an interval. The
+    /// intervals count from round 0, so replicas agree whichever rounds they have applied themselves.
+    fn is_checkpoint(&self, announcement: &Announcement, previous_published: u64) -> bool {
+        let compute_index = |round: u64| {
+            u128::from(round) * u128::from(announcement.duration_ms)
+                / self.interval.as_millis().max(1)
+        };
+        compute_index(announcement.round) > compute_index(previous_published)
+    }
+}
+
+impl fmt::Display for CheckpointPolicy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let interval = humantime::format_duration(self.interval);
+        write!(
+            formatter,
+            "{} checkpoints, one per {interval} of rounds",
+            self.count
+        )
+    }
+}
 
 impl ClusterState {
     /// Returns the announcement of the current or a retained round `number`. That of the current round may
     /// lack signatures.
-    pub fn get_announcement(&self, number: u64) -> Result<&Arc<Endorsed<Announcement>>, Refusal> {
+    pub fn get_announcement(&self, number: u64) -> Result<&SignedAnnouncement, Refusal> {
         let in_round = self.get_round(number).map(|round| &round.announcement);
         in_round.or_else(|refusal| self.find_retained_announcement(number).ok_or(refusal))
     }
 
-    /// Lists the blobs that banks may read, newest first, with repetitions: the models and the
-    /// audit data of the retained rounds.
+    /// Lists the blobs that banks may read, newest first, with repetitions: the current and any ordered
+    /// model, the models and the audit data of the retained rounds, and the checkpoints.
     pub fn list_public_blobs(&self) -> impl Iterator<Item = BlobRef> {
+        let (checkpoints, recent) = self.split_announcements();
         let archived = self.archive.iter().map(|round| &round.announcement);
-        let announcements = self.retained_announcements.iter().chain(archived).rev();
-        let retained = announcements.flat_map(|announcement| {
-            let Announcement { round, base, .. } = &announcement.statement;
-            let certificate = self.get_certificate(*round).into_iter();
-            let results = certificate.flat_map(|signed| list_result_blobs(&signed.statement));
-            results.chain(base.list_blobs())
-        });
-        let current = self.model.iter().flat_map(|(state, _)| state.list_blobs());
-        current.chain(retained)
+        let audit_data = recent
+            .iter()
+            .chain(archived)
+            .rev()
+            .flat_map(|announcement| {
+                let Announcement { round, base, .. } = &announcement.statement;
+                let certificate = self.get_certificate(*round).into_iter();
+                let results = certificate.flat_map(|signed| list_result_blobs(&signed.statement));
+                results.chain(base.list_blobs())
+            });
+        let checkpoints = (checkpoints.iter().rev())
+            .filter_map(|signed| self.get_certificate(signed.statement.round))
+            .flat_map(|signed| signed.statement.state.list_blobs());
+        let ordered = self.find_pending_replacement().map(|(_, state)| state);
+        let current = self
+            .model
+            .map(|(state, _)| state)
+            .into_iter()
+            .chain(ordered);
+        (current.flat_map(|state| state.list_blobs()))
+            .chain(audit_data)
+            .chain(checkpoints)
+    }
+
+    /// Lists the published rounds whose models are kept, oldest first.
+    pub fn list_restorable_rounds(&self) -> impl Iterator<Item = u64> {
+        let unarchived = self
+            .retained_announcements
+            .iter()
+            .map(|signed| signed.statement.round);
+        unarchived.chain(self.list_archived_publications())
+    }
+
+    /// Returns the policy that an operator has set last, if any.
+    pub fn find_checkpoint_policy(&self) -> Option<CheckpointPolicy> {
+        let mut orders = self.operator_chain.get_orders().iter().rev();
+        orders.find_map(|order| match order.statement.operation {
+            Operation::SetCheckpoints(policy) => Some(policy),
+            _ => None,
+        })
+    }
+
+    /// Splits the retained announcements into those of checkpoints and those with audit data.
+    pub(crate) fn split_announcements(&self) -> (&[SignedAnnouncement], &[SignedAnnouncement]) {
+        let limit = self.settings.retained_rounds as usize;
+        let recent_count = limit.saturating_sub(self.list_archived_publications().count());
+        let announcements = &self.retained_announcements;
+        announcements.split_at(announcements.len().saturating_sub(recent_count))
     }
 
     /// Adds the announcements that `other` holds and this state retains. A snapshot from the leader, or the
@@ -63,20 +158,66 @@ impl ClusterState {
             && (announcements.iter()).all(|signed| self.is_certified_announcement(signed))
     }
 
-    /// Adds `announcements`, and keeps only those of the last `retained_rounds` published rounds.
-    fn retain_announcements(&mut self, announcements: Vec<Arc<Endorsed<Announcement>>>) {
-        let certificates = self.certificates.iter().map(|signed| &signed.statement);
-        let published = certificates.filter(|statement| statement.get_publication().is_some());
-        let retained = published.rev().take(self.settings.retained_rounds as usize);
-        let numbers = BTreeSet::from_iter(retained.map(|statement| statement.round));
-        let retained = &mut self.retained_announcements;
-        retained.extend(announcements);
-        retained.sort_by_key(|signed| signed.statement.round);
-        retained.dedup_by_key(|signed| signed.statement.round);
-        retained.retain(|signed| numbers.contains(&signed.statement.round));
+    /// Adds `announcements`, and keeps only those of the last `retained_rounds` published rounds and of
+    /// the checkpoints before them.
+    fn retain_announcements(&mut self, mut announcements: Vec<SignedAnnouncement>) {
+        announcements.append(&mut self.retained_announcements);
+        announcements.sort_by_key(|signed| signed.statement.round);
+        announcements.dedup_by_key(|signed| signed.statement.round);
+        let recent = self
+            .list_publications(u64::MAX)
+            .take(self.settings.retained_rounds as usize);
+        let mut numbers = BTreeSet::from_iter(recent.map(|certificate| certificate.round));
+        let older = (announcements.iter().rev().map(|signed| &signed.statement))
+            .filter(|announcement| !numbers.contains(&announcement.round));
+        numbers.extend(self.select_checkpoints(older));
+        announcements.retain(|signed| numbers.contains(&signed.statement.round));
+        self.retained_announcements = announcements;
     }
 
-    fn find_retained_announcement(&self, number: u64) -> Option<&Arc<Endorsed<Announcement>>> {
+    /// Returns the rounds among `candidates`, which are newest first, that the policy keeps.
+    fn select_checkpoints<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Announcement>,
+    ) -> Vec<u64> {
+        let ordered = self.find_checkpoint_policy();
+        let policy = ordered.unwrap_or_default();
+        let checkpoints = candidates.filter_map(|announcement| {
+            let certificate = &self.get_certificate(announcement.round)?.statement;
+            certificate.get_publication()?;
+            let previous = self.list_publications(announcement.round - 1).next();
+            let previous = previous.map_or(0, |previous| previous.round);
+            policy
+                .is_checkpoint(announcement, previous)
+                .then_some(certificate)
+        });
+        let mut total_bytes = 0u64;
+        let kept = checkpoints
+            .take(policy.count as usize)
+            .take_while(|certificate| {
+                let lengths = certificate.state.list_blobs().map(|blob| blob.length);
+                total_bytes = lengths.into_iter().fold(total_bytes, u64::saturating_add);
+                ordered.is_some() || total_bytes <= DEFAULT_CHECKPOINT_BYTES
+            });
+        kept.map(|certificate| certificate.round).collect()
+    }
+
+    /// Lists the certificates of the published rounds up to `last_round`, newest first.
+    fn list_publications(&self, last_round: u64) -> impl Iterator<Item = &Certificate> {
+        let certificates = self.certificates.iter().take(last_round as usize).rev();
+        (certificates.map(|signed| &signed.statement))
+            .filter(|certificate| certificate.get_publication().is_some())
+    }
+
+    fn list_archived_publications(&self) -> impl Iterator<Item = u64> {
+        let published = self
+            .archive
+            .iter()
+            .filter(|round| round.phase == Phase::Published);
+        published.map(|round| round.get_number())
+    }
+
+    fn find_retained_announcement(&self, number: u64) -> Option<&SignedAnnouncement> {
         (self.retained_announcements.iter()).find(|signed| signed.statement.round == number)
     }
 
@@ -89,11 +230,13 @@ impl ClusterState {
 
 /// Lists the model after the round of `certificate`, and the data from which an audit derives it.
 fn list_result_blobs(certificate: &Certificate) -> impl Iterator<Item = BlobRef> {
-    let publication = certificate.get_publication().into_iter();
-    publication.flat_map(|publication| {
-        let audit_data = [publication.aggregate, publication.participants];
-        (certificate.state.list_blobs().into_iter())
-            .chain(audit_data)
-            .chain(publication.compact_step)
-    })
+    let audit_data = certificate
+        .get_publication()
+        .into_iter()
+        .flat_map(|publication| {
+            [publication.aggregate, publication.participants]
+                .into_iter()
+                .chain(publication.compact_step)
+        });
+    certificate.state.list_blobs().into_iter().chain(audit_data)
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{Mandate, Operation, Order};
+use super::{Mandate, Operation, Order, find_due_replacement};
 use crate::{
-    AbortReason, Announcement, BankId, CommitteeChain, Consortium, PublicKey, Signed, Statement,
-    Violation, WeightClasses,
+    AbortReason, Announcement, BankId, Certificate, CommitteeChain, Consortium, Endorsed,
+    ModelState, PublicKey, Replacement, Signed, Statement, Violation, WeightClasses,
 };
 
 /// The operators' chain, split at the head that a round's announcement names.
@@ -89,6 +89,14 @@ impl<'a> RoundOrders<'a> {
     /// Returns the number of orders that the announcement covers.
     pub fn count_orders(&self) -> usize {
         self.mandate.chain.get_orders().len()
+    }
+
+    /// Returns the replacement with which the round must end, if it follows `certificates`.
+    pub fn find_replacement(
+        &self,
+        certificates: &[Arc<Endorsed<Certificate>>],
+    ) -> Option<(Replacement, ModelState)> {
+        find_due_replacement(self.mandate.chain.get_orders(), certificates)
     }
 
     /// Returns whether an operator enrolled `bank` before the round, and has given it `key`.

@@ -104,7 +104,9 @@ impl ClusterState {
     fn check_keeps_round_limit(&self, own: &Self) -> Result<(), StateError> {
         let get_first_excluded = |state: &Self| {
             let limit = state.round_limit.unwrap_or(u64::MAX);
-            limit.saturating_add(state.get_next_round_number())
+            // A round that replaces the model does not count toward the limit.
+            let replacement_count = state.list_replacements().count() as u64;
+            limit.saturating_add(state.get_next_round_number() - replacement_count)
         };
         let is_raised = self.list_later_operations(own).any(|operation| {
             use Operation::{Evict, Resume, Upgrade};
@@ -289,11 +291,12 @@ impl ClusterState {
             recorded.take(orders.len()).eq(ordered),
         )?;
         require_support("nodes", mandate.registry == *self.registry)?;
-        let is_loaded = mandate.initial_model.is_none_or(|(initial, dimension)| {
-            self.model.is_some_and(|model| {
-                model.1 == dimension && (model.0 == initial || !self.certificates.is_empty())
-            })
+        let certificates = self.certificates.iter().map(|signed| &signed.statement);
+        let expected = certificates.fold(mandate.initial_model, |model, certificate| {
+            let dimension = certificate.get_replacement().map(|it| it.dimension);
+            Some((certificate.state, dimension.or(model.map(|(_, it)| it))?))
         });
+        let is_loaded = expected.is_none() || self.model == expected;
         require_support("model", is_loaded)?;
         let get_limit = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
         require_support(
@@ -404,7 +407,11 @@ impl ClusterState {
         require_support("round settings", orders.mandate.settings == round.settings)?;
         let has_model =
             orders.mandate.initial_model.is_some() || consortium.get_founding_charter().is_none();
-        let may_open = has_model && orders.mandate.round_limit != Some(0);
+        let replacement = orders.find_replacement(&self.certificates);
+        let certified =
+            (round.certificate.as_ref()).and_then(|it| it.statement.get_replaced_model());
+        require_support("replacement of the model", certified == replacement)?;
+        let may_open = has_model && (orders.mandate.round_limit != Some(0) || certified.is_some());
         require_support("opening of a round", may_open)?;
         let model = (announcement.base, announcement.plan.dimension as u64);
         require_support("announcement", self.model == Some(model))?;

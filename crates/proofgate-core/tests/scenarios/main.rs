@@ -13,6 +13,7 @@ mod lease_queue;
 mod operations;
 mod protobuf;
 mod refusal_evidence;
+mod replacement;
 mod retention;
 mod round_orders;
 mod rounds;

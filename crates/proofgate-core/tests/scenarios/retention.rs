@@ -1,6 +1,8 @@
 //! Which models and audit records the state keeps.
 
-use proofgate_core::{state::ClusterState, *};
+use std::time::Duration;
+
+use proofgate_core::{state::*, *};
 
 use crate::support::{cluster::Cluster, *};
 
@@ -9,6 +11,8 @@ fn end_rounds(cluster: &mut Cluster, results: &str) {
     for result in results.chars() {
         if result == 'p' {
             cluster.accept_banks(0..2);
+            let remaining_ms = cluster.get_round().clock.get_remaining_ms();
+            cluster.apply_to_round(RoundCommand::Tick(create_tick(remaining_ms)));
             cluster.publish();
         } else {
             cluster.request_abort();
@@ -75,4 +79,33 @@ fn snapshot_neither_drops_nor_forges_an_announcement() {
         error.to_string().contains("retained announcements"),
         "{error}"
     );
+}
+
+#[test]
+fn one_model_per_day_is_kept_until_the_operator_sets_another_policy() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    let settings = RoundSettings {
+        duration: Duration::from_secs(8 * 3_600),
+        retained_rounds: 1,
+        ..create_settings()
+    };
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    cluster.advance();
+    end_rounds(&mut cluster, "pppppapppp");
+    let list_rounds = |cluster: &Cluster| Vec::from_iter(cluster.state.list_restorable_rounds());
+    assert_eq!(list_rounds(&cluster), [3, 7, 9, 10]);
+    let public = Vec::from_iter(cluster.state.list_public_blobs());
+    let is_kept = |round| public.contains(&cluster.get_certificate(round).state.optimizer_state);
+    assert_eq!([2, 3, 4, 7].map(is_kept), [false, true, false, true]);
+
+    let create_policy = |count| {
+        Operation::SetCheckpoints(CheckpointPolicy {
+            count,
+            ..Default::default()
+        })
+    };
+    cluster.operate(create_policy(1_001)).unwrap_err();
+    cluster.operate(create_policy(1)).unwrap();
+    end_rounds(&mut cluster, "p");
+    assert_eq!(list_rounds(&cluster), [9, 11]);
 }

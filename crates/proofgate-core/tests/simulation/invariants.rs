@@ -334,7 +334,9 @@ impl World {
                 self.oracle.model = create_model_state(number, &(self.oracle.model, aggregate));
                 "published"
             }
-            RoundResult::Aborted(AbortReason::Operator { .. }) => "aborted by the operator",
+            RoundResult::Aborted(AbortReason::Operator { .. } | AbortReason::ModelReplaced(_)) => {
+                "aborted by the operator"
+            }
             RoundResult::Aborted(AbortReason::DataLost { .. }) => {
                 let is_disconnected = |attempt: &Attempt| {
                     self.find_request(attempt.id).behavior == Behavior::Disconnects

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     BankSizes, BlobRef, Charter, Digest, Principal, Signed, Violation,
-    state::{ClusterState, Command, Operation, Order, Phase},
+    state::{ClusterState, Command, ModelChange, Operation, Order, Phase},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
@@ -197,7 +197,11 @@ async fn load_model(
     LoadModel(order): LoadModel,
     mut chunks: ChunkReader,
 ) -> Result<OrderOutcome, Status> {
-    let Operation::LoadModel { state, .. } = order.statement.operation else {
+    let (Operation::LoadModel { state, dimension }
+    | Operation::ReplaceModel(ModelChange {
+        state, dimension, ..
+    })) = order.statement.operation
+    else {
         return Err(Status::invalid_argument(
             "expected an order to load a model",
         ));
@@ -211,8 +215,21 @@ async fn load_model(
             &OptimizerState::decode(optimizer_state)?,
         )
     };
+    // A rollback restores the norms that were certified with the model, and that its bytes do not hold.
+    let mut loaded = state;
+    if let Operation::ReplaceModel(ModelChange {
+        source_round: Some(_),
+        ..
+    }) = order.statement.operation
+    {
+        (loaded.profile.weights, loaded.profile.statistics) = (None, None);
+    }
+    let expected = Operation::LoadModel {
+        state: loaded,
+        dimension,
+    };
     match run_blocking(decode).await {
-        Ok(operation) if operation == order.statement.operation => {}
+        Ok(operation) if operation == expected => {}
         Ok(operation) => {
             return Err(Status::invalid_argument(format!(
                 "expected an order to {operation}"
@@ -329,7 +346,7 @@ impl Coordinator {
         };
         let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());
         let (remaining_count, required_count, kind) = match *operation {
-            Operation::LoadModel { .. } => {
+            Operation::LoadModel { .. } | Operation::ReplaceModel(_) => {
                 return Err(AvailabilityError::ModelWithoutBytes);
             }
             Operation::ReplaceCoordinator { old, .. } => (

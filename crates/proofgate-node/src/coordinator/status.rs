@@ -40,6 +40,9 @@ impl Coordinator {
             weights: (state.operator_chain.get_sizes())
                 .map(|sizes| WeightSummary::new(sizes, state.roster.banks.keys().copied())),
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),
+            ordered_model_hash: (state.find_pending_replacement()).map(|(_, next)| next.model.hash),
+            restorable_rounds: state.list_restorable_rounds().collect(),
+            checkpoint_policy: state.find_checkpoint_policy(),
             bounds: state.resolve_current_plan().as_ref().map(Into::into),
             rounds: (state.list_rounds())
                 .filter_map(|round| self.history.describe_round(&state, round.get_number()))

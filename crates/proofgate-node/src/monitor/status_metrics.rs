@@ -61,7 +61,7 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
         cluster
             .rounds
             .iter()
-            .find(|round| round.phase == phase)
+            .find(|round| round.phase == phase && round.get_replacement().is_none())
             .map_or(0.0, |round| round.round as f64)
     };
     register_gauges(

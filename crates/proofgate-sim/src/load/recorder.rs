@@ -131,7 +131,7 @@ pub(super) fn describe_certificate(
         RoundResult::Aborted(AbortReason::DataLost { .. }) => {
             (None, Some(history::AbortReason::DataLost))
         }
-        RoundResult::Aborted(AbortReason::Operator { .. }) => {
+        RoundResult::Aborted(AbortReason::Operator { .. } | AbortReason::ModelReplaced(_)) => {
             (None, Some(history::AbortReason::Operator))
         }
     };

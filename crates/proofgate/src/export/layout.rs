@@ -58,18 +58,22 @@ impl ExportDirectory<'_> {
         self.0.join(format!("audits/{round}.audit"))
     }
 
-    /// Lists the paths and the contents of the optimizer state and the model that `certificate` names.
-    pub fn list_model_files(self, certificate: &Certificate) -> [(PathBuf, BlobRef); 2] {
-        let Certificate { round, state, .. } = certificate;
-        let get_path = |extension| self.0.join(format!("models/{round}.{extension}"));
-        [
-            (get_path("optimizer"), state.optimizer_state),
-            (get_path("safetensors"), state.model),
-        ]
+    /// Returns the paths of the model and the optimizer state after `round`.
+    pub fn get_model_paths(self, round: u64) -> [PathBuf; 2] {
+        ["safetensors", "optimizer"]
+            .map(|extension| self.0.join(format!("models/{round}.{extension}")))
+    }
+
+    /// Lists those paths for the round of `certificate`, each with its certified contents.
+    pub fn list_model_files(
+        self,
+        certificate: &Certificate,
+    ) -> impl Iterator<Item = (PathBuf, BlobRef)> {
+        (self.get_model_paths(certificate.round).into_iter()).zip(certificate.state.list_blobs())
     }
 
     pub fn has_model(self, certificate: &Certificate) -> bool {
-        (self.list_model_files(certificate).iter()).all(|(path, _)| path.exists())
+        (self.get_model_paths(certificate.round).iter()).all(|path| path.exists())
     }
 
     pub fn read_index(self) -> anyhow::Result<Index> {

@@ -59,7 +59,7 @@ pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()>
     // Releases before 0.3 exported no orders, and did not list the models.
     let has_orders = directory.get_orders_path().exists() || !index.model_rounds.is_empty();
     let order_count = match has_orders {
-        true => verify_orders(consortium, &committees, directory)?,
+        true => verify_orders(consortium, &committees, &index, directory)?,
         false => 0,
     };
     lines.push(match order_count {
@@ -124,6 +124,7 @@ fn verify_bundle(
 fn verify_orders(
     consortium: &Consortium,
     committees: &CommitteeChain,
+    index: &Index,
     directory: ExportDirectory,
 ) -> anyhow::Result<usize> {
     let path = directory.get_orders_path();
@@ -136,6 +137,7 @@ fn verify_orders(
     }
     let ordered = Mandate::replay(consortium, committees, &orders)
         .with_context(|| format!("the operators' chain in {} is invalid", path.display()))?;
+    audit::verify_replacements(&orders, &index.certificates)?;
     let path = directory.get_settings_path();
     ensure!(
         read_toml::<RoundSettings>(&path)? == ordered.settings,

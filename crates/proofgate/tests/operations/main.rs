@@ -16,6 +16,7 @@ mod membership;
 mod monitoring;
 mod page;
 mod releases;
+mod replacement;
 mod retention;
 mod rounds;
 mod sizes;

@@ -45,7 +45,7 @@ async fn aborted_rounds_expire_nothing_that_an_export_verifies() {
             "cp models/1.safetensors models/2.safetensors",
             "the certified hash is",
         ),
-        ("rm models/1.*", "cannot read copy/models/1.optimizer"),
+        ("rm models/1.*", "cannot read copy/models/1.safetensors"),
         ("rm audits/2.audit", "cannot read copy/audits/2.audit"),
         ("cp audits/1.audit audits/2.audit", "certificate of round 2"),
         (

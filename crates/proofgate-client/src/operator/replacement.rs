@@ -1,0 +1,152 @@
+//! Replaces the model of a cluster whose rounds have begun.
+
+use proofgate_core::{
+    BlobRef, Digest, ModelState,
+    state::{ModelChange, Operation, Phase},
+};
+use proofgate_model::{Model, OptimizerState};
+
+use super::Operator;
+use crate::{Error, failover::compute_backoff, run_computation};
+
+/// How far an ordered replacement has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplacementProgress {
+    /// The certificate of this round names the new model.
+    Certified(u64),
+    /// This round is in progress. The next one replaces the model.
+    AwaitsRound(u64),
+}
+
+impl Operator {
+    /// Replaces the model by `model`, which may have other tensors, once no round is in progress.
+    pub async fn replace_model(
+        &self,
+        model: &Model,
+        optimizer_state: &OptimizerState,
+    ) -> Result<ReplacementProgress, Error> {
+        let state = ModelState::from_model(model, optimizer_state)?;
+        let change = self
+            .order_change(state, None, model, optimizer_state)
+            .await?;
+        self.follow_change(change).await
+    }
+
+    /// Restores the model, the optimizer state and the bounds after `round`, where 0 is the initial
+    /// model. It aborts the round in progress. `files` are the encoded model and optimizer state, which
+    /// are needed if the cluster no longer keeps them.
+    pub async fn roll_back(
+        &self,
+        round: u64,
+        files: Option<[bytes::Bytes; 2]>,
+    ) -> Result<ReplacementProgress, Error> {
+        let (state, sources) = self.0.get_model_state(Some(round)).await?;
+        let files = match files {
+            Some(files) => files,
+            None => [
+                self.0.download(&sources, state.model).await?,
+                self.0.download(&sources, state.optimizer_state).await?,
+            ],
+        };
+        let decode = move || {
+            if files.each_ref().map(|bytes| BlobRef::compute(bytes)) != state.list_blobs() {
+                return Err(Error::OperationRefused(format!(
+                    "the files are not the model {} and the optimizer state that round {round} certified",
+                    state.model.hash
+                )));
+            }
+            let [model, optimizer_state] = files;
+            Ok((
+                Model::decode(model)?,
+                OptimizerState::decode(optimizer_state)?,
+            ))
+        };
+        let (model, optimizer_state) = run_computation(decode).await?;
+        let change = self
+            .order_change(state, Some(round), &model, &optimizer_state)
+            .await?;
+        let progress = self.follow_change(change).await?;
+        let ReplacementProgress::AwaitsRound(current) = progress else {
+            return Ok(progress);
+        };
+        let abort = Operation::Abort {
+            round: current,
+            reason: format!("the model is rolled back to round {round}"),
+        };
+        match self.operate(abort).await {
+            // The round may have ended meanwhile, or a coordinator may have signed its model.
+            Ok(()) | Err(Error::OperationRefused(_)) => {}
+            Err(error) => return Err(error),
+        }
+        self.0.await_certificate(current, None, None).await?;
+        self.follow_change(change).await
+    }
+
+    async fn order_change(
+        &self,
+        state: ModelState,
+        source_round: Option<u64>,
+        model: &Model,
+        optimizer_state: &OptimizerState,
+    ) -> Result<ModelChange, Error> {
+        self.follow_committee().await?;
+        let change = ModelChange {
+            state,
+            dimension: model.get_dimension() as u64,
+            source_round,
+            ended_round: self.0.get_ended_round(),
+        };
+        let operation = Operation::ReplaceModel(change);
+        self.send_model(operation, model, optimizer_state).await?;
+        Ok(change)
+    }
+
+    /// Waits until `change` is certified, or waits for a round that takes updates.
+    async fn follow_change(&self, change: ModelChange) -> Result<ReplacementProgress, Error> {
+        let follow = async {
+            let mut poll_count = 0;
+            loop {
+                let info = self.0.get_round().await?;
+                let last_round = (info.latest_certificate).map_or(0, |last| last.statement.round);
+                let certificates = self
+                    .0
+                    .list_certificates(change.ended_round + 1, last_round)
+                    .await?;
+                let latest = (certificates.iter().map(|signed| &signed.statement))
+                    .rfind(|certificate| certificate.get_replacement().is_some());
+                let current = info
+                    .current
+                    .filter(|current| current.phase != Phase::Aborted);
+                match (latest, current) {
+                    (Some(latest), _) if latest.state == change.state => {
+                        return Ok(ReplacementProgress::Certified(latest.round));
+                    }
+                    (Some(latest), _) if !self.is_ordered(change.state.model.hash).await? => {
+                        return Err(Error::OperationRefused(format!(
+                            "another order has replaced the model in round {}",
+                            latest.round
+                        )));
+                    }
+                    (_, Some(current)) => {
+                        let round = current.announcement.statement.round;
+                        return Ok(ReplacementProgress::AwaitsRound(round));
+                    }
+                    _ => {}
+                }
+                (self.0).record_cause(
+                    "the order is logged, and its certificate is not signed yet".into(),
+                );
+                tokio::time::sleep(compute_backoff(poll_count)).await;
+                poll_count += 1;
+            }
+        };
+        let timeout = Some(self.0.0.timeouts.request);
+        self.0.run_with_timeout("request", timeout, follow).await
+    }
+
+    /// Returns whether the model with `hash` is the current one, or is ordered to replace it.
+    async fn is_ordered(&self, hash: Digest) -> Result<bool, Error> {
+        let status = self.get_status().await?;
+        Ok(status.ordered_model_hash.or(status.model_hash) == Some(hash))
+    }
+}

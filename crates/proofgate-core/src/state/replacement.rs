@@ -1,0 +1,108 @@
+//! Replaces the model after round 1: a rollback, or another model.
+//!
+//! The order waits for the round in progress. The next round then opens, even in a paused cluster, and ends
+//! at once with a certificate that names the ordered model. It takes no update, and is signed like an abort.
+//! Whether an order is due follows from the operators' chain and the certificates alone.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Operation, Order, Phase, Round};
+use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
+
+/// What an operator signs to replace the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelChange {
+    /// The new model and its optimizer state. Their blobs are durable on a majority.
+    pub state: ModelState,
+    /// The number of trained coordinates.
+    pub dimension: u64,
+    /// For a rollback, the round whose certificate names `state`; 0 is the initial model.
+    pub source_round: Option<u64>,
+    /// A round that has ended, or 0. Only a later round can carry out the order.
+    pub ended_round: u64,
+}
+
+impl fmt::Display for ModelChange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (hash, dimension) = (self.state.model.hash, self.dimension);
+        match self.source_round {
+            Some(round) => write!(formatter, "roll back to model {hash} of round {round}"),
+            None => write!(
+                formatter,
+                "replace the model by {hash} of dimension {dimension}"
+            ),
+        }
+    }
+}
+
+/// Returns the replacement that the round after `certificates` carries out if it opens under `orders`, with
+/// its model. Only the latest order counts, and it counts once.
+pub fn find_due_replacement(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+) -> Option<(Replacement, ModelState)> {
+    let find_change = |(index, order): (usize, &Arc<Signed<Order>>)| match order.statement.operation
+    {
+        Operation::ReplaceModel(change) => Some((index as u64, order.signer, change)),
+        _ => None,
+    };
+    let (order_index, operator, change) = orders.iter().enumerate().rev().find_map(find_change)?;
+    let later = certificates.get(usize::try_from(change.ended_round).ok()?..)?;
+    let mut certified = later
+        .iter()
+        .filter_map(|signed| signed.statement.get_replacement());
+    let replacement = Replacement {
+        operator,
+        order_index,
+        source_round: change.source_round,
+        dimension: change.dimension,
+    };
+    (certified.all(|earlier| earlier.order_index < order_index))
+        .then_some((replacement, change.state))
+}
+
+impl Certificate {
+    /// Returns the same as [`find_due_replacement`] did for this round, if the certificate is valid.
+    pub fn get_replaced_model(&self) -> Option<(Replacement, ModelState)> {
+        Some((self.get_replacement()?, self.state))
+    }
+
+    /// Returns the model after this round with its dimension. `base_dimension` is that before the round.
+    pub fn to_model(&self, base_dimension: u64) -> (ModelState, u64) {
+        let replaced = self
+            .get_replacement()
+            .map(|replacement| replacement.dimension);
+        (self.state, replaced.unwrap_or(base_dimension))
+    }
+}
+
+impl ClusterState {
+    /// Returns the replacement that is ordered and not yet certified, with its model.
+    pub fn find_pending_replacement(&self) -> Option<(Replacement, ModelState)> {
+        find_due_replacement(self.operator_chain.get_orders(), &self.certificates)
+    }
+
+    /// Returns whether an operator has ever ordered a replacement.
+    pub fn has_replacement_order(&self) -> bool {
+        let mut orders = self.operator_chain.get_orders().iter();
+        orders.any(|order| matches!(order.statement.operation, Operation::ReplaceModel(_)))
+    }
+
+    /// Lists the replacements in the certificates and in the round in progress, oldest first.
+    pub(super) fn list_replacements(&self) -> impl DoubleEndedIterator<Item = Replacement> {
+        let current = self.round.iter().flat_map(|round| &round.certificate);
+        let certificates = self.certificates.iter().map(Arc::as_ref).chain(current);
+        certificates.filter_map(|signed| signed.statement.get_replacement())
+    }
+}
+
+impl Round {
+    /// Ends this round, which has just opened, with `replacement`.
+    pub(super) fn replace_model(&mut self, replacement: Replacement, state: ModelState) {
+        let result = RoundResult::Aborted(AbortReason::ModelReplaced(replacement));
+        let certificate = self.announcement.statement.to_certificate(state, result);
+        (self.phase, self.certificate) = (Phase::Aborted, Some(Endorsed::new(certificate)));
+    }
+}

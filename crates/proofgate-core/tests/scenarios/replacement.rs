@@ -1,0 +1,165 @@
+//! Rollbacks and other replacements of the model.
+
+use std::{convert::Infallible, sync::Arc};
+
+use proofgate_core::{signer::*, state::*, *};
+
+use crate::support::{cluster::Cluster, *};
+
+fn create_change(cluster: &Cluster, content: u8) -> ModelChange {
+    ModelChange {
+        state: create_model_state(0, &content),
+        dimension: DIMENSION as u64,
+        source_round: None,
+        ended_round: cluster.state.certificates.len() as u64,
+    }
+}
+
+fn order_change(cluster: &mut Cluster, change: ModelChange) {
+    cluster.operate(Operation::ReplaceModel(change)).unwrap();
+}
+
+/// Returns a paused cluster that has aborted round 1.
+fn create_paused_cluster() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.operate(Operation::Pause).unwrap();
+    cluster.request_abort();
+    cluster.advance();
+    cluster
+}
+
+/// Returns why a signer with an empty record does not sign the certificate in `state`.
+fn find_denial(state: &ClusterState) -> Option<Denial> {
+    let mut signer = create_signer(CoordinatorId(3), &create_consortium(3), Record::default());
+    let Ok(output) = signer.sign_logged(state).sync(|_| Ok::<_, Infallible>(()));
+    let is_signed =
+        (output.signatures.iter()).any(|(subject, _)| matches!(subject, Subject::Abort(_)));
+    assert_eq!(is_signed, output.denial.is_none());
+    output.denial
+}
+
+fn edit_certificate(state: &mut ClusterState) -> &mut Certificate {
+    &mut state
+        .round
+        .as_mut()
+        .unwrap()
+        .certificate
+        .as_mut()
+        .unwrap()
+        .statement
+}
+
+#[test]
+fn latest_order_waits_for_the_round_and_counts_toward_no_limit() {
+    let (mut cluster, consortium) = (Cluster::start(), create_consortium(3));
+    let round_limit = Some(1);
+    cluster.operate(Operation::Resume { round_limit }).unwrap();
+    let [superseded, mut change] = [1, 2].map(|content| create_change(&cluster, content));
+    change.dimension += 1;
+    order_change(&mut cluster, superseded);
+    order_change(&mut cluster, change);
+    let own = cluster.state.clone();
+    assert!(
+        own.list_public_blobs()
+            .any(|blob| blob == change.state.optimizer_state)
+    );
+    cluster.accept_banks(0..2);
+    cluster.publish();
+
+    assert!(cluster.get_certificate(1).get_publication().is_some());
+    assert_eq!(cluster.get_certificate(2).state, change.state);
+    let announcement = &cluster.get_round().announcement.statement;
+    assert_eq!(
+        (
+            announcement.round,
+            announcement.base,
+            announcement.plan.dimension
+        ),
+        (3, change.state, DIMENSION + 1)
+    );
+    assert_eq!(cluster.state.find_pending_replacement(), None);
+    cluster.state.check_snapshot(&consortium, &own).unwrap();
+}
+
+#[test]
+fn order_is_refused_unless_a_round_could_train_its_model() {
+    let mut cluster = Cluster::start();
+    let valid = create_change(&cluster, 1);
+    for (change, expected) in [
+        (
+            ModelChange {
+                dimension: 0,
+                ..valid
+            },
+            "0 trained coordinates",
+        ),
+        (
+            ModelChange {
+                ended_round: 1,
+                ..valid
+            },
+            "round 1 has not ended",
+        ),
+    ] {
+        let error = cluster
+            .operate(Operation::ReplaceModel(change))
+            .unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn signer_and_snapshot_take_only_the_ordered_model() {
+    let (mut cluster, consortium) = (create_paused_cluster(), create_consortium(3));
+    let change = create_change(&cluster, 1);
+    order_change(&mut cluster, change);
+    assert_eq!(find_denial(&cluster.state), None);
+    cluster.state.verify_evidence(&consortium).unwrap();
+
+    let forgeries: [fn(&mut Certificate); 3] = [
+        |certificate| certificate.state = create_model_state(0, &2),
+        |certificate| {
+            let mut replacement = certificate.get_replacement().unwrap();
+            replacement.dimension += 1;
+            certificate.result = RoundResult::Aborted(AbortReason::ModelReplaced(replacement));
+        },
+        |certificate| {
+            certificate.result = RoundResult::Aborted(AbortReason::DataLost { lost_count: 1 })
+        },
+    ];
+    for forge in forgeries {
+        let mut forged = cluster.state.clone();
+        forge(edit_certificate(&mut forged));
+        assert_eq!(find_denial(&forged), Some(Rule::AbortKeepsModel.into()));
+        forged.verify_evidence(&consortium).unwrap_err();
+    }
+    let mut skipped = cluster.state.clone();
+    let round = skipped.round.as_mut().unwrap();
+    (round.phase, round.certificate) = (Phase::Open, None);
+    let error = skipped.verify_evidence(&consortium).unwrap_err();
+    assert!(error.to_string().contains("replacement"), "{error}");
+}
+
+#[test]
+fn signer_carries_out_an_order_once() {
+    let mut cluster = create_paused_cluster();
+    let change = create_change(&cluster, 1);
+    order_change(&mut cluster, change);
+    cluster.advance();
+    assert!(cluster.state.round.is_none());
+    let round_limit = None;
+    cluster.operate(Operation::Resume { round_limit }).unwrap();
+    cluster.advance();
+    cluster.accept_banks(0..2);
+    cluster.publish();
+
+    let (mut forged, first) = (cluster.state.clone(), cluster.get_certificate(2));
+    let round = forged.round.as_mut().unwrap();
+    let repeated = (round.announcement.statement).to_certificate(first.state, first.result.clone());
+    (round.phase, round.certificate) = (Phase::Aborted, Some(Endorsed::new(repeated)));
+    assert_eq!(find_denial(&forged), Some(Rule::AbortKeepsModel.into()));
+    // The leader also hides the first replacement.
+    Arc::make_mut(&mut forged.certificates[1]).statement.result =
+        cluster.get_certificate(1).result.clone();
+    assert_eq!(find_denial(&forged), Some(Rule::AbortKeepsModel.into()));
+}

@@ -1,0 +1,149 @@
+//! The commands that load, replace and restore the model.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use proofgate_client::{Error, Operator, ReplacementProgress};
+use proofgate_core::{
+    Digest, Refusal,
+    state::{CheckpointPolicy, Operation},
+};
+use proofgate_model::{OptimizerState, TensorRole};
+
+use crate::{
+    export::read_exported_model,
+    files::{import_model, read_bytes},
+    history::format_time,
+    output::print_line,
+    report::format_report,
+};
+
+#[derive(Args)]
+pub struct LoadModelOptions {
+    /// A safetensors file
+    model: PathBuf,
+    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
+    #[arg(long = "exclude", value_name = "PATTERN")]
+    excluded_patterns: Vec<String>,
+    /// The optimizer state to continue from, as `export` writes it
+    #[arg(long, value_name = "FILE")]
+    optimizer_state: Option<PathBuf>,
+    /// Replace the model although rounds are running, as soon as the current one has ended
+    #[arg(long)]
+    after_current_round: bool,
+}
+
+#[derive(Args)]
+pub struct RollbackOptions {
+    /// The round whose model is restored, where 0 is the initial model
+    round: u64,
+    /// Read the model from this export, if the cluster no longer keeps it
+    #[arg(long, value_name = "DIRECTORY")]
+    export: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct CheckpointOptions {
+    /// Keep this many checkpoints, 0 to 1000 [initially 35, within 32 GiB]
+    #[arg(long = "keep", value_name = "COUNT")]
+    count: Option<u32>,
+    /// Keep one checkpoint per this much round time, 7 days at most [initially 1day]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    interval: Option<Duration>,
+}
+
+impl LoadModelOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let model = import_model(&self.model, &self.excluded_patterns)?;
+        let optimizer_state = match &self.optimizer_state {
+            Some(path) => OptimizerState::decode(read_bytes(path)?.into())
+                .with_context(|| path.display().to_string())?,
+            None => OptimizerState::default(),
+        };
+        let description = format!(
+            "load model {} with {} trained parameters",
+            Digest(model.get_hash()),
+            model.get_dimension()
+        );
+        let info = operator.get_session().get_round().await?;
+        if info.current.is_none() && info.latest_certificate.is_none() {
+            operator.load_model(&model, &optimizer_state).await?;
+            print_line(format_args!("done: {description}"))?;
+        } else {
+            // A setup script that runs a second time must not discard the trained model.
+            ensure!(
+                self.after_current_round
+                    || (info.current.is_none() && operator.get_status().await?.is_paused),
+                "rounds are running, and a model is loaded only before round 1 or between two rounds. To replace the trained model, add --after-current-round"
+            );
+            let progress = operator.replace_model(&model, &optimizer_state).await?;
+            print_progress(&description, progress)?;
+        }
+        for tensor in model.get_tensors() {
+            let description = match model.get_role(&tensor.name)? {
+                TensorRole::Trained => continue,
+                TensorRole::Statistic => "averaged as a running statistic",
+                TensorRole::Frozen | TensorRole::Local => "excluded from training",
+            };
+            print_line(format_args!("{description}: {:?}", tensor.name))?;
+        }
+        Ok(())
+    }
+}
+
+impl RollbackOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let round = self.round;
+        let files = (self.export.as_deref()).map(|path| read_exported_model(path, round));
+        match operator.roll_back(round, files.transpose()?).await {
+            Err(Error::NotFound(_) | Error::Refused(Refusal::Expired { .. }))
+                if round <= operator.get_session().get_ended_round() =>
+            {
+                bail!(
+                    "the cluster does not keep the model of round {round}. `proofgate operator checkpoints` lists those that it keeps, and --export reads one from an export"
+                )
+            }
+            progress => print_progress(&format!("roll back to round {round}"), progress?),
+        }
+    }
+}
+
+fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::Result<()> {
+    print_line(match progress {
+        ReplacementProgress::Certified(round) => {
+            format!("done: {description}; round {round} certifies it, and the next round trains it")
+        }
+        ReplacementProgress::AwaitsRound(round) => format!(
+            "ordered: {description}, once round {round} has ended; `proofgate operator abort {round}` ends it now"
+        ),
+    })
+}
+
+impl CheckpointOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let status = operator.get_status().await?;
+        let policy = status.checkpoint_policy.unwrap_or_default();
+        if self.count.is_some() || self.interval.is_some() {
+            let operation = Operation::SetCheckpoints(CheckpointPolicy {
+                count: self.count.unwrap_or(policy.count),
+                interval: self.interval.unwrap_or(policy.interval),
+            });
+            operator.operate(operation.clone()).await?;
+            return print_line(format_args!("done: {operation}"));
+        }
+        print_line(format_args!(
+            "besides the retained rounds, the cluster keeps {policy}"
+        ))?;
+        for &round in status.restorable_rounds.iter().rev() {
+            let mut parts = vec![format!("round {round}")];
+            if let Some(round) = operator.get_round_detail(round).await?.map(|it| it.status) {
+                parts.extend(round.times.ended_unix_ms.map(format_time));
+                parts.extend(round.model_hash.map(|hash| format!("model {hash:.16}")));
+                parts.extend((round.report).map(|it| format_report(&it, round.accepted_count)));
+            }
+            print_line(parts.join("  "))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Rollbacks, and models that are loaded between rounds.
+
+use proofgate_client::audit::{self, AuditError};
+use proofgate_core::{BankId, RoundSettings};
+use proofgate_model::{OptimizerKind, TrainingSettings};
+
+use crate::support::{
+    DIMENSION, STEP, assert_contains,
+    cluster::{TestCluster, create_long_settings, create_settings, take_part},
+    read_model, train_model, write_model,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rollback_restores_a_checkpoint_with_its_optimizer_state_and_bounds() {
+    let settings = RoundSettings {
+        retained_rounds: 1,
+        training: TrainingSettings {
+            optimizer: OptimizerKind::FedAvgM,
+            ..TrainingSettings::default()
+        },
+        ..create_settings()
+    };
+    let cluster = TestCluster::start_minimal(settings).await;
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    cluster.run_operator("checkpoints --interval 10s");
+    let mut states = Vec::new();
+    for _ in 0..4 {
+        let ended = cluster.run_round(&banks[..2]).await;
+        states.push(ended.certificate.statement.state);
+    }
+    let listed = cluster.run_operator("checkpoints");
+    let rounds = Vec::from_iter(listed.lines().skip(1).map(|line| &line[..7]));
+    assert_eq!(rounds, ["round 4", "round 2"], "{listed}");
+    assert_contains(
+        &cluster.run_operator("export --output export"),
+        "2 models and 1 audit",
+    );
+    shell.expect_error(
+        "proofgate operator rollback 1",
+        "does not keep the model of round 1",
+    );
+    shell.expect_error("proofgate operator rollback 9", "round 9 has not ended");
+
+    shell.write_file("long.toml", "duration = '1h'");
+    cluster.run_operator("configure long.toml");
+    cluster.run_operator("resume");
+    let voided = banks[0].await_next_round().await.unwrap();
+    banks[0]
+        .submit(&voided, vec![1i16; DIMENSION])
+        .await
+        .unwrap();
+    assert_contains(&cluster.run_operator("rollback 2"), "round 6 certifies it");
+    let ended = banks[0].await_round_end(&voided).await.unwrap();
+    assert_contains(
+        &ended.get_abort_reason().unwrap().to_string(),
+        "rolled back to round 2",
+    );
+    // The second bank has missed both rounds.
+    for bank in &banks[..2] {
+        let round = bank.await_next_round().await.unwrap();
+        assert_eq!(
+            (round.get_number(), round.announcement.statement.base),
+            (7, states[1])
+        );
+    }
+    let status = shell.run_script("proofgate status");
+    assert_contains(&status, "6  operator-1 rolled the model back to round 2");
+    assert_contains(&status, "health  healthy");
+    let report = cluster.get_bank_shell(3).run_script(
+        "proofgate audit fetch --round 6 --output round.audit
+        proofgate audit verify round.audit --consortium ../../consortium.toml",
+    );
+    assert_contains(&report, "is the one in a signed order");
+
+    let session = cluster.operator.get_session();
+    let mut bundle = session.fetch_audit_bundle(Some(6), false).await.unwrap();
+    let order_index = bundle.certificates[5]
+        .statement
+        .get_replacement()
+        .unwrap()
+        .order_index;
+    bundle.orders.truncate(order_index as usize);
+    assert_eq!(
+        audit::verify_replacements(&bundle.orders, &bundle.certificates),
+        Err(AuditError::UnorderedReplacement { round: 6 })
+    );
+
+    cluster.run_operator("pause");
+    shell.expect_error(
+        "cp -r export wrong; cp export/models/2.safetensors wrong/models/4.safetensors
+        proofgate operator rollback 4 --export wrong",
+        "that round 4 certified",
+    );
+    cluster.run_operator("rollback 4 --export export");
+    assert_eq!(session.get_model_state(None).await.unwrap().0, states[3]);
+    cluster.run_operator("export --output export");
+    shell.run_script("proofgate audit verify-export export --consortium ../consortium.toml");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
+    // The model does not come with its certificate, so banks read it from the ingest nodes.
+    const NEW_DIMENSION: usize = 20_000;
+    let cluster = TestCluster::create(0, 3, create_settings())
+        .start_nodes()
+        .await;
+    let (bank, shell) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        &cluster.operator_shell,
+    );
+    cluster.open_round().await;
+    take_part(&bank).await.unwrap();
+    cluster.configure_rounds(&create_long_settings());
+    cluster.open_round().await;
+    write_model(
+        &shell.directory.join("new.safetensors"),
+        &[1.0; NEW_DIMENSION],
+    );
+    shell.expect_error(
+        "proofgate operator load-model new.safetensors",
+        "--after-current-round",
+    );
+    let ordered = cluster.run_operator("load-model new.safetensors --after-current-round");
+    assert_contains(&ordered, "once round 2 has ended");
+    assert_contains(&shell.run_script("proofgate status"), "replaces it when");
+
+    cluster.kill_nodes();
+    let cluster = cluster.start_nodes().await;
+    cluster.run_operator("abort 2 --reason next");
+    cluster.configure_rounds(&create_settings());
+    let bank_shell = cluster.get_bank_shell(2);
+    cluster
+        .operator
+        .get_session()
+        .await_certificate(3, None, None)
+        .await
+        .unwrap();
+    bank_shell.run_script("proofgate model get --output model.safetensors");
+    train_model(&bank_shell.directory, 4.0);
+    cluster.open_round().await;
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![2i16; NEW_DIMENSION])
+        .await
+        .unwrap();
+    bank_shell.run_script(
+        "proofgate submit trained.safetensors --base model.safetensors --wait
+        proofgate model get --base model.safetensors --output model.safetensors
+        proofgate audit fetch --output round.audit
+        proofgate audit verify round.audit --consortium ../../consortium.toml",
+    );
+    let expected = [1.0 + 3.0 * STEP; NEW_DIMENSION];
+    assert_eq!(
+        bank.await_round_end(&round).await.unwrap().model.to_flat(),
+        expected
+    );
+    assert_eq!(
+        read_model(&bank_shell.directory.join("model.safetensors")).to_flat(),
+        expected
+    );
+
+    assert_contains(&cluster.run_operator("rollback 1"), "round 5 certifies it");
+    let loaded = cluster.run_operator("load-model new.safetensors");
+    assert_contains(&loaded, "round 6 certifies it");
+}
