@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 4, 8, 16, 32, 64];
+const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 5, 9, 17, 31, 61];
 
 /// The sizes that the operator signed before the first round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,22 +43,25 @@ impl Sizes {
             .unwrap_or(&0);
         let total: u128 = descending.iter().map(|&size| size.min(cap)).sum();
         let round_size = |size: u64| {
-            // Each distance is multiplied by `total`. A tie goes to the larger weight.
+            // Each distance is multiplied by `total`. A tie goes to the larger exponent.
             let target = 4 * u128::from(size).min(cap) * descending.len() as u128;
-            let get_distance = |&weight: &u32| (u128::from(weight) * total).abs_diff(target);
-            NOMINAL_WEIGHTS
-                .into_iter()
+            let get_distance = |&exponent: &usize| (total << exponent).abs_diff(target);
+            (0..NOMINAL_WEIGHTS.len())
                 .rev()
                 .min_by_key(get_distance)
-                .unwrap_or(1)
+                .unwrap_or(0)
         };
-        let rounded = self
+        let exponents = self
             .banks
             .iter()
             .map(|&(bank, size)| (bank, round_size(size)));
-        let lightest = rounded.clone().map(|(_, weight)| weight).min().unwrap_or(1);
-        rounded
-            .map(|(bank, weight)| (bank, weight / lightest))
+        let lowest = exponents
+            .clone()
+            .map(|(_, exponent)| exponent)
+            .min()
+            .unwrap_or(0);
+        exponents
+            .map(|(bank, exponent)| (bank, NOMINAL_WEIGHTS[exponent - lowest]))
             .collect()
     }
 }

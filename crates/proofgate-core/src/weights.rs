@@ -13,9 +13,12 @@ use crate::BankId;
 
 /// The default of `class_floor` in `consortium.toml`.
 pub const DEFAULT_CLASS_FLOOR: u32 = 3;
-/// The number of classes. Their nominal weights are the powers of two from 1 to 64.
-pub const CLASS_COUNT: usize = 7;
-/// The nominal weight of a bank of mean size.
+/// The number of classes.
+pub const CLASS_COUNT: usize = NOMINAL_WEIGHTS.len();
+/// They are near the powers of two, and pairwise coprime: an aggregate modulo a common divisor of some
+/// weights would be the sum of the other classes alone.
+const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 5, 9, 17, 31, 61];
+/// The power of two of a bank of mean size.
 const MEAN_WEIGHT: u128 = 4;
 
 /// What an operator signs about the banks' sizes.
@@ -34,7 +37,7 @@ pub struct WeightClass(u8);
 impl WeightClass {
     /// Returns the weight of this class while it has enough accepted banks.
     pub fn get_nominal_weight(self) -> u32 {
-        1 << self.0
+        NOMINAL_WEIGHTS[self.get_index()]
     }
 
     fn list_all() -> impl DoubleEndedIterator<Item = Self> {
@@ -56,8 +59,8 @@ pub struct WeightClasses {
 }
 
 impl WeightClasses {
-    /// Caps the sizes at the `class_floor`-th largest, and assigns each bank the power of two that is
-    /// nearest to 4 times its size over the mean. The lightest class in use is then scaled to weight 1.
+    /// Caps the sizes at the `class_floor`-th largest, and rounds 4 times each size over the mean to a
+    /// power of two. A bank's class is its exponent minus the lowest exponent.
     pub fn from_sizes(sizes: Option<&BankSizes>) -> Self {
         let Some(BankSizes { sizes, class_floor }) = sizes else {
             return Self::default();
@@ -67,7 +70,7 @@ impl WeightClasses {
         let capped = sizes.values().map(|&size| u128::from(size.min(cap)));
         let (count, total) = (sizes.len() as u128, capped.clone().sum::<u128>());
         let select_exponent = |size: u128| {
-            // The midpoint between a weight and the next is 3 / 2 of it.
+            // The midpoint between a power of two and the next is 3 / 2 of it.
             let is_above_midpoint =
                 |exponent: &u8| 2 * MEAN_WEIGHT * size * count >= (3 * total) << exponent;
             (0..CLASS_COUNT as u8 - 1)

@@ -17,9 +17,9 @@ fn create_sizes() -> Sizes {
 #[test]
 fn weights_are_those_of_the_documented_example() {
     for (accepted, expected) in [
-        (&[0, 1, 2, 3, 4, 5][..], &[8, 8, 8, 1, 1, 1][..]),
-        (&[0, 1, 3, 4, 5, 6], &[4, 4, 4, 1, 1, 1]),
-        (&[0, 1, 2, 9], &[8; 4]),
+        (&[0, 1, 2, 3, 4, 5][..], &[9, 9, 9, 1, 1, 1][..]),
+        (&[0, 1, 3, 4, 5, 6], &[5, 5, 5, 1, 1, 1]),
+        (&[0, 1, 2, 9], &[9; 4]),
     ] {
         let weights = create_sizes().assign_weights(&accepted.iter().copied().collect());
         assert_eq!(Vec::from_iter(weights.into_values()), expected);

@@ -30,7 +30,7 @@ fn set_sizes(cluster: &mut Cluster, sizes: &[u64], class_floor: u32) -> Result<(
 }
 
 #[test]
-fn sizes_are_capped_and_rounded_to_powers_of_two() {
+fn sizes_are_capped_and_rounded_to_classes() {
     let list_nominal_weights = |sizes: &[u64]| {
         let classes = create_classes(sizes, 3);
         let banks = (0..=sizes.len() as u32).map(BankId);
@@ -39,10 +39,10 @@ fn sizes_are_capped_and_rounded_to_powers_of_two() {
     // The last bank has no size.
     assert_eq!(
         list_nominal_weights(&TEN_SIZES),
-        [8, 8, 8, 4, 2, 1, 1, 1, 1, 1, 1]
+        [9, 9, 9, 5, 2, 1, 1, 1, 1, 1, 1]
     );
     let extreme = [&[u64::MAX; 3][..], &[1; 997]].concat();
-    assert_eq!(list_nominal_weights(&extreme)[..4], [64, 64, 64, 1]);
+    assert_eq!(list_nominal_weights(&extreme)[..4], [61, 61, 61, 1]);
     for similar in [
         &[100, 110, 90, 105][..],
         &[1, 1_000_000],
@@ -56,11 +56,11 @@ fn sizes_are_capped_and_rounded_to_powers_of_two() {
 fn small_class_joins_the_next_lower_one_and_the_lightest_joins_a_higher_one() {
     let classes = create_classes(&TEN_SIZES, 3);
     for (accepted, expected) in [
-        (&[0, 1, 2, 3, 4, 5, 6][..], &[8, 8, 8, 1, 1, 1, 1][..]),
-        (&[0, 1, 3, 4, 5, 6], &[4, 4, 4, 1, 1, 1]),
+        (&[0, 1, 2, 3, 4, 5, 6][..], &[9, 9, 9, 1, 1, 1, 1][..]),
+        (&[0, 1, 3, 4, 5, 6], &[5, 5, 5, 1, 1, 1]),
         (&[0, 3, 4, 5, 6, 7], &[2, 2, 2, 1, 1, 1]),
         (&[0, 1, 5, 6, 7], &[1; 5]),
-        (&[0, 1, 2, 3, 9], &[8; 5]),
+        (&[0, 1, 2, 3, 9], &[9; 5]),
         (&[0, 9], &[1; 2]),
     ] {
         assert_eq!(list_weights(&classes, accepted), expected, "{accepted:?}");
@@ -150,13 +150,13 @@ fn round_keeps_the_classes_of_its_announcement() {
         state.derive_current_classes(),
         create_classes(&[90, 90, 90, 10], 3)
     );
-    // The light bank can be promoted to weight 4.
+    // The light bank can be promoted to weight 5.
     assert_eq!(
         (
             round.announcement.statement.bank_count,
             round.get_bank_count()
         ),
-        (16, 4)
+        (20, 4)
     );
     state.verify_evidence(&create_consortium(3)).unwrap();
 }

@@ -8,7 +8,7 @@ use crate::{
     support::{ANY_NODE, Cluster, Round, Setup, run_with_timeout},
 };
 
-/// Starts a cluster in which banks 1 to 3 have nominal weight 8, banks 4 to 6 have 2, and the others 1.
+/// Starts a cluster in which banks 1 to 3 have nominal weight 9, banks 4 to 6 have 2, and the others 1.
 async fn start_cluster(setup: Setup) -> Cluster {
     let cluster = Cluster::start(setup).await;
     let sizes = [800, 800, 800, 200, 200, 200, 50, 50, 50, 50];
@@ -49,9 +49,9 @@ async fn weights_of_folded_bodies_change_after_the_loss_of_their_holders() {
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
     cluster.kill_nodes(&[cluster.wait_for_leader().await]);
     submit_updates(&round, &[3, 8]).await;
-    round.expected_weights = [(1, 8), (2, 8), (3, 8)].into();
+    round.expected_weights = [(1, 9), (2, 9), (3, 9)].into();
     round.finish().await;
-    assert_eq!(audit_weights(&cluster).await, Some(vec![8, 8, 8, 1, 1, 1]));
+    assert_eq!(audit_weights(&cluster).await, Some(vec![9, 9, 9, 1, 1, 1]));
 
     cluster.operate(Operation::SetSizes(None)).await;
     cluster.run_round().await;
@@ -85,6 +85,6 @@ async fn sizes_survive_an_eviction() {
     run_with_timeout("the eviction", eviction).await.unwrap();
     let mut round = cluster.open_round().await;
     submit_updates(&round, &[1, 2, 3, 4, 5, 6]).await;
-    round.expected_weights = (1..).zip([8, 8, 8, 2, 2, 2]).collect();
+    round.expected_weights = (1..).zip([9, 9, 9, 2, 2, 2]).collect();
     round.finish().await;
 }

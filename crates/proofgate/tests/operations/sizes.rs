@@ -13,7 +13,7 @@ use crate::support::{
     parse_principal,
 };
 
-/// With a floor of 2, banks 1 and 2 have weight 8 and the others 1.
+/// With a floor of 2, banks 1 and 2 have weight 9 and the others 1.
 const SIZES: &str = "\u{feff}Bank;Size\r\n1;90.000\r\n2;50.000\r\n3;700\r\n4;500\r\n5;400\r\n";
 /// The L2 bound is 1, so it clips the first two to 1 / 16.
 const COORDINATES: [f32; 5] = [0.9, 0.5, -0.01, -0.01, -0.01];
@@ -76,9 +76,9 @@ async fn sizes_weight_the_model_but_not_the_report() {
         "requires at least 2",
     );
     set_class_floor(&cluster, 2);
-    let summary = "8 for 2 banks, 1 for 3 banks";
+    let summary = "9 for 2 banks, 1 for 3 banks";
     assert_contains(&cluster.run_operator("set-sizes sizes.csv"), summary);
-    assert_contains(&cluster.run_operator("roster"), "size 50000, weight 8");
+    assert_contains(&cluster.run_operator("roster"), "size 50000, weight 9");
     let roster = shell.read_json("proofgate operator roster --json");
     assert_eq!(
         [
@@ -90,7 +90,7 @@ async fn sizes_weight_the_model_but_not_the_report() {
 
     let weighted = run_round(&cluster).await;
     let step = weighted.model.to_flat()[0] - unweighted.model.to_flat()[0];
-    let expected = (2.0 * 8.0 / 16.0 - 3.0 * 0.01) / 19.0;
+    let expected = (2.0 * 9.0 / 16.0 - 3.0 * 0.01) / 21.0;
     assert!(
         (step - expected).abs() < 1e-3,
         "{step}; expected {expected}"
@@ -105,10 +105,10 @@ async fn sizes_weight_the_model_but_not_the_report() {
     cluster.run_operator("export --output export");
     let options = "--consortium ../consortium.toml";
     let audit = format!("proofgate audit verify export/audits/2.audit {options}");
-    assert_contains(&shell.run_script(&audit), "weight 8 to banks 1");
+    assert_contains(&shell.run_script(&audit), "weight 9 to banks 1");
     assert_eq!(
         shell.read_json(&format!("{audit} --json"))["weights"],
-        json!([8, 8, 1, 1, 1])
+        json!([9, 9, 1, 1, 1])
     );
     let verify_export = format!("proofgate audit verify-export export {options}");
     shell.run_script(&verify_export);
@@ -136,6 +136,6 @@ async fn page_shows_the_weights_and_the_advice() {
         .await;
     cluster.run_operator("set-sizes sizes.csv");
     browser
-        .wait_for_text("#weights-card", &["Weight 8 for 2 banks", "compensate"])
+        .wait_for_text("#weights-card", &["Weight 9 for 2 banks", "compensate"])
         .await;
 }
