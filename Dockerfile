@@ -3,7 +3,7 @@
 FROM rust:1.95.0-bookworm AS binary
 WORKDIR /source
 COPY . .
-RUN cargo build --locked --release --package proofgate
+RUN cargo build --locked --release --package proofgate --no-default-features
 
 FROM binary AS wheel
 ENV CARGO_TARGET_DIR=/source/target

@@ -2,6 +2,7 @@
 
 mod audit;
 mod authority;
+mod bench;
 mod checkpoint;
 mod client_options;
 mod consortium;
@@ -11,6 +12,7 @@ mod files;
 mod help;
 mod history;
 mod identity;
+#[cfg(feature = "simulator")]
 mod local;
 mod logging;
 mod model;
@@ -77,8 +79,12 @@ enum Command {
     Consortium(consortium::ConsortiumCommand),
     #[command(flatten)]
     Node(node::NodeCommand),
+    #[cfg(feature = "simulator")]
     #[command(flatten)]
     Local(local::LocalCommand),
+    /// Measure speed on this machine
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -97,12 +103,23 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Identity(options) => options.run(),
         Command::Consortium(command) => run_single_threaded(command.run()),
         Command::Node(command) => command.run(),
+        #[cfg(feature = "simulator")]
         Command::Local(command) => command.run(),
+        Command::Bench(command) => command.run(),
     }
 }
 
+/// Returns whether the subcommand `name` is for trials and tests.
+fn is_tool(name: &str) -> bool {
+    #[cfg(feature = "simulator")]
+    if local::LocalCommand::has_subcommand(name) {
+        return true;
+    }
+    name == "bench"
+}
+
 fn main() -> ExitCode {
-    let command = help::separate_tools(Arguments::command(), local::LocalCommand::has_subcommand);
+    let command = help::separate_tools(Arguments::command(), is_tool);
     let arguments = Arguments::from_arg_matches(&command.get_matches());
     match run_command(arguments.unwrap_or_else(|error| error.exit())) {
         Ok(()) => ExitCode::SUCCESS,

@@ -16,6 +16,7 @@ pub fn run_single_threaded<T>(
 }
 
 /// Runs `future` with one worker thread per core.
+#[cfg(feature = "simulator")]
 pub fn run_multi_threaded<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     run_future(Builder::new_multi_thread(), future)
 }

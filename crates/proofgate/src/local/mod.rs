@@ -1,6 +1,5 @@
-//! The commands that run a cluster on one machine, simulate banks and measure.
+//! The commands that run a cluster on one machine, and simulate banks.
 
-mod bench;
 mod cluster;
 mod demo;
 mod floor;
@@ -10,6 +9,8 @@ mod simulate;
 use anyhow::Context;
 use clap::Subcommand;
 use tokio::signal::unix::{SignalKind, signal};
+
+pub use self::floor::FloorCommand;
 
 #[derive(Subcommand)]
 pub enum LocalCommand {
@@ -32,9 +33,6 @@ pub enum LocalCommand {
     Scan(simulate::ScanOptions),
     /// Check recorded histories against every promise
     Check(simulate::CheckOptions),
-    /// Measure speed on this machine
-    #[command(subcommand)]
-    Bench(bench::BenchCommand),
 }
 
 impl LocalCommand {
@@ -49,7 +47,6 @@ impl LocalCommand {
             Self::RunRounds(options) => options.run(),
             Self::Scan(options) => options.run(),
             Self::Check(options) => options.run(),
-            Self::Bench(command) => command.run(),
         }
     }
 }

@@ -4,7 +4,6 @@ use clap::Subcommand;
 use proofgate_core::list_segment_bounds;
 use proofgate_model::TrainingSettings;
 
-use super::floor::FloorCommand;
 use crate::output::print_line;
 
 #[derive(Subcommand)]
@@ -28,13 +27,15 @@ pub enum BenchCommand {
         json: bool,
     },
     /// Move the bytes of a workload over plain TCP, with no service
+    #[cfg(feature = "simulator")]
     #[command(subcommand)]
-    Floor(FloorCommand),
+    Floor(crate::local::FloorCommand),
 }
 
 impl BenchCommand {
     pub fn run(self) -> anyhow::Result<()> {
         let (dimension, coordinate_bound, has_report, threads, json) = match self {
+            #[cfg(feature = "simulator")]
             Self::Floor(command) => return command.run(),
             Self::Proof {
                 dimension,
