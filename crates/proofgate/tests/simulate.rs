@@ -198,6 +198,36 @@ async fn banks_survive_each_outage_on_a_schedule_and_with_advice() {
     );
 }
 
+/// The banks' links alone need 7 files for each bank, and the relays of the throttle 4 more.
+#[tokio::test]
+async fn proxies_stay_within_the_open_file_limit() {
+    let (directory, _permit) = (
+        tempfile::tempdir().unwrap(),
+        CLUSTER_PERMITS.acquire().await,
+    );
+    let workload = "seed = 1
+        cluster = { verifiers = 3 }
+        round = { dimension = 10, duration_s = 6 }
+        banks = { count = 80, processes = 1 }
+        arrival = { margin_s = 1 }
+        link = [{ fraction = 1, mbit_s = 25 }]
+        fault = [{ action = 'throttle', target = 'follower' }]";
+    fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let script =
+        r#"ulimit -n 512 && "$0" simulate workload.toml && "$0" bench floor local workload.toml"#;
+    let mut command = Command::new("sh");
+    let output = command
+        .args(["-c", script, BINARY])
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    let text = describe_output(&output);
+    assert!(
+        output.status.success() && text.contains("80 of 80"),
+        "{text}"
+    );
+}
+
 #[tokio::test]
 async fn one_node_stutters_and_another_is_throttled() {
     let faults = [

@@ -188,7 +188,8 @@ impl LocalCluster {
             address.set_port(reservation.get_port());
             self.reservations.lock().push(reservation);
         }
-        let address = network.start_proxy(node.node, advertised_address, listen_address)?;
+        let address =
+            network.start_proxy(&self.binary, node.node, advertised_address, listen_address)?;
         node.update_config(|config| {
             config.proxy = Some(address.into());
             config.listen_address = listen_address;

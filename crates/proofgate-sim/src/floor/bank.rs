@@ -1,6 +1,6 @@
 //! The banks of a floor measurement, and its result.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use proofgate_checker::get_percentile;
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,7 @@ use tokio::{
 
 use super::{CHUNK_BYTES, FloorPlan, Purpose};
 use crate::{
-    load::BankSelection,
-    network::AccessLink,
+    load::{BankLinks, BankSelection},
     workload::schedule::{BankRole, Turn},
 };
 
@@ -72,14 +71,16 @@ pub async fn run_banks(
     );
     let roles: Vec<_> = banks.iter().map(|(role, _)| *role).collect();
     let (plan, mut tasks) = (Arc::new(plan), JoinSet::new());
-    for role in selection.select_roles(&roles)? {
-        let link = selection.start_link(&plan.workload, role)?;
+    let own_roles = selection.select_roles(&roles)?;
+    let links = BankLinks::start(&plan.workload, selection, &own_roles)?;
+    for role in own_roles {
+        let proxy = links.get_address(role.bank);
         let (plan, body, turn) = (
             plan.clone(),
             body.clone(),
             banks[role.bank.0 as usize - 1].1,
         );
-        tasks.spawn(async move { run_bank(&plan, role, turn, link.as_ref(), &body).await });
+        tasks.spawn(async move { run_bank(&plan, role, turn, proxy, &body).await });
     }
     tasks.join_all().await.into_iter().collect()
 }
@@ -88,16 +89,16 @@ async fn run_bank(
     plan: &FloorPlan,
     role: BankRole,
     turn: Option<Turn>,
-    link: Option<&AccessLink>,
+    proxy: Option<SocketAddr>,
     body: &[u8],
 ) -> anyhow::Result<BankTimes> {
     sleep_until(plan.to_instant(0.0)).await;
     let download_server = &plan.servers[role.bank.0 as usize % plan.servers.len()];
-    let download = open_connection(download_server, link, Purpose::Download).await?;
+    let download = open_connection(download_server, proxy, Purpose::Download).await?;
     let mut upload_s = None;
     if let Some(turn) = turn {
         let upload_server = &plan.servers[plan.get_upload_server(role.bank)];
-        let mut upload = open_connection(upload_server, link, Purpose::Upload).await?;
+        let mut upload = open_connection(upload_server, proxy, Purpose::Upload).await?;
         let scheduled = plan.to_instant(turn.send_s);
         sleep_until(scheduled).await;
         upload.write_all(body).await?;
@@ -126,13 +127,13 @@ async fn run_bank(
 
 async fn open_connection(
     server: &str,
-    link: Option<&AccessLink>,
+    proxy: Option<SocketAddr>,
     purpose: Purpose,
 ) -> anyhow::Result<TcpStream> {
-    let mut stream = match link {
+    let mut stream = match proxy {
         None => TcpStream::connect(server).await?,
-        Some(link) => {
-            let mut stream = BufReader::new(TcpStream::connect(link.get_address()).await?);
+        Some(proxy) => {
+            let mut stream = BufReader::new(TcpStream::connect(proxy).await?);
             stream
                 .write_all(format!("CONNECT {server} HTTP/1.1\r\n\r\n").as_bytes())
                 .await?;

@@ -24,12 +24,9 @@ use super::{
     follower::record_round_reads,
     preparation::{Outgoing, Payload},
 };
-use crate::{
-    network::AccessLink,
-    workload::{
-        link::compute_body_window_s,
-        schedule::{BankRole, Turn},
-    },
+use crate::workload::{
+    link::compute_body_window_s,
+    schedule::{BankRole, Turn},
 };
 
 /// Keeps one bank's resends below the default request rate limit.
@@ -47,7 +44,6 @@ pub(super) struct SimulatedBank {
     pub shard: Arc<ShardState>,
     pub role: BankRole,
     pub bank: Bank,
-    pub link: Option<Arc<AccessLink>>,
     pub old_proof: OnceLock<ProvenUpdate>,
     pub progress: Arc<Mutex<BankProgress>>,
 }
@@ -65,34 +61,18 @@ pub(super) struct BankProgress {
 type Tasks = JoinSet<anyhow::Result<()>>;
 
 impl SimulatedBank {
-    pub fn open(shard: &Arc<ShardState>, role: BankRole) -> anyhow::Result<Arc<Self>> {
-        let link = shard.options.selection.start_link(&shard.workload, role)?;
-        Self::new(shard, role, link.map(Arc::new), Arc::default())
-    }
-
     /// Opens the bank as a new process would: with its state directory and no connection.
-    pub fn reopen(&self) -> anyhow::Result<Arc<Self>> {
-        Self::new(
-            &self.shard,
-            self.role,
-            self.link.clone(),
-            self.progress.clone(),
-        )
-    }
-
-    fn new(
+    pub fn open(
         shard: &Arc<ShardState>,
         role: BankRole,
-        link: Option<Arc<AccessLink>>,
         progress: Arc<Mutex<BankProgress>>,
     ) -> anyhow::Result<Arc<Self>> {
-        let bank = shard.open_bank(role.bank, link.as_deref())?;
+        let bank = shard.open_bank(role.bank)?;
         record_round_reads(bank.get_session(), &shard.recorder);
         Ok(Arc::new(Self {
             shard: shard.clone(),
             role,
             bank,
-            link,
             old_proof: OnceLock::new(),
             progress,
         }))

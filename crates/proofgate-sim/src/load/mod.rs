@@ -6,6 +6,7 @@
 mod bank;
 mod follower;
 pub(crate) mod forgery;
+mod links;
 mod operator;
 mod outage;
 mod preparation;
@@ -25,6 +26,7 @@ use proofgate_proof::Parameters;
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use self::bank::SimulatedBank;
+pub(crate) use self::links::BankLinks;
 pub use self::{
     follower::{OpenedRound, RoundFollower},
     operator::{RoundDriver, describe_run},
@@ -33,7 +35,6 @@ pub use self::{
 };
 use crate::{
     ClusterDirectory,
-    network::AccessLink,
     workload::{
         Workload,
         schedule::{BankRole, Turn},
@@ -63,6 +64,7 @@ struct ShardState {
     directory: ClusterDirectory,
     options: ShardOptions,
     roles: Vec<BankRole>,
+    links: BankLinks,
     parameters: Parameters,
     /// The index and the turns of the round that was scheduled last.
     turns: Mutex<(u32, Vec<Option<Turn>>)>,
@@ -72,13 +74,17 @@ struct ShardState {
 }
 
 impl ShardState {
-    fn open_bank(&self, bank: BankId, link: Option<&AccessLink>) -> anyhow::Result<Bank> {
+    fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
         let config = load_config(&self.directory.get_bank_config_path(bank))?;
         let local_address = self.options.selection.get_local_address(bank);
         Ok(Bank::open(&ClientConfig {
             model_delivery: self.options.model_delivery,
             source_address: local_address.map(Into::into).or(config.source_address),
-            proxy: link.map(|link| link.get_address().into()).or(config.proxy),
+            proxy: self
+                .links
+                .get_address(bank)
+                .map(Into::into)
+                .or(config.proxy),
             ..config
         })?)
     }
@@ -139,6 +145,7 @@ impl Shard {
         let proving_permits = Semaphore::new(options.proving_threads.get().min(proof_count));
         let turns = Mutex::new((1, workload.schedule_round(&roles, 1)));
         let state = Arc::new(ShardState {
+            links: BankLinks::start(&workload, options.selection, &own_roles)?,
             workload,
             directory,
             options,
@@ -151,7 +158,7 @@ impl Shard {
         });
         let banks = own_roles
             .into_iter()
-            .map(|role| SimulatedBank::open(&state, role))
+            .map(|role| SimulatedBank::open(&state, role, Arc::default()))
             .collect::<Result<_, _>>()?;
         Ok(Self { state, banks })
     }

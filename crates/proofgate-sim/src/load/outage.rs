@@ -1,6 +1,6 @@
 //! The outages of a bank: packet loss, pauses and restarts. The client library does not know of them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use anyhow::Context;
 use proofgate_checker::{BankOutage, EventKind, OutageKind};
@@ -33,7 +33,9 @@ struct BankThread {
 }
 
 impl BankThread {
-    fn spawn(bank: Arc<SimulatedBank>) -> anyhow::Result<Self> {
+    /// Opens `bank` again, and continues its rounds.
+    fn spawn(bank: &SimulatedBank) -> anyhow::Result<Self> {
+        let bank = SimulatedBank::open(&bank.shard, bank.role, bank.progress.clone())?;
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (kill_sender, killed) = oneshot::channel();
         let ((result_sender, result), handle) = (oneshot::channel(), runtime.handle().clone());
@@ -73,7 +75,7 @@ impl SimulatedBank {
     /// Takes part in every round, with `outage` in each one in which the bank sends.
     pub(super) async fn run_with_outages(&self, outage: OutageShare) -> anyhow::Result<()> {
         let (follower, recorder) = (&self.shard.follower, &self.shard.recorder);
-        let mut thread = BankThread::spawn(self.reopen()?)?;
+        let mut thread = BankThread::spawn(self)?;
         for index in 1..=self.shard.workload.rounds {
             let opened = tokio::select! {
                 opened = follower.wait_for_opening(index) => opened,
@@ -101,7 +103,7 @@ impl SimulatedBank {
                     thread.kill_bank().await?;
                     self.get_link().reset_connections();
                     sleep_until(end).await;
-                    thread = BankThread::spawn(self.reopen()?)?;
+                    thread = BankThread::spawn(self)?;
                 }
             }
             recorder.record_event(EventKind::BankOutage(BankOutage {

@@ -177,7 +177,7 @@ impl SimulatedBank {
                     .workload
                     .describe_update(self.shard.get_role(victim), opened.index, 0);
             if let Some(prepared) =
-                prepare_update(&self.shard.open_bank(victim, None)?, round, update).await?
+                prepare_update(&self.shard.open_bank(victim)?, round, update).await?
                 && let Ok(submission) = prepared.load_submission().await
             {
                 return extract_proof(context, &submission);

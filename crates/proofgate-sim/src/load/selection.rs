@@ -3,13 +3,9 @@
 use std::{net::Ipv4Addr, str::FromStr};
 
 use anyhow::{Context, ensure};
-use proofgate_checker::Behavior;
 use proofgate_core::BankId;
 
-use crate::{
-    network::{AccessLink, get_bank_address},
-    workload::{Workload, schedule::BankRole},
-};
+use crate::{network::get_bank_address, workload::schedule::BankRole};
 
 /// One of several equal parts of the banks, written `index/count` with `index` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,22 +70,5 @@ impl BankSelection {
 
     pub(super) fn get_local_address(&self, bank: BankId) -> Option<Ipv4Addr> {
         (self.is_cluster_local && cfg!(target_os = "linux")).then(|| get_bank_address(bank))
-    }
-
-    /// Starts the link of a bank whose traffic is shaped or interrupted.
-    pub(crate) fn start_link(
-        &self,
-        workload: &Workload,
-        role: BankRole,
-    ) -> std::io::Result<Option<AccessLink>> {
-        let link = role.link_index.map(|index| workload.links[index]);
-        let is_interrupted = role.outage.is_some()
-            || matches!(
-                role.behavior,
-                Behavior::AbandonUpload | Behavior::InterruptedUpload
-            );
-        (link.is_some() || is_interrupted)
-            .then(|| AccessLink::start(link.unwrap_or_default(), self.get_local_address(role.bank)))
-            .transpose()
     }
 }

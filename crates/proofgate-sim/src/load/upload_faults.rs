@@ -69,6 +69,6 @@ impl SimulatedBank {
     }
 
     pub(super) fn get_link(&self) -> &AccessLink {
-        self.link.as_ref().expect("a bank whose link fails has one")
+        self.shard.links.get_link(self.role.bank)
     }
 }

@@ -19,6 +19,7 @@ use super::limiter::{MAX_CHUNK_BYTES, RateLimiter};
 const WINDOW_BYTES: usize = 4 << 20;
 /// A larger buffer would take a whole body at once, and so hide the rate limit from its sender.
 const RECEIVE_BUFFER_BYTES: u32 = 128 * 1_024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One direction of a connection.
 pub(super) struct Route<'a> {
@@ -51,8 +52,12 @@ where
 {
     let mut connections = JoinSet::new();
     loop {
-        if let Ok((stream, _)) = listener.accept().await {
-            connections.spawn(handle_connection(stream));
+        match listener.accept().await {
+            Ok((stream, _)) => drop(connections.spawn(handle_connection(stream))),
+            Err(error) => {
+                tracing::warn!(%error, "a proxy cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
         }
         while connections.try_join_next().is_some() {}
     }

@@ -4,12 +4,9 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    io,
     net::{Ipv4Addr, SocketAddr},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    path::Path,
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,27 +16,24 @@ use proofgate_core::Principal;
 use tokio::{net::TcpStream, sync::watch, task::JoinSet};
 
 use super::{
-    access_link::is_bank_address,
-    limiter::RateLimiter,
-    loss::{MIN_RETRANSMISSION_TIMEOUT, SYN_TIMEOUT, retransmit_until_delivered},
+    interface::Interface,
+    process::Proxies,
     relay::{self, Route},
 };
-use crate::workload::Topology;
+use crate::{child::ChildGroup, workload::Topology};
 
-/// The network interface of one node.
-struct Interface {
+/// One end of a connection between nodes.
+#[derive(Clone, Copy)]
+struct Host {
     node: Principal,
-    listen_address: Option<SocketAddr>,
-    inbound: RateLimiter,
-    outbound: RateLimiter,
-    drops_bank_packets: AtomicBool,
+    interface: &'static Interface,
 }
 
 struct NetworkState {
     topology: Topology,
-    interfaces: Mutex<BTreeMap<Principal, Arc<Interface>>>,
-    /// The node behind each advertised address.
-    servers: Mutex<BTreeMap<SocketAddr, Arc<Interface>>>,
+    interfaces: Mutex<BTreeMap<Principal, &'static Interface>>,
+    /// The node behind each advertised address, and the address on which it listens.
+    servers: Mutex<BTreeMap<SocketAddr, (Host, SocketAddr)>>,
     isolated_nodes: watch::Sender<BTreeSet<Principal>>,
 }
 
@@ -47,6 +41,7 @@ struct NetworkState {
 pub(crate) struct ServiceNetwork {
     state: Arc<NetworkState>,
     listeners: Mutex<JoinSet<Infallible>>,
+    relays: Mutex<Vec<ChildGroup>>,
 }
 
 impl ServiceNetwork {
@@ -61,38 +56,39 @@ impl ServiceNetwork {
         Self {
             state: Arc::new(state),
             listeners: Mutex::default(),
+            relays: Mutex::default(),
         }
     }
 
     /// Starts the proxy of `node`, and returns its address. If the node does not listen on its
-    /// `advertised_address`, a relay does, so that faults apply to the traffic of banks too.
+    /// `advertised_address`, a process of `binary` relays from there, so that faults apply to the traffic of banks too.
     pub fn start_proxy(
         &self,
+        binary: &Path,
         node: Principal,
         advertised_address: Option<SocketAddr>,
         listen_address: Option<SocketAddr>,
-    ) -> io::Result<SocketAddr> {
-        let interface = Arc::new(Interface {
+    ) -> anyhow::Result<SocketAddr> {
+        let file = tempfile::NamedTempFile::new()?;
+        let host = Host {
             node,
-            listen_address,
-            inbound: RateLimiter::default(),
-            outbound: RateLimiter::default(),
-            drops_bank_packets: AtomicBool::new(false),
-        });
-        self.state.interfaces.lock().insert(node, interface.clone());
-        let server = advertised_address.map(|address| (address, interface.clone()));
-        self.state.servers.lock().extend(server);
-        if let Some(address) = advertised_address.filter(|_| advertised_address != listen_address) {
-            let interface = interface.clone();
-            let relay_client = move |client| interface.clone().relay_external_client(client);
-            self.listeners.lock().spawn(relay::accept_connections(
-                relay::bind_listener(address)?,
-                relay_client,
-            ));
+            interface: Interface::map_file(file.path())?,
+        };
+        self.state.interfaces.lock().insert(node, host.interface);
+        if let Some((advertised_address, listen_address)) = advertised_address.zip(listen_address) {
+            (self.state.servers.lock()).insert(advertised_address, (host, listen_address));
+            if advertised_address != listen_address {
+                let relay = Proxies::Node {
+                    advertised_address,
+                    listen_address,
+                    interface_path: file.path().to_owned(),
+                };
+                self.relays.lock().push(relay.spawn(binary)?.0);
+            }
         }
         let listener = relay::bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
         let (address, state) = (listener.local_addr()?, self.state.clone());
-        let run_tunnel = move |client| state.clone().run_tunnel(client, interface.clone());
+        let run_tunnel = move |client| state.clone().run_tunnel(client, host);
         self.listeners
             .lock()
             .spawn(relay::accept_connections(listener, run_tunnel));
@@ -110,7 +106,7 @@ impl ServiceNetwork {
     }
 
     pub fn set_isolated_from_banks(&self, node: Principal, is_isolated: bool) {
-        (self.state.interfaces.lock()[&node].drops_bank_packets).store(is_isolated, Relaxed);
+        self.state.interfaces.lock()[&node].set_isolated_from_banks(is_isolated);
     }
 
     pub fn set_rate(&self, node: Principal, mbit_s: Option<f64>) {
@@ -120,51 +116,16 @@ impl ServiceNetwork {
     }
 }
 
-impl Interface {
-    async fn open_connection(&self) -> anyhow::Result<TcpStream> {
-        let address = self.listen_address.context("the node has no port")?;
-        Ok(relay::create_socket()?.connect(address).await?)
-    }
-
-    async fn relay_external_client(self: Arc<Self>, mut client: TcpStream) -> anyhow::Result<()> {
-        let is_bank = is_bank_address(client.peer_addr()?);
-        let is_dropped = || is_bank && self.drops_bank_packets.load(Relaxed);
-        retransmit_until_delivered(SYN_TIMEOUT, is_dropped).await;
-        let mut server = self.open_connection().await?;
-        let ((client_reader, client_writer), (server_reader, server_writer)) =
-            (client.split(), server.split());
-        let inbound = Route {
-            limiters: &[&self.inbound],
-            delay: Duration::ZERO,
-            max_queue_delay: Duration::ZERO,
-        };
-        let outbound = Route {
-            limiters: &[&self.outbound],
-            delay: Duration::ZERO,
-            max_queue_delay: Duration::ZERO,
-        };
-        let admit_bytes = |_| async {
-            retransmit_until_delivered(MIN_RETRANSMISSION_TIMEOUT, is_dropped).await;
-            Ok(())
-        };
-        tokio::try_join!(
-            inbound.forward_bytes(client_reader, server_writer, admit_bytes),
-            outbound.forward_bytes(server_reader, client_writer, admit_bytes),
-        )
-        .map(drop)
-    }
-}
-
 impl NetworkState {
     /// Serves one CONNECT request. It connects to nodes of the cluster only.
     async fn run_tunnel(
         self: Arc<Self>,
         mut client: TcpStream,
-        source: Arc<Interface>,
+        source: Host,
     ) -> anyhow::Result<()> {
         let address: SocketAddr = relay::read_connect_request(&mut client).await?.parse()?;
-        let destination = self.servers.lock().get(&address).cloned();
-        let destination =
+        let destination = self.servers.lock().get(&address).copied();
+        let (destination, listen_address) =
             destination.with_context(|| format!("{address} is not the address of a node"))?;
         let nodes = [source.node, destination.node];
         let admit_bytes = |_| self.wait_until_connected(nodes);
@@ -173,15 +134,15 @@ impl NetworkState {
         if !round_trip.is_zero() {
             tokio::time::sleep(round_trip).await;
         }
-        let mut server = destination.open_connection().await?;
+        let mut server = relay::create_socket()?.connect(listen_address).await?;
         relay::accept_connect_request(&mut client).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());
         let limiters = [
-            &source.outbound,
-            &destination.inbound,
-            &destination.outbound,
-            &source.inbound,
+            &source.interface.outbound,
+            &destination.interface.inbound,
+            &destination.interface.outbound,
+            &source.interface.inbound,
         ];
         // A node's connection to itself does not pass through its interface.
         let (request_limiters, response_limiters) = if nodes[0] == nodes[1] {

@@ -11,6 +11,7 @@ use clap::Subcommand;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::floor::FloorCommand;
+use crate::runtime::run_multi_threaded;
 
 #[derive(Subcommand)]
 pub enum LocalCommand {
@@ -27,6 +28,8 @@ pub enum LocalCommand {
     Simulate(simulate::SimulateOptions),
     /// Run some of a workload's banks against a cluster that is up
     Load(load::LoadOptions),
+    #[command(hide = true)]
+    RunProxies,
     /// Open a workload's rounds on a cluster that is up, and record their results
     RunRounds(load::RunRoundsOptions),
     /// Search files for a workload's plain updates
@@ -44,6 +47,7 @@ impl LocalCommand {
             Self::Cluster(command) => command.run(),
             Self::Simulate(options) => options.run(),
             Self::Load(options) => options.run(),
+            Self::RunProxies => match run_multi_threaded(proofgate_sim::network::run_proxies())? {},
             Self::RunRounds(options) => options.run(),
             Self::Scan(options) => options.run(),
             Self::Check(options) => options.run(),
