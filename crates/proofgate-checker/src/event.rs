@@ -413,6 +413,8 @@ pub enum FaultAction {
     Throttle,
     /// The packets between the node and the banks are dropped. Other nodes still reach it.
     BankPartition,
+    /// Each sync of the node's disk is delayed.
+    SlowSync,
 }
 
 impl FaultAction {
@@ -420,7 +422,7 @@ impl FaultAction {
     pub fn is_degradation(self) -> bool {
         matches!(
             self,
-            Self::Degrade | Self::Stutter | Self::Throttle | Self::BankPartition
+            Self::Degrade | Self::Stutter | Self::Throttle | Self::BankPartition | Self::SlowSync
         )
     }
 }

@@ -11,32 +11,42 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
-/// Linux sends the parent-death signal when the spawning *thread* ends, so one thread that never
-/// ends spawns every child.
-static SPAWNER: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
-    let (sender, requests) = mpsc::channel::<SpawnRequest>();
-    std::thread::spawn(move || {
-        for (mut command, reply) in requests {
-            _ = reply.send(command.spawn());
-        }
-    });
-    sender
-});
+static DEFAULT_SPAWNER: LazyLock<Spawner> = LazyLock::new(|| Spawner::start(|| {}));
+
+/// A thread that spawns children, and ends on drop. Linux sends the parent-death signal when the
+/// spawning *thread* ends, so no thread of a pool may spawn them.
+pub(crate) struct Spawner(mpsc::Sender<SpawnRequest>);
+
+impl Spawner {
+    /// Starts the thread, which first calls `prepare_thread`.
+    pub fn start(prepare_thread: impl FnOnce() + Send + 'static) -> Self {
+        let (sender, requests) = mpsc::channel::<SpawnRequest>();
+        std::thread::spawn(move || {
+            prepare_thread();
+            for (mut command, reply) in requests {
+                _ = reply.send(command.spawn());
+            }
+        });
+        Self(sender)
+    }
+
+    pub fn spawn(&self, mut command: Command) -> io::Result<ChildGroup> {
+        command.process_group(0);
+        #[cfg(target_os = "linux")]
+        request_parent_death_signal(&mut command);
+        let (reply, result) = mpsc::channel();
+        (self.0.send((command, reply))).expect("the thread runs until self is dropped");
+        result.recv().expect("the thread replies").map(ChildGroup)
+    }
+}
 
 /// A child in its own process group, which is killed on drop and when this process dies.
 #[derive(Debug)]
 pub(crate) struct ChildGroup(pub Child);
 
 impl ChildGroup {
-    pub fn spawn(mut command: Command) -> io::Result<Self> {
-        command.process_group(0);
-        #[cfg(target_os = "linux")]
-        request_parent_death_signal(&mut command);
-        let (reply, result) = mpsc::channel();
-        SPAWNER
-            .send((command, reply))
-            .expect("the spawner thread never ends");
-        result.recv().expect("the spawner thread replies").map(Self)
+    pub fn spawn(command: Command) -> io::Result<Self> {
+        DEFAULT_SPAWNER.spawn(command)
     }
 
     /// Sends `signal` to the child and its descendants, unless the child has exited.

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use proofgate_checker::Behavior;
+use proofgate_model::Optimizer;
 use proofgate_sim::workload::{BurstShape, Workload, schedule::Turn};
 
 fn load_standard_burst() -> Workload {
@@ -18,6 +19,35 @@ fn list_turns(workload: &Workload, round_index: u32) -> Vec<Turn> {
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// Figures stay comparable only if no default of the product changes what a workload runs.
+#[test]
+fn workload_files_load_and_fix_their_training_plan() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let entries = walkdir::WalkDir::new(directory)
+        .into_iter()
+        .map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        let workload = Workload::load(entry.path()).unwrap();
+        let (round, settings) = (&workload.round, workload.to_settings());
+        let plan = settings.training.resolve(round.dimension).unwrap();
+        assert_eq!(
+            (
+                plan.optimizer,
+                plan.step_bits,
+                plan.coordinate_bound,
+                plan.squared_norm_bound
+            ),
+            (
+                Optimizer::FedAvg { learning_rate: 1.0 },
+                round.step_bits,
+                round.coordinate_bound,
+                round.l2_bound.pow(2)
+            ),
+            "{entry:?}"
+        );
+    }
 }
 
 #[test]

@@ -229,6 +229,21 @@ async fn proxies_stay_within_the_open_file_limit() {
 }
 
 #[tokio::test]
+async fn slow_syncs_of_every_coordinator_delay_each_receipt() {
+    let workload = "seed = 1
+        round = { duration_s = 5, min_participants = 1 }
+        banks = { count = 3 }
+        arrival = { margin_s = 2 }
+        fault = [{ at_s = -4.5, action = 'slow_sync', target = 'all_coordinators', delay_s = 0.1 }]";
+    let round = &simulate_successfully(workload).await[0];
+    // The header and the decision are each synced before the receipt.
+    assert!(
+        round["receipt_latency_s"]["p50"].as_f64() > Some(0.2),
+        "{round}"
+    );
+}
+
+#[tokio::test]
 async fn one_node_stutters_and_another_is_throttled() {
     let faults = [
         "round = 1, at_s = -4, action = 'stutter', target = 'follower'",

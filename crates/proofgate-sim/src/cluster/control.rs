@@ -1,10 +1,12 @@
 //! Starts, stops and disturbs single nodes.
 
+use std::time::Duration;
+
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use proofgate_core::Principal;
 use rustix::process::Signal;
 
-use super::{LocalCluster, node::NodeProcess};
+use super::{LocalCluster, node::NodeProcess, sync_delay::SyncDelay};
 use crate::network::ServiceNetwork;
 
 impl LocalCluster {
@@ -76,6 +78,21 @@ impl LocalCluster {
     /// Limits the traffic of `node` to `mbit_s` each way, or removes the limit.
     pub fn throttle_node(&self, node: Principal, mbit_s: Option<f64>) {
         self.get_network().set_rate(node, mbit_s);
+    }
+
+    /// Prepares `node` for [`Self::delay_syncs`]. Call it before the node starts.
+    pub fn enable_sync_delay(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).sync_delay = Some(SyncDelay::start()?);
+        Ok(())
+    }
+
+    /// Adds `delay` to each later `fsync` and `fdatasync` of `node`.
+    pub fn delay_syncs(&self, node: Principal, delay: Duration) {
+        let process = self.lock_node(node);
+        let sync_delay = process.sync_delay.as_ref();
+        sync_delay
+            .expect("enable_sync_delay was called")
+            .set_delay(delay);
     }
 
     fn get_network(&self) -> &ServiceNetwork {

@@ -20,6 +20,7 @@ mod layout;
 mod node;
 mod ports;
 mod specification;
+mod sync_delay;
 mod usage;
 
 use std::{

@@ -13,6 +13,7 @@ use rustix::process::Signal;
 
 use super::{
     NodeDirectory,
+    sync_delay::SyncDelay,
     usage::{self, Usage, UsageMeter},
 };
 use crate::child::ChildGroup;
@@ -30,6 +31,8 @@ enum State {
 pub(super) struct NodeProcess {
     pub directory: NodeDirectory,
     pub environment: BTreeMap<String, String>,
+    /// If set, it starts the process.
+    pub sync_delay: Option<SyncDelay>,
     binary: PathBuf,
     state: State,
     is_paused: bool,
@@ -42,6 +45,7 @@ impl NodeProcess {
         Self {
             directory,
             environment,
+            sync_delay: None,
             binary: binary.to_owned(),
             state: State::Stopped,
             is_paused: false,
@@ -74,8 +78,11 @@ impl NodeProcess {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        let child = ChildGroup::spawn(command)
-            .with_context(|| format!("cannot start {}", self.binary.display()))?;
+        let child = match &self.sync_delay {
+            Some(sync_delay) => sync_delay.spawner.spawn(command),
+            None => ChildGroup::spawn(command),
+        };
+        let child = child.with_context(|| format!("cannot start {}", self.binary.display()))?;
         self.meter.forget_processes();
         (self.state, self.is_paused) = (State::Running(child), false);
         Ok(())

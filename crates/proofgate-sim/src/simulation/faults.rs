@@ -307,6 +307,9 @@ impl<'a> FaultInjector<'a> {
                 FaultAction::Partition => self.cluster.partition_node(node),
                 FaultAction::Throttle => self.cluster.throttle_node(node, Some(fault.get_mbit_s())),
                 FaultAction::BankPartition => self.cluster.set_isolated_from_banks(node, true),
+                FaultAction::SlowSync => self
+                    .cluster
+                    .delay_syncs(node, Duration::from_secs_f64(fault.get_delay_s())),
                 FaultAction::Stutter => {}
                 _ => self.cluster.pause_node(node),
             }
@@ -344,6 +347,7 @@ impl<'a> FaultInjector<'a> {
                 Some(action) if faults.has_action(&[action]) => {}
                 Some(FaultAction::Partition) => self.cluster.heal_node(node),
                 Some(FaultAction::Throttle) => self.cluster.throttle_node(node, None),
+                Some(FaultAction::SlowSync) => self.cluster.delay_syncs(node, Duration::ZERO),
                 Some(FaultAction::BankPartition) => {
                     self.cluster.set_isolated_from_banks(node, false)
                 }

@@ -5,7 +5,7 @@ mod faults;
 mod report;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
@@ -86,6 +86,13 @@ pub async fn simulate(
             })
         })?;
     }
+    let slow_roles: BTreeSet<_> = list_faults(FaultAction::SlowSync)
+        .flat_map(|fault| fault.target.list_roles(&workload.cluster))
+        .collect();
+    (slow_roles
+        .into_iter()
+        .flat_map(|&role| cluster.list_nodes(role)))
+    .try_for_each(|node| cluster.enable_sync_delay(node))?;
     cluster.start().await?;
     let run_directory = cluster.get_directory().get_path().join("simulation");
     fs::create_dir(&run_directory)?;

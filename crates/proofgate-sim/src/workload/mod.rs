@@ -266,6 +266,8 @@ pub struct Fault {
     pub period_s: Option<f64>,
     /// For `throttle`, the rate in each direction; 100 by default.
     pub mbit_s: Option<f64>,
+    /// For `slow_sync`, the time that each sync takes longer; 0.5 by default.
+    pub delay_s: Option<f64>,
 }
 
 impl Default for Fault {
@@ -280,6 +282,7 @@ impl Default for Fault {
             pause_s: None,
             period_s: None,
             mbit_s: None,
+            delay_s: None,
         }
     }
 }
@@ -293,6 +296,11 @@ impl Fault {
     /// Returns `mbit_s` or its default.
     pub fn get_mbit_s(&self) -> f64 {
         self.mbit_s.unwrap_or(100.0)
+    }
+
+    /// Returns `delay_s` or its default.
+    pub fn get_delay_s(&self) -> f64 {
+        self.delay_s.unwrap_or(0.5)
     }
 }
 

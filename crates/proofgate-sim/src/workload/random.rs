@@ -197,6 +197,7 @@ impl Workload {
             pause_s: (action == Stutter).then(|| draw_seconds(generator, 0.1..0.8)),
             period_s: (action == Stutter).then(|| draw_seconds(generator, 1.0..2.0)),
             mbit_s: (action == Throttle).then(|| choose(generator, &[5.0, 20.0, 100.0])),
+            delay_s: None,
         });
     }
 }

@@ -223,6 +223,11 @@ impl Workload {
             fault.action == FaultAction::Throttle || fault.mbit_s.is_none(),
             "mbit_s applies to action throttle only"
         );
+        ensure!(
+            fault.action == FaultAction::SlowSync || fault.delay_s.is_none(),
+            "delay_s applies to action slow_sync only"
+        );
+        check_range("delay_s", fault.get_delay_s(), 0.0..=MAX_SECONDS)?;
         let (pause_s, period_s) = fault.get_stutter_s();
         check_range("period_s", period_s, 0.01..=MAX_SECONDS)?;
         check_range("pause_s", pause_s, 0.0..=period_s)?;
