@@ -250,7 +250,15 @@ impl Session {
         let started_at = Instant::now();
         let (client, timeout) = (&self.0.client, schedule.wait + schedule.attempt_timeout);
         let result = match schedule.attachments {
-            [] => client.call(endpoint, request.clone(), timeout).await,
+            [] => {
+                let expected_duration =
+                    schedule.wait + schedule.hedge_delay + *self.0.hedge_extension.lock();
+                tokio::select! {
+                    biased;
+                    result = client.call(endpoint, request.clone(), timeout) => result,
+                    never = client.monitor_call(endpoint, expected_duration) => match never {},
+                }
+            }
             attachments => {
                 let attachments = attachments.to_owned();
                 let chunks = stream::iter(attachments).flat_map(split_into_chunks);

@@ -43,6 +43,7 @@ mod subscription;
 mod timing;
 mod update;
 mod upload;
+mod upload_targets;
 
 pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};

@@ -209,7 +209,7 @@ impl Session {
         let start_upload = |targets: Vec<Endpoint>, mut history: UploadHistory| {
             let is_first = history.attempt_count == 0;
             let duration = options.upload_duration * u32::from(is_first);
-            history.is_sent.send_replace(false);
+            history.may_poll.send_replace(false);
             Box::pin(async move {
                 let is_stored =
                     (self.supply_body(outgoing, &targets, duration, &mut history)).await?;
@@ -220,14 +220,14 @@ impl Session {
             })
         };
         let history = UploadHistory::default();
-        let is_sent_sender = history.is_sent.clone();
-        let (is_sent, mut idle_history) = (history.is_sent.subscribe(), Some(history));
+        let poll_sender = history.may_poll.clone();
+        let (may_poll, mut idle_history) = (history.may_poll.subscribe(), Some(history));
         let start_poll = |min_log_index, is_uploading: bool, pending_count| {
-            let mut is_sent = is_sent.clone();
+            let mut may_poll = may_poll.clone();
             async move {
                 if is_uploading {
-                    let may_poll = |is_sent: &bool| *is_sent && !options.disconnect_after_upload;
-                    _ = is_sent.wait_for(may_poll).await;
+                    let is_due = |may_poll: &bool| *may_poll && !options.disconnect_after_upload;
+                    _ = may_poll.wait_for(is_due).await;
                 }
                 let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
                 let request = outgoing.to_poll(min_log_index, is_uploading, schedule);
@@ -264,7 +264,7 @@ impl Session {
                             let digest = outgoing.header.statement.compute_digest();
                             self.record_cause(format!("submission {digest} awaits a decision"));
                             if upload.is_some() && followed.is_some_and(|it| it != get_callee(None)) {
-                                let history = UploadHistory::from_sender(is_sent_sender.clone());
+                                let history = UploadHistory::from_sender(poll_sender.clone());
                                 (upload, idle_history) = (None, Some(history));
                             }
                         }
@@ -272,7 +272,7 @@ impl Session {
                 }
                 Some(result) = OptionFuture::from(upload.as_mut()) => {
                     let (history, is_stored) = result?;
-                    let is_polling = *is_sent.borrow() && !options.disconnect_after_upload;
+                    let is_polling = *may_poll.borrow() && !options.disconnect_after_upload;
                     (upload, log_index) = (None, history.log_index);
                     idle_history = Some(history);
                     if !is_header_logged || (is_stored && is_polling) {
@@ -298,12 +298,10 @@ impl Session {
         }
         history.attempt_count += 1;
         let body = outgoing.body.clone().load_bytes().await?;
-        let list_targets = || async {
-            Box::pin(self.get_round()).await.ok()?;
-            Some(self.0.upload_targets.lock().clone())
-        };
-        let header = &outgoing.header;
-        let upload = self.continue_upload(header, body, targets, duration, history, list_targets);
+        let coordinators = self.list_coordinators(None).into_iter();
+        let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
+        let nodes = (targets, &fallbacks[..]);
+        let upload = self.continue_upload(&outgoing.header, body, nodes, duration, history);
         let status = match Box::pin(upload).await {
             Ok(log_index) => {
                 history.log_index = log_index;

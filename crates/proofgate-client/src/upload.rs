@@ -1,31 +1,30 @@
-//! Uploads a body: to which nodes, and at what pace. The data plane does the sending.
+//! Uploads a body: the calls that [`UploadTargets`] asks for, and the recovery of their connections.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use proofgate_core::{
-    BankSigned, CoordinatorId, Header, Principal, Role, timeouts::SMALL_BODY_STATUS_TIMEOUT,
-};
-use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, UploadPlan, send_body};
-use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
-use proofgate_transport::{Code, Endpoint, Status};
+use proofgate_core::{BankSigned, CoordinatorId, Header, Principal, Role, timeouts::STALL_TIMEOUT};
+use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
+use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
+use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
 use tokio::{
-    sync::watch,
-    time::{sleep, sleep_until},
+    sync::{Notify, watch},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::Session;
+use crate::{
+    Session,
+    failover::compute_backoff,
+    upload_targets::{Holder, NextStep, UploadTargets},
+};
 
-/// The time that a node gets for its first status, except for a small body at a coordinator.
-const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// While no node answers, the coordinators are asked for the current targets this often.
-const TARGET_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_PACED_CHUNK_COUNT: usize = 20;
+/// One node may lie, so an error that every honest node would return ends the upload only from a second one.
+const CONFIRMING_NODE_COUNT: u32 = 2;
+/// A link may be too slow for one TLS record per stall timeout, so the timeout doubles this many times.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
 
 /// The uploads of one submission.
 #[derive(Default)]
@@ -34,53 +33,71 @@ pub(crate) struct UploadHistory {
     /// The log index of the latest successful upload, or 0.
     pub log_index: u64,
     /// The nodes that have the start of the body. The next upload resumes at one of them.
-    holders: Vec<Endpoint>,
-    /// Becomes true when the last byte has been handed to a connection.
-    pub is_sent: watch::Sender<bool>,
+    holders: Vec<Holder>,
+    /// Becomes true when the last byte has been handed to a connection, or when the upload stalls.
+    pub may_poll: watch::Sender<bool>,
 }
 
 impl UploadHistory {
-    /// Starts an empty history that reports through `is_sent`.
-    pub fn from_sender(is_sent: watch::Sender<bool>) -> Self {
+    /// Starts an empty history that reports through `may_poll`.
+    pub fn from_sender(may_poll: watch::Sender<bool>) -> Self {
         Self {
-            is_sent,
+            may_poll,
             ..Self::default()
         }
     }
 }
 
 /// One upload of a bank.
-struct BankPlan<'a> {
+struct BankUpload<'a> {
     session: &'a Session,
     header: &'a Arc<BankSigned<Header>>,
-    reader: PacedReader,
-    state: Mutex<PlanState<'a>>,
-}
-
-struct PlanState<'a> {
-    targets: Vec<Endpoint>,
-    /// The nodes that have been called since `targets` was set.
-    tried: Vec<Principal>,
-    /// The time of the latest status from any node, or at which `targets` was set.
-    heard_at: Instant,
-    holders: &'a mut Vec<Endpoint>,
-    mismatch_count: u32,
-    /// Whether a node has given an answer that every other node would give too.
-    is_rejected: bool,
-}
-
-/// A body in memory, whose bytes become available evenly over `duration`.
-#[derive(Clone)]
-struct PacedReader {
     body: Bytes,
+    /// The bytes become available evenly from `start` over `duration`.
     start: Instant,
     duration: Duration,
-    is_sent: watch::Sender<bool>,
+    may_poll: watch::Sender<bool>,
+    state: Mutex<UploadState>,
+    /// Wakes the loop that starts and stops calls.
+    changed: Notify,
+}
+
+struct UploadState {
+    targets: UploadTargets,
+    call_count: u32,
+    mismatch_count: u32,
+    denial_count: u32,
+    /// The number of connections that were replaced although statuses arrived on them.
+    blocked_connection_count: u32,
+}
+
+/// What one call has sent and heard.
+#[derive(Clone, Copy, Default)]
+struct CallProgress {
+    has_status: bool,
+    credit: Credit,
+    /// The end of the bytes that the call has read from the body.
+    sent_bytes: u64,
+}
+
+impl CallProgress {
+    /// Returns whether bytes that were sent have not reached the node for `timeout`, although its statuses arrive.
+    fn is_blocked(&self, timeout: Duration) -> bool {
+        let idle_time = Duration::from_millis(self.credit.idle_ms.into());
+        idle_time >= timeout && self.credit.received_bytes < self.sent_bytes
+    }
+}
+
+struct CallReader<'a> {
+    upload: &'a BankUpload<'a>,
+    progress: &'a watch::Sender<CallProgress>,
+    /// Whether to send before the node has answered. Several calls at once would fill a slow link.
+    is_eager: bool,
 }
 
 impl Session {
     /// Uploads `body` to one of `targets`, spread over `duration`, and returns the log index at which it is
-    /// stored. Fails once every target has failed, or once two have found that `body` does not match `header`.
+    /// stored. It fails once the nodes have answered with errors, and keeps calling while none answers.
     pub async fn upload_body(
         &self,
         header: &Arc<BankSigned<Header>>,
@@ -89,47 +106,42 @@ impl Session {
         duration: Duration,
     ) -> Result<u64, Status> {
         let mut history = UploadHistory::default();
-        let list_targets = std::future::pending;
-        (self.continue_upload(header, body, targets, duration, &mut history, list_targets)).await
+        (self.continue_upload(header, body, (targets, &[]), duration, &mut history)).await
     }
 
-    /// Does the same as [`Self::upload_body`], and resumes the earlier uploads in `history`.
-    ///
-    /// While no node answers, `list_targets` supplies the current targets, since all of the earlier ones may be
-    /// down. The leader cannot see a bank that tries them one by one, and would take it for silent.
-    pub(crate) async fn continue_upload<F: Future<Output = Option<Vec<Endpoint>>>>(
+    /// Does the same as [`Self::upload_body`], resumes the earlier uploads in `history`, and calls
+    /// `fallbacks` too if `targets` are unreachable.
+    pub(crate) async fn continue_upload(
         &self,
         header: &Arc<BankSigned<Header>>,
         body: Bytes,
-        targets: &[Endpoint],
+        (targets, fallbacks): (&[Endpoint], &[Endpoint]),
         duration: Duration,
         history: &mut UploadHistory,
-        list_targets: impl Fn() -> F,
     ) -> Result<u64, Status> {
-        let plan = BankPlan {
+        let is_small_body = body.len() <= EAGER_BYTES;
+        let upload = BankUpload {
             session: self,
             header,
-            reader: PacedReader {
-                body,
-                start: Instant::now(),
-                duration,
-                is_sent: history.is_sent.clone(),
-            },
-            state: Mutex::new(PlanState {
-                targets: targets.to_vec(),
-                tried: Vec::new(),
-                heard_at: Instant::now(),
-                holders: &mut history.holders,
+            body,
+            start: Instant::now(),
+            duration,
+            may_poll: history.may_poll.clone(),
+            state: Mutex::new(UploadState {
+                targets: UploadTargets::new(&history.holders, targets, fallbacks, is_small_body),
+                call_count: 0,
                 mismatch_count: 0,
-                is_rejected: false,
+                denial_count: 0,
+                blocked_connection_count: 0,
             }),
+            changed: Notify::new(),
         };
-        loop {
-            tokio::select! {
-                result = send_body(&self.0.client, &plan, 1) => return Ok(result?[0]),
-                () = plan.replace_silent_targets(&list_targets) => {}
-            }
-        }
+        let result = upload.run_calls().await;
+        history.holders = match result {
+            Ok(_) => Vec::new(),
+            Err(_) => upload.state.lock().targets.list_holders(),
+        };
+        result
     }
 
     /// Lists the nodes for an upload that starts together with its header, best first. While coordinators take
@@ -144,130 +156,189 @@ impl Session {
         targets
     }
 
-    /// Opens the connection that the next upload will use, in the background. [`Bank::prepare`](crate::Bank::prepare)
-    /// does this before it proves.
+    /// Opens the connections that the next header and upload will use, in the background, and replaces those
+    /// that were dropped while they were idle. [`Bank::prepare`](crate::Bank::prepare) does this before it proves.
     pub fn connect_for_upload(&self) {
-        if let Some(target) = self.list_upload_targets(None).into_iter().next() {
-            let client = self.0.client.clone();
-            tokio::spawn(async move { client.connect(&target, CONNECT_TIMEOUT).await });
-        }
-    }
-}
-
-impl BankPlan<'_> {
-    /// Returns once no node answers, and `list_targets` has supplied other targets.
-    async fn replace_silent_targets<F>(&self, list_targets: impl Fn() -> F)
-    where
-        F: Future<Output = Option<Vec<Endpoint>>>,
-    {
-        let get_silence_end = || {
-            let state = self.state.lock();
-            let timeout = (state.tried.first()).map(|&node| self.get_first_status_timeout(node));
-            state.heard_at + timeout.unwrap_or(FIRST_STATUS_TIMEOUT)
-        };
-        loop {
-            let silence_end = get_silence_end();
-            sleep_until(silence_end.into()).await;
-            if get_silence_end() != silence_end {
-                continue;
-            }
-            if let Some(targets) = list_targets().await
-                && get_silence_end() == silence_end
-            {
-                let state = &mut *self.state.lock();
-                let is_stale = (state.targets.iter()).any(|target| !targets.contains(target));
-                if is_stale && !targets.is_empty() {
-                    // The latest call may still be connecting to a node at which the upload can resume.
-                    let mut tried = std::mem::take(&mut state.tried);
-                    tried.pop();
-                    (state.holders)
-                        .retain(|node| targets.contains(node) || !tried.contains(&node.principal));
-                    (state.targets, state.heard_at) = (targets, Instant::now());
-                    return;
+        let (_, coordinator) = self.list_coordinators(None).swap_remove(0);
+        let target = self.list_upload_targets(None).into_iter().next();
+        for node in target
+            .filter(|it| *it != coordinator)
+            .into_iter()
+            .chain([coordinator])
+        {
+            let (client, max_duration) = (self.0.client.clone(), self.0.timeouts.request);
+            tokio::spawn(timeout(max_duration, async move {
+                if let Ok(connection) = client.get_connection(&node).await
+                    && connection.may_be_dropped()
+                {
+                    connection.replace_if_silent().await;
                 }
-            }
-            sleep(TARGET_UPDATE_INTERVAL).await;
-        }
-    }
-
-    fn create_request(&self) -> Upload {
-        Upload {
-            header: self.header.clone(),
-            length: self.reader.body.len() as u64,
-            // A node confirms a mismatch only in bytes that all came from the bank.
-            is_restart: self.state.lock().mismatch_count > 0,
+            }));
         }
     }
 }
 
-impl UploadPlan for BankPlan<'_> {
-    type Output = u64;
-
-    fn check_result(&self, _: Principal, status: UploadStatus) -> Option<u64> {
-        match status {
-            UploadStatus::Stored { log_index } => Some(log_index),
-            UploadStatus::InProgress { .. } | UploadStatus::Copied { .. } => None,
+impl BankUpload<'_> {
+    async fn run_calls(&self) -> Result<u64, Status> {
+        let mut calls = HashMap::new();
+        let mut last_error = Status::unavailable("no node takes the body");
+        loop {
+            let (_, coordinator) = self.session.list_coordinators(None).swap_remove(0);
+            let step = {
+                let targets = &mut self.state.lock().targets;
+                calls.retain(|&node, _| targets.is_running(node));
+                targets.choose_next_step(coordinator.principal, Instant::now())
+            };
+            let delay = match step {
+                NextStep::Call(target) => {
+                    if !calls.is_empty() {
+                        self.may_poll.send_replace(true);
+                    }
+                    calls.insert(target.principal, self.call_until_answered(target).boxed());
+                    continue;
+                }
+                NextStep::WaitUntil(time) => time.saturating_duration_since(Instant::now()),
+                NextStep::WaitForStatus => Duration::MAX,
+                NextStep::Fail => return Err(last_error),
+            };
+            let (node, result) = tokio::select! {
+                biased;
+                (answer, ..) = futures::future::select_all(calls.values_mut()) => answer,
+                _ = timeout(delay, self.changed.notified()) => continue,
+            };
+            let state = &mut *self.state.lock();
+            last_error = match result {
+                Ok(log_index) => return Ok(log_index),
+                Err(status) => status,
+            };
+            state.targets.record_failure(node);
+            state.mismatch_count += u32::from(last_error.code() == Code::InvalidArgument);
+            state.denial_count += u32::from(last_error.code() == Code::PermissionDenied);
+            if last_error.code() == Code::FailedPrecondition
+                || state.mismatch_count.max(state.denial_count) >= CONFIRMING_NODE_COUNT
+            {
+                return Err(last_error);
+            }
         }
     }
 
-    fn choose_target(&self, _: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
-        let state = &mut *self.state.lock();
-        let mut targets = state.holders.iter().chain(&state.targets);
-        let target = targets.find(|target| !tried.contains(&target.principal));
-        let target = target.filter(|_| !state.is_rejected && state.mismatch_count < 2)?;
-        state.tried.push(target.principal);
-        Some(target.clone())
-    }
-
-    fn start_call(&self) -> (Upload, impl BodyReader) {
-        (self.create_request(), self.reader.clone())
-    }
-
-    fn get_first_status_timeout(&self, target: Principal) -> Duration {
-        match self.reader.body.len() <= EAGER_BYTES && target.role == Role::Coordinator {
-            true => SMALL_BODY_STATUS_TIMEOUT,
-            false => FIRST_STATUS_TIMEOUT,
+    /// Calls `target` until it answers with a result or an error, on as many connections as that takes.
+    async fn call_until_answered(&self, target: Endpoint) -> (Principal, Result<u64, Status>) {
+        let (node, mut failure_count) = (target.principal, 0);
+        loop {
+            let (started_at, progress) = (Instant::now(), watch::Sender::default());
+            let result = self.call_once(&target, &progress).await;
+            let request = Upload::new(self.header.clone(), self.body.len() as u64);
+            (self.session).observe(&target, started_at.into(), &request, &result);
+            match result {
+                Ok(UploadStatus::Stored { log_index }) => return (node, Ok(log_index)),
+                Ok(_) => {
+                    let message = format!("{target} ended the upload without a valid result");
+                    return (node, Err(Status::unavailable(message)));
+                }
+                Err(status) if !is_connection_failure(&status) => return (node, Err(status)),
+                Err(_) => {}
+            }
+            (self.state.lock().targets).record_disconnection(node, Instant::now());
+            self.changed.notify_one();
+            if progress.borrow().has_status {
+                failure_count = 0;
+            }
+            sleep(compute_backoff(failure_count)).await;
+            failure_count += 1;
         }
     }
 
-    fn observe_call(
+    async fn call_once(
         &self,
         target: &Endpoint,
-        started_at: tokio::time::Instant,
-        status: Result<&UploadStatus, &Status>,
-    ) {
-        if let Ok(UploadStatus::InProgress { credit, partners }) = status {
-            self.state.lock().heard_at = Instant::now();
-            if credit.is_some_and(|credit| credit.written_bytes > 0) {
-                *self.state.lock().holders =
-                    [target].into_iter().chain(partners).cloned().collect();
+        progress: &watch::Sender<CallProgress>,
+    ) -> Result<UploadStatus, Status> {
+        let (client, node) = (&self.session.0.client, target.principal);
+        let is_first = {
+            let state = &mut *self.state.lock();
+            state.call_count += 1;
+            state.call_count == 1
+        };
+        let connection = client.get_connection(target).await?;
+        let request = {
+            let state = self.state.lock();
+            Upload {
+                // A node confirms a mismatch only in bytes that all came from the bank.
+                is_restart: state.mismatch_count > 0,
+                round_trip_ms: Some(connection.get_round_trip().as_millis() as u32),
+                unreachable_nodes: state.targets.list_unreachable(node, Instant::now()),
+                ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
-            return;
+        };
+        let reader = CallReader {
+            upload: self,
+            progress,
+            is_eager: is_first || self.body.len() <= EAGER_BYTES,
+        };
+        let observe = |status: &UploadStatus| {
+            let UploadStatus::InProgress { credit, partners } = status else {
+                return;
+            };
+            (self.state.lock().targets).record_status(node, *credit, partners, Instant::now());
+            self.changed.notify_one();
+            progress.send_modify(|progress| {
+                (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
+            });
+        };
+        tokio::select! {
+            biased;
+            result = call_upload(client, target, request, reader, observe) => result,
+            never = self.replace_when_stalled(node, &connection, progress.subscribe()) => match never {},
         }
-        let result = status.cloned().map_err(Status::clone);
-        (self.session).observe(target, started_at.into(), &self.create_request(), &result);
-        let mut state = self.state.lock();
-        match status.map_err(Status::code) {
-            Err(Code::InvalidArgument) => state.mismatch_count += 1,
-            Err(Code::FailedPrecondition) => state.is_rejected = true,
-            Ok(_) => state.holders.clear(),
-            Err(_) => {}
+    }
+
+    /// Replaces `connection` once it stalls in either direction, which fails its call.
+    async fn replace_when_stalled(
+        &self,
+        node: Principal,
+        connection: &ConnectionHandle<'_>,
+        mut progress: watch::Receiver<CallProgress>,
+    ) -> Infallible {
+        let stall_timeout = self.state.lock().targets.get_stall_timeout(node);
+        if connection.may_be_dropped() {
+            connection.replace_if_silent().await;
+        }
+        loop {
+            if timeout(stall_timeout, progress.changed()).await.is_err() {
+                connection.replace_if_silent().await;
+                continue;
+            }
+            let doubling_count = self.state.lock().blocked_connection_count;
+            let idle_timeout = (STALL_TIMEOUT + connection.get_round_trip())
+                * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+            let has_recovered = || !progress.borrow().is_blocked(idle_timeout);
+            if connection.replace_unless(has_recovered).await {
+                self.state.lock().blocked_connection_count += 1;
+            }
         }
     }
 }
 
-impl BodyReader for PacedReader {
+impl BodyReader for CallReader<'_> {
     async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
-        let length = self.body.len();
+        let (upload, length) = (self.upload, self.upload.body.len());
+        if !self.is_eager {
+            let mut progress = self.progress.subscribe();
+            progress.wait_for(|it| it.has_status).await.ok()?;
+        }
         let mut end = length.min(offset + BLOCK_BYTES);
-        if !self.duration.is_zero() {
+        if !upload.duration.is_zero() {
             end = end.min(offset + length.div_ceil(MIN_PACED_CHUNK_COUNT));
-            let elapsed = self.duration.mul_f64(end as f64 / length as f64);
-            sleep_until((self.start + elapsed).into()).await;
+            sleep_until(upload.start + upload.duration.mul_f64(end as f64 / length as f64)).await;
         }
         if end == length {
-            self.is_sent.send_replace(true);
+            upload.may_poll.send_replace(true);
         }
-        Some(self.body.slice(offset..end))
+        self.progress.send_if_modified(|progress| {
+            progress.sent_bytes = end as u64;
+            false
+        });
+        Some(upload.body.slice(offset..end))
     }
 }

@@ -17,6 +17,18 @@ pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A bank moves a small body away from a coordinator that has sent no status for this long. In a burst,
 /// earlier hedges would each cost a handshake and sustain the overload.
 pub const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// An upload or an overdue call that gets no answer for this long has stalled, and its connection is checked.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A dial that gets no answer is replaced after at most this time and one round trip.
+pub const DIAL_INTERVAL: Duration = Duration::from_millis(400);
+/// While an upload is stalled, its bank calls a further node at this interval. The second is a coordinator.
+pub const UPLOAD_HEDGE_INTERVAL: Duration = Duration::from_millis(750);
+/// A client's longer round trip counts as this one: a busy machine or a lost packet has delayed the handshake.
+pub const MAX_CLIENT_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// The least time for which a silent bank is awaited after the deadline, beside its round trips.
+pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new connection takes this many round trips until the first bytes of an upload arrive.
+pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
 /// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval at which each coordinator compares round time with its own clock.
@@ -52,10 +64,10 @@ pub struct Timeouts {
     pub node_suspect: Duration,
     /// The silence of the leader after which a node calls the other coordinators too.
     pub leader_search: Duration,
-    /// A bank that has been silent for this long is not awaited past the deadline.
-    pub bank_silence: Duration,
-    /// Replaces `bank_silence` after a failure of the service, since a bank may call failed nodes in turn.
-    pub failover_silence: Duration,
+    /// A bank gets this long to notice a stall and to find another node, before its silence counts.
+    pub bank_failover: Duration,
+    /// Replaces `bank_failover` after a failure of the service, since a bank may call failed nodes in turn.
+    pub repeated_bank_failover: Duration,
 }
 
 impl Timeouts {
@@ -72,8 +84,8 @@ impl Timeouts {
             slow_header: derive(750, 6),
             node_suspect: derive(500, 1),
             leader_search: derive(300, 1),
-            bank_silence: derive(3_000, 2),
-            failover_silence: derive(6_000, 4),
+            bank_failover: derive(2_000, 2),
+            repeated_bank_failover: derive(5_000, 4),
         };
         timeouts.assert_relations();
         timeouts
@@ -92,6 +104,16 @@ impl Timeouts {
         // A commit waits for the AppendEntries in flight, and then for its own.
         let commit = self.round_trip * 2;
         let heartbeat_period = HEARTBEAT_INTERVAL + self.round_trip;
+        let bank_silence = self.bank_failover + MIN_SILENCE_TIMEOUT;
+        assert!(
+            DIAL_INTERVAL + MAX_CLIENT_ROUND_TRIP / 2 + HEARTBEAT_INTERVAL < MIN_SILENCE_TIMEOUT,
+            "a bank whose outage ends at the deadline must be seen before it counts as silent"
+        );
+        assert!(
+            STALL_TIMEOUT + UPLOAD_HEDGE_INTERVAL + MAX_CLIENT_ROUND_TRIP + heartbeat_period
+                < bank_silence,
+            "a bank that reaches no ingest node must reach a coordinator before it counts as silent"
+        );
         assert!(
             TICK_INTERVAL + self.header_flush + commit < self.max_tick,
             "a flush that times out must not count as an outage"
@@ -109,17 +131,15 @@ impl Timeouts {
             "the stages of a node's silence must be in order"
         );
         assert!(
-            SMALL_BODY_STATUS_TIMEOUT + self.round_trip + heartbeat_period < self.bank_silence,
+            SMALL_BODY_STATUS_TIMEOUT + self.round_trip + heartbeat_period < bank_silence,
             "a bank must leave a silent coordinator before it counts as silent itself"
         );
         assert!(
-            NODE_DOWN_TIMEOUT + heartbeat_period < self.bank_silence,
+            NODE_DOWN_TIMEOUT + heartbeat_period < bank_silence,
             "a node's failure must be detected before its banks count as silent"
         );
         assert!(
-            // The second timeout is twice the first, and the detection of the failure restarts the silence.
-            SMALL_BODY_STATUS_TIMEOUT * 3 + heartbeat_period
-                < NODE_DOWN_TIMEOUT + self.failover_silence,
+            SMALL_BODY_STATUS_TIMEOUT * 2 + heartbeat_period < self.repeated_bank_failover,
             "a bank must leave two silent coordinators before it counts as silent itself"
         );
     }

@@ -113,6 +113,8 @@ pub struct IngestLoad {
     pub is_backlogged: bool,
     /// The open uploads from banks.
     pub uploads: Vec<UploadProgress>,
+    /// The number of bodies that banks have sent to this process in full.
+    pub completed_upload_count: u64,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
     /// The milliseconds by which each node that it copies to has recently been behind it.

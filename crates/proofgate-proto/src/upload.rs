@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{BankSigned, Header, Signed, state::BodyReports};
+use proofgate_core::{BankSigned, Header, Principal, Signed, state::BodyReports};
 use proofgate_transport::Endpoint;
 
 /// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
@@ -25,6 +25,24 @@ pub struct Upload {
     pub length: u64,
     /// Whether to discard the part of the body that the node has.
     pub is_restart: bool,
+    /// A bank's round-trip time to this node, which lengthens the wait for it after the deadline.
+    pub round_trip_ms: Option<u32>,
+    /// The nodes that a bank prefers to this one, and has called without an answer. If there are any, every node that is not
+    /// drained takes the body, whatever the placement says.
+    pub unreachable_nodes: Vec<Principal>,
+}
+
+impl Upload {
+    /// Creates the request for a body of `length` bytes, which resumes any earlier upload.
+    pub fn new(header: Arc<BankSigned<Header>>, length: u64) -> Self {
+        Self {
+            header,
+            length,
+            is_restart: false,
+            round_trip_ms: None,
+            unreachable_nodes: Vec::new(),
+        }
+    }
 }
 
 /// A response to an [`Upload`]. The last one is [`UploadStatus::Stored`] for a bank, and
@@ -51,7 +69,7 @@ pub enum UploadStatus {
 }
 
 /// The flow control of an [`Upload`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Credit {
     /// The number of bytes that the node had before this call. The sender skips them.
     pub start_offset: u64,
@@ -59,6 +77,10 @@ pub struct Credit {
     pub written_bytes: u64,
     /// The sender may send the bytes before this offset.
     pub limit: u64,
+    /// The number of bytes that the node has, written or not.
+    pub received_bytes: u64,
+    /// For how long the node has been waiting for the sender's next byte.
+    pub idle_ms: u32,
 }
 
 proofgate_core::include_conversions!("upload");

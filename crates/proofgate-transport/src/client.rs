@@ -38,6 +38,23 @@ enum ConnectError {
     Failed(Arc<dyn std::error::Error + Send + Sync>),
 }
 
+/// The source of a status that the connection caused, not the server.
+#[derive(Debug, thiserror::Error)]
+#[error("the connection failed")]
+struct ConnectionMarker;
+
+/// Returns whether a call failed because its connection broke or could not be opened, and not by an answer.
+pub fn is_connection_failure(status: &Status) -> bool {
+    std::error::Error::source(status).is_some_and(|source| source.is::<ConnectionMarker>())
+}
+
+fn mark_connection_failure(mut status: Status) -> Status {
+    if status.code() == Code::Unavailable {
+        status.set_source(Arc::new(ConnectionMarker));
+    }
+    status
+}
+
 /// A client with one connection for each endpoint, opened on demand. Clones share connections.
 ///
 /// A call is never retried. After `Unavailable` or `DeadlineExceeded` it may have taken effect.
@@ -66,6 +83,7 @@ impl Client {
             dial_options: DialOptions {
                 proxy_rule: Arc::new(proxy_rule),
                 source_address: None,
+                round_trip: Arc::default(),
             },
             connections: Arc::default(),
             traffic: Arc::default(),
@@ -156,13 +174,13 @@ impl Client {
     }
 
     /// Returns the round-trip time to `endpoint` that its TLS handshake showed. Without a connection
-    /// to it, the result is the shortest to any server, or zero.
+    /// to it, the result is the shortest to any server, or that of the latest connection, or zero.
     pub fn get_round_trip(&self, endpoint: &Endpoint) -> Duration {
         let get_time = |shared: &SharedConnection| Some(shared.peek()?.as_ref().ok()?.round_trip);
         let connections = self.connections.lock();
         (connections.get(endpoint).and_then(get_time))
             .or_else(|| connections.values().filter_map(get_time).min())
-            .unwrap_or_default()
+            .unwrap_or_else(|| *self.dial_options.round_trip.lock())
     }
 
     /// Opens the connection to `endpoint` before the first call needs it.
@@ -205,7 +223,7 @@ impl Client {
         let remainder = timeout.saturating_sub(start.elapsed());
         let result = tokio::time::timeout(remainder, exchange(connection)).await;
         result.unwrap_or_else(|_| {
-            if !self.get_profile().client_keepalive.while_idle {
+            if !self.get_profile().client_keepalive.idle_pause.is_zero() {
                 call.retire_if_silent();
             }
             let message = format!("{endpoint} did not respond to {path} within {timeout:?}");
@@ -213,7 +231,7 @@ impl Client {
         })
     }
 
-    async fn wait_for_connection(
+    pub(crate) async fn wait_for_connection(
         &self,
         endpoint: &Endpoint,
         timeout: Duration,
@@ -222,6 +240,7 @@ impl Client {
             .await
             .unwrap_or_else(|_| Err(ConnectError::Timeout(timeout)))
             .map_err(|cause| Status::unavailable(format!("cannot connect to {endpoint}: {cause}")))
+            .map_err(mark_connection_failure)
     }
 
     fn get_or_open_connection(&self, endpoint: &Endpoint) -> SharedConnection {
@@ -323,6 +342,8 @@ pub(crate) fn check_status(headers: &HeaderMap) -> Result<(), Status> {
     }
 }
 
+/// Converts an error that the client has detected itself.
 pub(crate) fn name_endpoint(endpoint: &Endpoint, status: Status) -> Status {
-    Status::new(status.code(), format!("{endpoint}: {}", status.message()))
+    let message = format!("{endpoint}: {}", status.message());
+    mark_connection_failure(Status::new(status.code(), message))
 }

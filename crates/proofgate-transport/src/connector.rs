@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use http::uri::Authority;
+use proofgate_core::timeouts::MAX_CLIENT_ROUND_TRIP;
 use tokio::{
     io::AsyncBufReadExt,
     sync::Semaphore,
@@ -21,8 +22,6 @@ use crate::{
     wire::{MAX_HEADER_BYTES, Message},
 };
 
-/// A handshake that shows more was delayed by a busy machine or by a lost packet.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The client's first and second flights each get an answer.
 const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 2;
 
@@ -74,7 +73,8 @@ pub(crate) async fn open_connection(
     let route = options.resolve_route(&endpoint.address).await?;
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
-    let round_trip = round_trip.min(MAX_ROUND_TRIP);
+    let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);
+    *options.round_trip.lock() = round_trip;
     let activity = stream.get_ref().0.activity.clone();
     let (sender, mut connection) = h2::client::Builder::new()
         .initial_window_size(RESPONSE_WINDOW)

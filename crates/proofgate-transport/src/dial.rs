@@ -1,15 +1,18 @@
 //! The opening of a TCP connection: name resolution, failover between addresses, and the proxy.
 
 use std::{
+    collections::VecDeque,
     error::Error,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::future::select_all;
 use http::{Uri, uri::Authority};
 use hyper_util::client::legacy::connect::{HttpConnector, proxy::Tunnel};
+use parking_lot::Mutex;
+use proofgate_core::timeouts::DIAL_INTERVAL;
 use tokio::{
     net::{TcpStream, lookup_host},
     time::{sleep, timeout},
@@ -17,22 +20,31 @@ use tokio::{
 use tonic::Status;
 use tower::ServiceExt;
 
-use crate::{Proxy, call_hedged, proxy::ProxyRule, run_hedged};
+use crate::{Proxy, call_hedged, proxy::ProxyRule};
 
 pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
 
-/// The kernel retransmits a SYN with exponential backoff. A new attempt at this interval finds a
-/// healed network sooner.
-const DIAL_INTERVAL: Duration = Duration::from_secs(1);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which the next address of a host name is tried too, as in RFC 8305.
 const ADDRESS_DELAY: Duration = Duration::from_millis(250);
+
+/// A handshake that an outage has interrupted gets one successor after this time. An overloaded server
+/// would only be slowed by an earlier one.
+const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the time until the next dial. The kernel retransmits a SYN with exponential backoff, so a new
+/// dial finds a healed network sooner. The jitter spreads the clients that one outage has cut off.
+pub(crate) fn compute_dial_interval(round_trip: Duration) -> Duration {
+    DIAL_INTERVAL.mul_f64(rand::random_range(0.75..1.0)) + round_trip
+}
 
 /// How a client's TCP connections leave its machine.
 #[derive(Clone)]
 pub(crate) struct DialOptions {
     pub proxy_rule: Arc<ProxyRule>,
     pub source_address: Option<IpAddr>,
+    /// The round-trip time of the latest connection.
+    pub round_trip: Arc<Mutex<Duration>>,
 }
 
 /// The way to one server.
@@ -40,6 +52,7 @@ pub(crate) struct Route<'a> {
     target: Uri,
     proxy: Option<&'a Proxy>,
     source_address: Option<IpAddr>,
+    round_trip: Duration,
     /// The addresses of the proxy if there is one, or else of the target.
     pub addresses: Vec<SocketAddr>,
 }
@@ -56,6 +69,7 @@ impl DialOptions {
             target,
             proxy,
             source_address: self.source_address,
+            round_trip: *self.round_trip.lock(),
             addresses: addresses.collect(),
         })
     }
@@ -69,21 +83,40 @@ impl Route<'_> {
         handshake: impl Fn(TcpStream) -> F,
     ) -> Result<T, Status> {
         let attempt = async |address| {
-            let result = handshake(self.dial_repeatedly(address).await?).await;
+            let socket = self.dial_repeatedly(address).await?;
+            let successor = async {
+                sleep(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip).await;
+                Ok::<_, Status>(handshake(self.dial_repeatedly(address).await?).await)
+            };
+            let result = tokio::select! {
+                biased;
+                result = handshake(socket) => result,
+                result = Box::pin(successor) => result?,
+            };
             result.map_err(|error| Status::unavailable(find_root_cause(&*error).to_string()))
         };
         let attempts: Vec<_> = self.addresses.iter().copied().map(&attempt).collect();
         Ok(call_hedged(attempts, 1, ADDRESS_DELAY).await?.remove(0))
     }
 
-    /// Returns the result of the first attempt that completes, even if that is a failure.
+    /// Returns the result of the first attempt that completes, even if that is a failure. The first
+    /// one waits for any distance, and each later one for two intervals, so three sockets are open at most.
     async fn dial_repeatedly(&self, address: SocketAddr) -> Result<TcpStream, Status> {
-        let attempts = std::iter::repeat_with(|| async { Ok(self.dial_address(address).await) });
-        let triggers = stream::repeat(DIAL_INTERVAL).then(sleep);
-        let result = match timeout(DIAL_TIMEOUT, run_hedged(attempts, 1, triggers)).await {
-            Ok(results) => results?.remove(0),
-            Err(_) => Err(format!("no response within {DIAL_TIMEOUT:?}").into()),
+        let mut dials = VecDeque::new();
+        let dial = async {
+            loop {
+                if dials.len() == 3 {
+                    dials.remove(1);
+                }
+                dials.push_back(Box::pin(self.dial_address(address)));
+                let interval = compute_dial_interval(self.round_trip);
+                if let Ok((result, ..)) = timeout(interval, select_all(&mut dials)).await {
+                    return result;
+                }
+            }
         };
+        let result = (timeout(DIAL_TIMEOUT, dial).await)
+            .unwrap_or_else(|_| Err(format!("no response within {DIAL_TIMEOUT:?}").into()));
         result.map_err(|error| {
             let cause = find_root_cause(&*error);
             Status::unavailable(match self.proxy {
@@ -147,6 +180,7 @@ mod tests {
         let options = DialOptions {
             proxy_rule: Arc::new(ProxyRule::Configured(None)),
             source_address: None,
+            round_trip: Arc::default(),
         };
         let address = listener.local_addr().unwrap().to_string();
         let mut route = options.resolve_route(&address).await.unwrap();

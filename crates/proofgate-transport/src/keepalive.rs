@@ -12,11 +12,13 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     runtime::Handle,
     sync::Notify,
+    time::{Instant, timeout},
 };
 
 use crate::{pacing::TrafficReporter, socket::read_sent_totals};
@@ -36,8 +38,8 @@ pub(crate) struct KeepalivePolicy {
     pub retire_after: u32,
     /// The number of consecutive silent intervals after which the connection closes.
     pub close_after: u32,
-    /// Whether to monitor a connection that has no call in progress.
-    pub while_idle: bool,
+    /// The pause between two checks of a connection that has no call in progress.
+    pub idle_pause: Duration,
     /// Whether the client's connections share one slow link, whose queue a transfer can fill for
     /// seconds. An interval with such a transfer does not count as silent.
     pub is_link_shared: bool,
@@ -77,6 +79,8 @@ impl Traffic {
 pub(crate) struct Activity {
     /// Counts the reads, and the writes for which the peer had to acknowledge data first.
     response_count: AtomicU64,
+    responded_at: Mutex<Option<Instant>>,
+    ping_requested: Notify,
     traffic: Arc<Traffic>,
     call_count: AtomicUsize,
     call_started: Notify,
@@ -113,24 +117,53 @@ impl Activity {
         self.is_retired.load(Relaxed)
     }
 
+    pub fn count_responses(&self) -> u64 {
+        self.response_count.load(Relaxed)
+    }
+
+    /// Returns the time since the latest response.
+    pub fn get_silence(&self) -> Duration {
+        (self.responded_at.lock()).map_or(Duration::ZERO, |instant| instant.elapsed())
+    }
+
+    pub fn request_ping(&self) {
+        self.ping_requested.notify_one();
+    }
+
+    fn record_response(&self) {
+        self.response_count.fetch_add(1, Relaxed);
+        *self.responded_at.lock() = Some(Instant::now());
+    }
+
     /// Returns when the peer has been silent for `policy.close_after` intervals.
     ///
     /// Any received or acknowledged data counts as a response, because a ping and a pong can queue
     /// behind bulk data.
-    pub async fn wait_until_dead(&self, mut ping_pong: h2::PingPong, policy: &KeepalivePolicy) {
+    pub async fn wait_until_dead(&self, ping_pong: h2::PingPong, policy: &KeepalivePolicy) {
+        let ping_pong = Mutex::new(ping_pong);
         let send_ping = || {
+            let mut ping_pong = ping_pong.lock();
             // h2 permits one outstanding ping, and refuses another until its pong is consumed.
             let _ = ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
             let _ = ping_pong.send_ping(h2::Ping::opaque());
         };
-        self.count_silent_intervals(send_ping, policy).await
+        let send_requested_pings = async {
+            loop {
+                self.ping_requested.notified().await;
+                send_ping();
+            }
+        };
+        tokio::select! {
+            () = self.count_silent_intervals(send_ping, policy) => {}
+            () = send_requested_pings => {}
+        }
     }
 
     async fn count_silent_intervals(&self, mut send_ping: impl FnMut(), policy: &KeepalivePolicy) {
         let mut silent_count = 0;
         while silent_count < policy.close_after {
-            if silent_count == 0 && !policy.while_idle && self.is_idle() {
-                self.call_started.notified().await;
+            if silent_count == 0 && !policy.idle_pause.is_zero() && self.is_idle() {
+                _ = timeout(policy.idle_pause, self.call_started.notified()).await;
             }
             let response_count = self.response_count.load(Relaxed);
             let byte_count = self.traffic.count_bytes();
@@ -209,7 +242,7 @@ impl AsyncRead for MonitoredStream {
                 .traffic
                 .received_bytes
                 .fetch_add(byte_count, Relaxed);
-            self.activity.response_count.fetch_add(1, Relaxed);
+            self.activity.record_response();
         }
         result
     }
@@ -240,9 +273,9 @@ impl AsyncWrite for MonitoredStream {
                 .traffic
                 .sent_bytes
                 .fetch_add(byte_count as u64, Relaxed);
-            self.activity
-                .response_count
-                .fetch_add(was_full.into(), Relaxed);
+            if was_full {
+                self.activity.record_response();
+            }
         }
         result
     }
@@ -267,7 +300,7 @@ mod tests {
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpListener,
-        time::{Instant, sleep},
+        time::sleep,
     };
 
     use super::*;

@@ -18,6 +18,7 @@ mod pacing;
 pub mod pki;
 mod profile;
 mod proxy;
+mod recovery;
 mod router;
 mod runtimes;
 mod server;
@@ -30,7 +31,7 @@ use proofgate_core::{
     protobuf::{Convert, Message},
 };
 
-pub use client::Client;
+pub use client::{Client, is_connection_failure};
 pub use connection_failure::ConnectionFailure;
 pub use diagnosis::ConnectionDiagnosis;
 pub use download::Download;
@@ -39,9 +40,10 @@ pub use identity::Identity;
 pub use limits::BankLimits;
 pub use pki::PkiError;
 pub use proxy::{Proxy, ProxyError};
+pub use recovery::ConnectionHandle;
 pub use router::Router;
 pub use server::{Authorizer, serve};
-pub use socket::{bind, raise_open_file_limit, tune_socket};
+pub use socket::{bind, is_bbr_available, raise_open_file_limit, tune_socket};
 pub use tonic::{Code, Status};
 pub use upload::{CHUNK_BYTES, ChunkReader, InterimSender, MAX_CHUNK_BYTES, split_into_chunks};
 

@@ -44,14 +44,15 @@ const EXTERNAL: Profile = Profile {
         interval: Duration::from_secs(2),
         retire_after: 3,
         close_after: 8,
-        while_idle: false,
+        // With the two intervals of a check, a ping every 24 s keeps the entry in a NAT or a firewall.
+        idle_pause: Duration::from_secs(20),
         is_link_shared: true,
     },
     server_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(10),
         retire_after: 3,
         close_after: 3,
-        while_idle: false,
+        idle_pause: Duration::MAX,
         is_link_shared: false,
     },
 };
@@ -68,14 +69,14 @@ const INTERNAL: Profile = Profile {
         interval: Duration::from_millis(250),
         retire_after: 4,
         close_after: 16,
-        while_idle: true,
+        idle_pause: Duration::ZERO,
         is_link_shared: false,
     },
     server_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(2),
         retire_after: 4,
         close_after: 4,
-        while_idle: true,
+        idle_pause: Duration::ZERO,
         is_link_shared: false,
     },
 };

@@ -56,6 +56,15 @@ pub fn tune_socket(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns whether this process may select BBR, without which packet loss limits the rate of a distant sender.
+pub fn is_bbr_available() -> bool {
+    #[cfg(target_os = "linux")]
+    return socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)
+        .is_ok_and(|socket| socket.set_tcp_congestion(b"bbr").is_ok());
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// Raises the limit of the receive buffer at once, which allocates nothing.
 ///
 /// Linux starts at 128 KiB and follows the sender. With jumbo frames that is two segments, and the window

@@ -370,9 +370,8 @@ impl Node {
         let send_statuses = async {
             loop {
                 let credit = (start.elapsed() >= queue_time).then_some(Credit {
-                    start_offset: 0,
-                    written_bytes: 0,
                     limit: request.length,
+                    ..Credit::default()
                 });
                 let partners = Vec::new();
                 statuses.send_response(&UploadStatus::InProgress { credit, partners });

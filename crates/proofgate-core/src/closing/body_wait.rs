@@ -1,6 +1,7 @@
 //! Decides which missing bodies a closed round still waits for.
 //!
 //! A body is awaited until its body window ends, unless its bank is silent or too slow to finish.
+//! Neither counts before the bank has had the time to reconnect after the deadline.
 //! The bodies expire together, once none is awaited, so a bank may resume until then.
 
 use std::{
@@ -10,14 +11,15 @@ use std::{
 
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
+    shared_outage::SharedOutages,
     upload_rate::{SAMPLE_DURATION, UploadRate},
 };
 use crate::{
     Body, Principal, SubmissionId,
     state::{AttemptStatus, Holder, Phase, Round},
     timeouts::{
-        MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, Timeouts, compute_lost_body_timeout,
-        compute_storage_outage_timeout,
+        MAX_BACKLOG_PAUSE, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT, RECONNECT_ROUND_TRIP_COUNT,
+        Timeouts, compute_lost_body_timeout, compute_storage_outage_timeout,
     },
 };
 
@@ -40,11 +42,14 @@ pub(super) struct BodyWait {
     /// Whether the previous tick followed the deadline, so that this one counts toward the window.
     is_closed: bool,
     time_since_deadline: Duration,
+    /// The time since the deadline in which the service has been able to take connections.
+    reconnect_time: Duration,
     storage_outage_time: Duration,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
     uncontended_time: Duration,
+    shared_outages: SharedOutages,
     incarnations: BTreeMap<Principal, u64>,
     /// Each failure excuses the banks' silence once per round, so a flapping node cannot stretch it.
     node_failures: BTreeSet<(Principal, NodeFailure)>,
@@ -68,22 +73,36 @@ struct MissingBody {
     may_be_failing_over: bool,
     /// The part of the body window that has passed.
     waited: Duration,
+    /// The time since its latest byte, without the time for which the service is to blame.
     silence: Duration,
+    /// Whether a shared outage has restarted its window, which happens once.
+    has_restarted_window: bool,
     rate: UploadRate,
 }
 
 impl MissingBody {
-    fn is_silent(&self, timeouts: &Timeouts) -> bool {
-        match self.may_be_failing_over {
-            true => self.silence >= timeouts.failover_silence,
-            false => self.silence >= timeouts.bank_silence,
-        }
+    /// Returns how much longer the bank may be silent, counting from its latest byte.
+    fn get_remaining_silence(&self, timeouts: &Timeouts) -> Duration {
+        let failover = match self.may_be_failing_over {
+            true => timeouts.repeated_bank_failover,
+            false => timeouts.bank_failover,
+        };
+        (failover + MIN_SILENCE_TIMEOUT).saturating_sub(self.silence)
+    }
+
+    /// Returns the time after the deadline by which the bank is seen, if its outage ends at the deadline.
+    fn get_reconnect_timeout(&self, timeouts: &Timeouts) -> Duration {
+        MIN_SILENCE_TIMEOUT
+            + self.rate.get_round_trip() * RECONNECT_ROUND_TRIP_COUNT
+            + timeouts.round_trip
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Prospect {
+enum BodyState {
     Awaited,
+    /// It is silent or too slow, but an outage of its bank may have lasted until the deadline.
+    MayReconnect,
     TooSlow,
     Expired,
 }
@@ -97,11 +116,10 @@ impl BodyWait {
         interval: Interval,
         alarms: &mut Vec<RoundAlarm>,
     ) {
-        // Earlier history decides nothing, and a scan of the ledger is not free.
+        // An earlier failure of the service is over by the deadline, and must not use up its limits.
         let remaining = Duration::from_millis(round.clock.get_remaining_ms());
-        if remaining > health.timeouts.bank_silence * 2 {
-            return;
-        }
+        let is_near_deadline =
+            remaining <= health.timeouts.repeated_bank_failover + MIN_SILENCE_TIMEOUT;
         let elapsed = interval.elapsed;
         let window_elapsed = if self.is_closed {
             elapsed
@@ -118,12 +136,15 @@ impl BodyWait {
         let is_outage = may_pause && (interval.is_outage || is_storage_outage);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_window_paused = is_overloaded || (may_pause && health.are_uploads_delayed());
+        if round.phase != Phase::Open && !is_overloaded {
+            self.reconnect_time += elapsed;
+        }
         // A queued upload is listed as blocked. Only a queue of connections can hide a bank.
-        let is_queue_suspected =
-            is_overloaded || self.charge_minority_pause(round, health, elapsed);
-        let has_node_failed = self.detect_node_failure(health);
-        let is_service_failing =
-            is_outage || is_overloaded || has_node_failed || health.is_any_node_newly_down();
+        let is_queue_suspected = is_overloaded
+            || (is_near_deadline && self.charge_minority_pause(round, health, elapsed));
+        let has_node_failed = is_near_deadline && self.detect_node_failure(health);
+        let is_service_failing = is_near_deadline
+            && (is_outage || is_overloaded || has_node_failed || health.is_any_node_newly_down());
 
         let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in health.list_live_nodes() {
@@ -132,16 +153,23 @@ impl BodyWait {
                 entry.push((node.node, upload));
             }
         }
+        let known_ids: BTreeSet<_> = self.bodies.keys().copied().collect();
+        self.update_bodies(round, health, alarms);
         for (id, body) in &mut self.bodies {
-            let has_advanced = body
+            // A header may have been logged at the very end of the tick.
+            let (elapsed, window_elapsed) = match known_ids.contains(id) {
+                true => (elapsed, window_elapsed),
+                false => Default::default(),
+            };
+            let is_active = body
                 .rate
                 .observe(streams.remove(id).unwrap_or_default(), elapsed);
-            // A bank that was already given up on was not silenced by this failure.
-            let is_awaited = !body.is_silent(&health.timeouts);
-            let is_excused = has_node_failed && is_awaited;
-            body.may_be_failing_over |= is_service_failing && is_awaited;
+            // A bank that had long been silent was not silenced by this failure.
+            let is_recent = !body.get_remaining_silence(&health.timeouts).is_zero();
+            let is_excused = has_node_failed && is_recent;
+            body.may_be_failing_over |= is_service_failing && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
-            if has_advanced || body.rate.is_blocked() || is_outage || is_excused {
+            if is_active || is_outage || is_excused {
                 body.silence = Duration::ZERO;
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
@@ -152,16 +180,44 @@ impl BodyWait {
                 body.waited += window_elapsed;
             }
         }
-        self.update_bodies(round, health, alarms);
+        self.excuse_shared_outages(health, elapsed, alarms);
         self.is_closed = round.phase != Phase::Open;
         let is_contended = self
-            .list_prospects(round, health)
-            .any(|prospect| prospect == Prospect::Awaited);
+            .list_states(round, health)
+            .any(|state| state == BodyState::Awaited);
         self.uncontended_time = if is_contended {
             Duration::ZERO
         } else {
             self.uncontended_time + elapsed
         };
+    }
+
+    fn excuse_shared_outages(
+        &mut self,
+        health: &ClusterHealth,
+        elapsed: Duration,
+        alarms: &mut Vec<RoundAlarm>,
+    ) {
+        let silences =
+            (self.bodies.iter()).filter_map(|(&id, body)| Some((id, body.rate.get_silence()?)));
+        let ended = (self.shared_outages).advance(&silences.collect(), health, elapsed, alarms);
+        for id in ended {
+            let body = self.bodies.get_mut(&id).expect("it was listed above");
+            body.silence = Duration::ZERO;
+            // The bank may have to start again at another node.
+            if !std::mem::replace(&mut body.has_restarted_window, true) {
+                body.waited = Duration::ZERO;
+            }
+        }
+    }
+
+    /// Returns the time from the latest tick until the last silent bank has had its time to reconnect.
+    pub fn get_remaining_reconnect_time(&self, timeouts: &Timeouts) -> Option<Duration> {
+        let times = self.bodies.values();
+        let longest = times
+            .map(|body| body.get_reconnect_timeout(timeouts))
+            .max()?;
+        Some(longest.saturating_sub(self.reconnect_time)).filter(|time| !time.is_zero())
     }
 
     /// Makes `bodies` the set of bodies that the round needs and that no reachable node holds.
@@ -206,11 +262,11 @@ impl BodyWait {
             return None;
         }
         let mut slow_count = 0;
-        for prospect in self.list_prospects(round, health) {
-            match prospect {
-                Prospect::Awaited => return None,
-                Prospect::TooSlow => slow_count += 1,
-                Prospect::Expired => {}
+        for state in self.list_states(round, health) {
+            match state {
+                BodyState::Awaited | BodyState::MayReconnect => return None,
+                BodyState::TooSlow => slow_count += 1,
+                BodyState::Expired => {}
             }
         }
         let submission_count = round.ledger.get_accepted_count() + round.ledger.get_pending_count();
@@ -258,28 +314,34 @@ impl BodyWait {
         })
     }
 
-    fn list_prospects(
+    fn list_states(
         &self,
         round: &Round,
         health: &ClusterHealth,
-    ) -> impl Iterator<Item = Prospect> {
+    ) -> impl Iterator<Item = BodyState> {
         let window = Duration::from_millis(round.clock.get_body_window_ms());
         let lost_body_timeout = compute_lost_body_timeout(&round.settings, window);
         let until_deadline = Duration::from_millis(round.clock.get_remaining_ms());
         let (body_length, timeouts) = (get_body_length(round), health.timeouts);
-        self.bodies.values().map(move |body| {
+        self.bodies.iter().map(move |(&id, body)| {
             let limit = if body.is_accepted {
                 lost_body_timeout
             } else {
                 window
             };
             let remaining = until_deadline + limit.saturating_sub(body.waited);
-            if remaining.is_zero() || (!body.is_lost && body.is_silent(&timeouts)) {
-                Prospect::Expired
-            } else if body.is_lost || body.rate.can_finish(body_length, remaining) {
-                Prospect::Awaited
+            let is_silent = body.get_remaining_silence(&timeouts).is_zero();
+            let is_excused = body.is_lost || self.shared_outages.contains(id);
+            if remaining.is_zero() {
+                BodyState::Expired
+            } else if is_excused || (!is_silent && body.rate.can_finish(body_length, remaining)) {
+                BodyState::Awaited
+            } else if self.reconnect_time < body.get_reconnect_timeout(&timeouts) {
+                BodyState::MayReconnect
+            } else if is_silent {
+                BodyState::Expired
             } else {
-                Prospect::TooSlow
+                BodyState::TooSlow
             }
         })
     }

@@ -37,6 +37,8 @@ pub struct NodeHealth {
     pub is_upload_target: bool,
     /// The uploads from banks that the node has open.
     pub uploads: Vec<UploadProgress>,
+    /// The number of bodies that banks have sent to this incarnation in full.
+    pub completed_upload_count: u64,
 }
 
 /// One upload from a bank, from its first message until the body is logged as stored.
@@ -48,6 +50,10 @@ pub struct UploadProgress {
     pub received_bytes: u64,
     /// Whether the node, not the bank, is the slow side.
     pub is_blocked: bool,
+    /// The round-trip time that the bank has measured, unless its library is of release 0.2.
+    pub round_trip_ms: Option<u32>,
+    /// For how long the node has been waiting for the bank's next byte.
+    pub idle_ms: u32,
 }
 
 impl ClusterHealth {

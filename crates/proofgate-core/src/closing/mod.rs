@@ -10,6 +10,7 @@ mod driver;
 mod fold_weights;
 mod folding;
 mod health;
+mod shared_outage;
 mod upload_rate;
 mod waits;
 

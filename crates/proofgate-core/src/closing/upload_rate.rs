@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use super::UploadProgress;
-use crate::Principal;
+use super::{UploadProgress, shared_outage::Silence};
+use crate::{
+    Principal,
+    timeouts::{MAX_CLIENT_ROUND_TRIP, STALL_TIMEOUT},
+};
 
 /// The length of one sample of the rate, without the time in which the node was the slow side.
 pub(super) const SAMPLE_DURATION: Duration = Duration::from_secs(1);
-/// The samples that an upload gets before its rate counts, which covers TCP's slow start.
+/// The consecutive samples with progress after which the rate counts, which covers TCP's slow start.
 const MIN_SAMPLE_COUNT: u32 = 3;
 /// An upload is assumed to be able to reach this multiple of its best sample.
 const RATE_HEADROOM: f64 = 2.0;
@@ -21,24 +24,36 @@ pub(super) struct UploadRate {
     sample_count: u32,
     latest_rate: f64,
     peak_rate: f64,
+    round_trip_ms: Option<u32>,
+    silence: Option<Silence>,
 }
 
 impl UploadRate {
-    /// Records the open uploads after `elapsed`, and returns whether the bank has sent anything.
+    /// Records the open uploads after `elapsed`, and returns whether the bank has sent anything or waits for a node.
     pub fn observe(
         &mut self,
         streams: Vec<(Principal, UploadProgress)>,
         elapsed: Duration,
     ) -> bool {
         let previous = std::mem::replace(&mut self.streams, streams);
-        let mut has_advanced = false;
+        let mut is_active = false;
         for (node, progress) in &self.streams {
             let before = previous.iter().find(|(other, _)| other == node);
             let before = before.map(|(_, progress)| progress.received_bytes);
-            has_advanced |= before != Some(progress.received_bytes);
+            is_active |= before != Some(progress.received_bytes) || progress.is_blocked;
+            self.round_trip_ms = self.round_trip_ms.max(progress.round_trip_ms);
             let added = before.map_or(0, |before| progress.received_bytes.saturating_sub(before));
             self.sample_bytes = self.sample_bytes.saturating_add(added);
         }
+        let open = self.streams.iter().map(|(node, progress)| Silence {
+            node: *node,
+            duration: Duration::from_millis(progress.idle_ms.into()),
+        });
+        let earlier = self.silence.map(|silence| Silence {
+            duration: silence.duration + elapsed,
+            ..silence
+        });
+        self.silence = open.min_by_key(|it| it.duration).or(earlier);
         if !previous.is_empty() && self.is_open() && !self.is_blocked() {
             self.sample_time += elapsed;
         }
@@ -48,7 +63,24 @@ impl UploadRate {
             self.peak_rate = self.peak_rate.max(self.latest_rate);
             self.sample_count += 1;
         }
-        has_advanced
+        // A stall is no evidence of a slow link.
+        if self.silence.is_some_and(|it| it.duration >= STALL_TIMEOUT) {
+            self.sample_count = 0;
+        }
+        is_active
+    }
+
+    /// Returns the time since the latest byte, if an upload has been seen.
+    pub fn get_silence(&self) -> Option<Silence> {
+        self.silence
+    }
+
+    /// Returns the longest round trip that the bank has reported, or the cap if it has reported none.
+    pub fn get_round_trip(&self) -> Duration {
+        let reported = self
+            .round_trip_ms
+            .map(|ms| Duration::from_millis(ms.into()));
+        reported.map_or(MAX_CLIENT_ROUND_TRIP, |it| it.min(MAX_CLIENT_ROUND_TRIP))
     }
 
     pub fn is_open(&self) -> bool {
@@ -77,7 +109,9 @@ impl UploadRate {
         let Some((_, received_bytes)) = self.find_furthest() else {
             return true;
         };
-        let reachable_bytes = self.peak_rate * RATE_HEADROOM * remaining.as_secs_f64();
+        let current_rate = self.sample_bytes as f64 / SAMPLE_DURATION.as_secs_f64();
+        let reachable_bytes =
+            self.peak_rate.max(current_rate) * RATE_HEADROOM * remaining.as_secs_f64();
         self.sample_count < MIN_SAMPLE_COUNT
             || self.is_blocked()
             || reachable_bytes >= body_length.saturating_sub(received_bytes) as f64

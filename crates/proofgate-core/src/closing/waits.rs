@@ -76,6 +76,13 @@ pub enum RoundAlarm {
         /// Their number.
         lost_count: u32,
     },
+    /// Most of the uploads to a node have fallen silent together.
+    UploadsSilent {
+        /// The node.
+        node: Principal,
+        /// The number of silent uploads.
+        silent_count: u32,
+    },
     /// A closed round has made no progress for a while.
     Stalled {
         /// The first thing that it waits for.
@@ -95,6 +102,7 @@ impl RoundAlarm {
             Self::SlowCoordinator { .. } => "slow_coordinator",
             Self::DeadlineExtended { .. } => "deadline_extended",
             Self::BodiesLost { .. } => "bodies_lost",
+            Self::UploadsSilent { .. } => "uploads_silent",
             Self::Stalled { .. } | Self::NotOpening { .. } => "round_stalled",
         }
     }
@@ -184,6 +192,10 @@ impl fmt::Display for RoundAlarm {
             } => write!(
                 formatter,
                 "no reachable node holds {lost_count} accepted bodies, among them that of bank {first_bank}"
+            ),
+            Self::UploadsSilent { node, silent_count } => write!(
+                formatter,
+                "{silent_count} uploads to {node} fell silent within a second; check the network between the banks and that node"
             ),
             Self::Stalled { wait } => write!(formatter, "no progress while waiting for {wait}"),
             Self::NotOpening { missing } => write!(formatter, "the start waits for {missing}"),

@@ -11,6 +11,8 @@ use crate::{
 };
 
 const DEADLINE_MS: u64 = 20_000;
+/// The wait after the deadline for a bank that has reported no round trip: 1 s and four times the cap.
+const MAX_RECONNECT_MS: u64 = 2_600;
 
 /// A round with two acceptances, in which bank 2 sends a header and never completes its upload.
 struct Scenario {
@@ -18,6 +20,8 @@ struct Scenario {
     leader: TestLeader,
     submission: Submission,
     window_ms: u64,
+    /// The round trip that bank 2 reports with its upload.
+    round_trip_ms: u32,
 }
 
 impl Scenario {
@@ -29,6 +33,7 @@ impl Scenario {
         cluster.submit(&submission);
         Self {
             window_ms: cluster.get_round().clock.get_body_window_ms(),
+            round_trip_ms: 0,
             cluster,
             leader,
             submission,
@@ -42,12 +47,19 @@ impl Scenario {
         mut get_progress: impl FnMut(&mut TestLeader, u64) -> Option<(u64, bool)>,
     ) -> u64 {
         let id = self.submission.header.statement.compute_id();
+        let mut latest_change = (None, 0);
         let refused_at_ms = self.leader.run_until(&mut self.cluster, |leader, cluster| {
-            let progress = get_progress(leader, leader.now.as_millis() as u64);
+            let now_ms = leader.now.as_millis() as u64;
+            let progress = get_progress(leader, now_ms);
+            if progress != latest_change.0 || progress.is_some_and(|(_, is_blocked)| is_blocked) {
+                latest_change = (progress, now_ms);
+            }
             let upload = progress.map(|(received_bytes, is_blocked)| UploadProgress {
                 submission: id,
                 received_bytes,
                 is_blocked,
+                round_trip_ms: Some(self.round_trip_ms),
+                idle_ms: (now_ms - latest_change.1) as u32,
             });
             leader.get_node(get_ingest(1)).uploads = Vec::from_iter(upload);
             cluster.get_outcome(&self.submission).is_some()
@@ -72,16 +84,115 @@ impl Scenario {
 }
 
 #[test]
-fn silent_bank_is_awaited_for_three_seconds_and_at_least_until_the_deadline() {
-    for (header_at_ms, expected_ms) in [(1_000, 0), (16_400, 0), (19_000, 2_000)] {
-        for progress in [None, Some((100, false))] {
-            let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|_, _| progress);
-            assert!(
-                (expected_ms..=expected_ms + 200).contains(&waited_ms),
-                "{header_at_ms} {progress:?}: {waited_ms}"
-            );
+fn silent_bank_is_awaited_for_one_second_and_four_round_trips_after_the_deadline() {
+    for (round_trip_ms, expected_ms) in [(0, 1_000), (80, 1_320), (u32::MAX, MAX_RECONNECT_MS)] {
+        // The upload stays open, or closes long before the deadline.
+        for closed_at_ms in [u64::MAX, 2_000] {
+            let mut scenario = Scenario::start(1_000);
+            scenario.round_trip_ms = round_trip_ms;
+            let waited_ms = scenario
+                .wait_for_refusal(|_, now_ms| (now_ms < closed_at_ms).then_some((100, false)));
+            assert_eq!(waited_ms, expected_ms);
         }
     }
+    let waited_ms = Scenario::start(1_000).wait_for_refusal(|_, _| None);
+    assert_eq!(waited_ms, MAX_RECONNECT_MS);
+}
+
+#[test]
+fn bank_gets_two_seconds_to_fail_over_before_its_silence_counts() {
+    for (last_byte_at_ms, expected_ms) in [(17_800, 1_000), (19_000, 2_000), (20_600, 3_600)] {
+        let mut scenario = Scenario::start(1_000);
+        let approach_end = scenario.approach_end();
+        let waited_ms =
+            scenario.wait_for_refusal(|_, now_ms| approach_end(now_ms.min(last_byte_at_ms)));
+        assert_eq!(waited_ms, expected_ms);
+    }
+}
+
+/// The samples of the outage, and the few bytes before it, must not count as the rate of the link.
+#[test]
+fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window() {
+    for is_open_during_outage in [false, true] {
+        let mut scenario = Scenario::start(1_000);
+        let approach_end = scenario.approach_end();
+        let waited_ms = scenario.wait_for_refusal(|_, now_ms| match now_ms {
+            ..5_000 => Some((now_ms / 200, false)),
+            5_000..20_900 => is_open_during_outage.then_some((25, false)),
+            20_900..22_500 => Some((now_ms / 200, false)),
+            _ => approach_end(now_ms),
+        });
+        scenario.assert_whole_window(waited_ms);
+    }
+}
+
+/// Banks 2 to 4 upload to one node until 10 s before the deadline. `get_completed_count` returns the number of
+/// uploads that the node has completed, and banks 3 and 4 are back at `back_at_ms`. Returns the wait and the alarms.
+fn run_shared_outage(
+    spread_ms: u64,
+    back_at_ms: u64,
+    get_completed_count: fn(u64) -> u64,
+) -> (u64, Vec<RoundAlarm>) {
+    let mut scenario = Scenario::start(1_000);
+    let others = [3, 4].map(|bank| scenario.cluster.prepare_valid(bank));
+    others.iter().for_each(|it| _ = scenario.cluster.submit(it));
+    assert_eq!(scenario.cluster.get_round().ledger.get_pending_count(), 3);
+    let submissions = [&scenario.submission, &others[0], &others[1]];
+    let refused_at_ms = (scenario.leader).run_until(&mut scenario.cluster, |leader, cluster| {
+        let now_ms = leader.now.as_millis() as u64;
+        let create_upload = |(submission, index): (&Submission, u64)| {
+            let last_byte_at_ms = match index > 0 && now_ms >= back_at_ms {
+                true => back_at_ms,
+                false => now_ms.min(10_000 + index * spread_ms / 2),
+            };
+            UploadProgress {
+                submission: submission.header.statement.compute_id(),
+                received_bytes: last_byte_at_ms,
+                is_blocked: false,
+                round_trip_ms: Some(0),
+                idle_ms: (now_ms - last_byte_at_ms) as u32,
+            }
+        };
+        let node = leader.get_node(get_ingest(1));
+        node.uploads = submissions
+            .into_iter()
+            .zip(0..)
+            .map(create_upload)
+            .collect();
+        node.completed_upload_count = get_completed_count(now_ms);
+        cluster.get_outcome(submissions[0]).is_some()
+    });
+    (refused_at_ms - DEADLINE_MS, scenario.leader.alarms)
+}
+
+#[test]
+fn uploads_that_fall_silent_together_get_the_whole_window_and_their_node_is_named() {
+    for spread_ms in [0, 800] {
+        let (waited_ms, alarms) = run_shared_outage(spread_ms, u64::MAX, |_| 7);
+        Scenario::start(0).assert_whole_window(waited_ms);
+        let (node, silent_count) = (get_ingest(1), 3);
+        assert_eq!(alarms, [RoundAlarm::UploadsSilent { node, silent_count }]);
+    }
+}
+
+#[test]
+fn shared_outage_ends_when_most_banks_are_back_or_others_reach_the_node() {
+    assert_eq!(run_shared_outage(0, 15_000, |_| 0).0, 1_000);
+    let complete_three_later = |now_ms| 3 * u64::from(now_ms > 15_000);
+    assert_eq!(
+        run_shared_outage(0, u64::MAX, complete_three_later).0,
+        1_000
+    );
+    // The remaining bank's silence counts from then on.
+    assert_eq!(run_shared_outage(0, 19_400, |_| 0).0, 2_400);
+}
+
+#[test]
+fn uploads_that_die_apart_or_among_working_ones_are_no_shared_outage() {
+    assert_eq!(run_shared_outage(1_400, u64::MAX, |_| 0), (1_000, vec![]));
+    let complete_five_per_second = |now_ms| now_ms / 200;
+    let result = run_shared_outage(0, u64::MAX, complete_five_per_second);
+    assert_eq!(result, (1_000, vec![]));
 }
 
 #[test]
@@ -102,10 +213,10 @@ fn bank_that_resumes_before_the_deadline_gets_the_whole_window_and_is_named() {
 }
 
 #[test]
-fn upload_that_cannot_finish_is_not_awaited() {
+fn upload_that_cannot_finish_gets_only_the_time_to_reconnect() {
     let waited_ms =
         Scenario::start(1_000).wait_for_refusal(|_, now_ms| Some((now_ms / 200, false)));
-    assert_eq!(waited_ms, 0);
+    assert_eq!(waited_ms, 1_000);
 }
 
 #[test]
@@ -118,6 +229,8 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
             submission: other.header.statement.compute_id(),
             received_bytes: now_ms / 200,
             is_blocked: false,
+            idle_ms: 0,
+            round_trip_ms: Some(0),
         }];
         Some((now_ms / 200, false))
     });
@@ -184,7 +297,7 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, 0)] {
+    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, MAX_RECONNECT_MS)] {
         let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
             let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
@@ -220,7 +333,7 @@ fn node_that_was_lost_long_before_the_deadline_does_not_excuse_a_silent_bank() {
         leader.get_node(get_ingest(2)).silence = NODE_LOST_TIMEOUT;
         None
     });
-    assert_eq!(waited_ms, 0);
+    assert_eq!(waited_ms, MAX_RECONNECT_MS);
 }
 
 #[test]
@@ -231,7 +344,7 @@ fn late_heartbeats_and_the_backlog_of_other_banks_do_not_excuse_a_silent_bank() 
         node.is_backlogged = true;
         None
     });
-    assert_eq!(waited_ms, 0);
+    assert_eq!(waited_ms, MAX_RECONNECT_MS);
 }
 
 #[test]

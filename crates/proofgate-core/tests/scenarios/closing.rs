@@ -15,7 +15,7 @@ pub fn start_cluster(duration_ms: u64) -> Cluster {
         ..create_settings()
     };
     let mut cluster = Cluster::create_empty();
-    for operation in list_setup_operations(settings, BANK_COUNT) {
+    for operation in list_setup_operations(settings, BANK_COUNT + 1) {
         cluster.operate(operation).unwrap();
     }
     cluster.advance();

@@ -16,6 +16,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         is_backlogged: false,
         is_upload_target: true,
         uploads: Vec::new(),
+        completed_upload_count: 0,
     };
     ClusterHealth {
         timeouts: Timeouts::from_round_trip_ms(0),

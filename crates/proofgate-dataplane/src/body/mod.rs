@@ -25,6 +25,6 @@ pub use layout::BLOCK_BYTES;
 pub use receiver::{Origin, ReceiveError, Received, Receiver};
 pub use record::{Record, RecordReader};
 pub use round::RoundBodies;
-pub use sender::{BodyReader, UploadPlan, send_body};
+pub use sender::{BodyReader, UploadPlan, call_upload, send_body};
 pub use store::{BodyStore, StoreObserver};
 pub use transfer::{Transfer, TransferSample};

@@ -199,6 +199,7 @@ impl Receiver {
             start_offset,
             written_bytes: start_offset,
             limit: start_offset,
+            ..Credit::default()
         };
         let Some(mut writer) = self.writer.take() else {
             transfer.set_credit(credit);

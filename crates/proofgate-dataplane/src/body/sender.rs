@@ -1,4 +1,4 @@
-//! Sends a body to a number of nodes, and replaces those that fail. Banks and holders both use it.
+//! Sends a body to a number of nodes, and replaces those that fail. A holder uses it for its copies.
 //!
 //! A node sends a status every [`STATUS_INTERVAL`](proofgate_proto::upload::STATUS_INTERVAL), however slowly
 //! the bytes reach it. Only its silence starts a hedge, so a slow link of the sender never does. A hedge
@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, timeouts::STALL_TIMEOUT};
 use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Client, Endpoint, Status, run_hedged};
 use tokio::{
@@ -18,8 +18,6 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// A node that has answered before is stalled after this long without a status, or its first timeout if that is longer.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once no other node is left to try, stalled calls get this much longer.
 const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -154,19 +152,14 @@ async fn run_call<P: UploadPlan>(
     cancellation: oneshot::Receiver<()>,
 ) -> Result<P::Output, Status> {
     let ((request, reader), started_at) = (plan.start_call(), Instant::now());
-    let (credit_sender, credits) = watch::channel(None);
-    let chunks = stream_chunks(reader, request.length as usize, credits);
     let observe = |status: &UploadStatus| {
         calls.lock().record_status(index, status);
-        if let UploadStatus::InProgress { credit, .. } = status {
-            credit_sender.send_replace(*credit);
-        }
         plan.observe_call(&target, started_at, Ok(status));
     };
     let result = tokio::select! {
         biased;
         _ = cancellation => Err(Status::deadline_exceeded(format!("{target} sent no status of the upload in time"))),
-        result = client.exchange(&target, request, chunks, Duration::MAX, observe) => result,
+        result = call_upload(client, &target, request, reader, observe) => result,
     };
     let status = match result {
         Ok(status) => match plan.check_result(target.principal, status) {
@@ -180,6 +173,25 @@ async fn run_call<P: UploadPlan>(
     calls.lock().calls[index].cancellation = None;
     plan.observe_call(&target, started_at, Err(&status));
     Err(status)
+}
+
+/// Makes one call that sends the bytes of `reader` to `target`, and passes each status to `observe`.
+pub async fn call_upload(
+    client: &Client,
+    target: &Endpoint,
+    request: Upload,
+    reader: impl BodyReader,
+    mut observe: impl FnMut(&UploadStatus) + Send,
+) -> Result<UploadStatus, Status> {
+    let (credit_sender, credits) = watch::channel(None);
+    let chunks = stream_chunks(reader, request.length as usize, credits);
+    let observe = |status: &UploadStatus| {
+        observe(status);
+        if let UploadStatus::InProgress { credit, .. } = status {
+            credit_sender.send_replace(*credit);
+        }
+    };
+    (client.exchange(target, request, chunks, Duration::MAX, observe)).await
 }
 
 /// Yields the eager bytes, and then the bytes that `credits` ask for.

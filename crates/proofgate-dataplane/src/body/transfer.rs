@@ -17,12 +17,23 @@ struct State {
     credit: Option<Credit>,
     partners: Vec<Endpoint>,
     received_bytes: u64,
-    /// The start of the current wait for the sender, or the time of the latest sample if that is later.
+    /// The start of the current wait for the sender.
     reading_since: Option<Instant>,
     /// The time that was spent waiting for the sender since `sampled_at`.
     reading_time: Duration,
     sampled_at: Instant,
     blocked_time: Duration,
+}
+
+impl State {
+    fn get_idle_ms(&self) -> u32 {
+        (self.reading_since).map_or(0, |since| since.elapsed().as_millis() as u32)
+    }
+
+    /// Returns the part of the current wait for the sender that follows the latest sample.
+    fn get_unsampled_wait(&self, now: Instant) -> Duration {
+        (self.reading_since).map_or(Duration::ZERO, |since| now - since.max(self.sampled_at))
+    }
 }
 
 /// The progress of a transfer since its previous sample.
@@ -33,6 +44,8 @@ pub struct TransferSample {
     pub is_blocked: bool,
     /// The total time for which it has waited for the service since it got its first credit.
     pub blocked_time: Duration,
+    /// For how long it has been waiting for the sender's next byte.
+    pub idle_ms: u32,
 }
 
 impl Transfer {
@@ -56,7 +69,11 @@ impl Transfer {
     pub fn send_status(&self) {
         let state = self.state.lock();
         self.statuses.send_response(&UploadStatus::InProgress {
-            credit: state.credit,
+            credit: state.credit.map(|credit| Credit {
+                received_bytes: state.received_bytes,
+                idle_ms: state.get_idle_ms(),
+                ..credit
+            }),
             partners: state.partners.clone(),
         });
     }
@@ -74,9 +91,7 @@ impl Transfer {
     /// Returns the progress since the previous call.
     pub fn take_sample(&self) -> TransferSample {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let current_wait = (state.reading_since.as_mut())
-            .map_or(Duration::ZERO, |since| now - std::mem::replace(since, now));
-        let reading_time = std::mem::take(&mut state.reading_time) + current_wait;
+        let reading_time = state.get_unsampled_wait(now) + std::mem::take(&mut state.reading_time);
         let interval = now - std::mem::replace(&mut state.sampled_at, now);
         let blocked_time = interval.saturating_sub(reading_time);
         if state.credit.is_some() {
@@ -86,6 +101,7 @@ impl Transfer {
             received_bytes: state.received_bytes,
             is_blocked: blocked_time > reading_time,
             blocked_time: state.blocked_time,
+            idle_ms: state.get_idle_ms(),
         }
     }
 
@@ -101,8 +117,8 @@ impl Transfer {
 
     pub(super) fn end_read(&self, byte_count: usize) {
         let state = &mut *self.state.lock();
-        let wait = state.reading_since.take().map(|since| since.elapsed());
-        state.reading_time += wait.unwrap_or_default();
+        state.reading_time += state.get_unsampled_wait(Instant::now());
+        state.reading_since = None;
         state.received_bytes += byte_count as u64;
     }
 }

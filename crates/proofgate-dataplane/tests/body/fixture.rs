@@ -183,11 +183,7 @@ impl Fixture {
         targets: &[&Node],
     ) -> Result<(), Status> {
         let plan = Plan {
-            upload: Upload {
-                header: submission.header.clone(),
-                length: submission.body.len() as u64,
-                is_restart: false,
-            },
+            upload: Upload::new(submission.header.clone(), submission.body.len() as u64),
             targets: targets.iter().map(|node| node.endpoint.clone()).collect(),
             open_reader: || body.clone(),
         };

@@ -7,6 +7,7 @@ mod partial_sum;
 mod reads;
 mod replication;
 mod reports;
+mod unreachable;
 mod upload;
 
 use std::{
@@ -28,7 +29,8 @@ pub(crate) use self::{
     reports::log_reports,
 };
 use self::{
-    header_entry::ReportCells, replication::Partners, reports::SignedReports, upload::Transfers,
+    header_entry::ReportCells, replication::Partners, reports::SignedReports,
+    unreachable::UnreachableNodes, upload::Transfers,
 };
 use crate::{
     batcher::Batcher,
@@ -84,6 +86,7 @@ pub(crate) struct Ingest {
     reports: Batcher<Vec<SignedReports>, u64>,
     report_cells: ReportCells,
     transfers: Transfers,
+    unreachable_nodes: UnreachableNodes,
     partners: Partners,
     readers: Arc<Semaphore>,
 }
@@ -118,6 +121,7 @@ impl Ingest {
             reports: start_reports(ingest.clone()),
             report_cells: ReportCells::default(),
             transfers: Transfers::default(),
+            unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
@@ -148,6 +152,7 @@ impl Ingest {
             address: self.address.clone(),
             upload_count: self.transfers.count_open(),
             uploads,
+            completed_upload_count: self.transfers.count_completed(),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),
             is_disk_failing: self.store.is_disk_failing(),

@@ -34,31 +34,44 @@ const MIN_SERVICE_RATE: f64 = 50e6;
 #[derive(Default)]
 pub(super) struct Transfers {
     next_key: AtomicU64,
+    completed_count: AtomicU64,
     open: Mutex<HashMap<u64, ListedTransfer>>,
 }
 
-type ListedTransfer = (SubmissionId, Origin, Arc<Transfer>);
+struct ListedTransfer {
+    submission: SubmissionId,
+    origin: Origin,
+    round_trip_ms: Option<u32>,
+    transfer: Arc<Transfer>,
+}
 
 impl Transfers {
     /// Returns the number of bodies in transit. One transfer of each has memory.
     pub fn count_open(&self) -> u32 {
-        let ids: HashSet<_> = self.open.lock().values().map(|listed| listed.0).collect();
+        let ids: HashSet<_> = self.open.lock().values().map(|it| it.submission).collect();
         ids.len() as u32
+    }
+
+    /// Returns the number of bodies that banks have sent in full.
+    pub fn count_completed(&self) -> u64 {
+        self.completed_count.load(Relaxed)
     }
 
     /// Returns the progress of each bank's upload since the previous call, and whether any shows a backlog.
     pub fn sample_uploads(&self) -> (Vec<UploadProgress>, bool) {
         let (mut uploads, mut has_backlog) = (Vec::new(), false);
         let open = self.open.lock();
-        for (submission, _, transfer) in open.values().filter(|it| it.1 == Origin::Bank) {
-            let sample = transfer.take_sample();
+        for listed in open.values().filter(|it| it.origin == Origin::Bank) {
+            let sample = listed.transfer.take_sample();
             let work_time =
                 Duration::from_secs_f64(sample.received_bytes as f64 / MIN_SERVICE_RATE);
             has_backlog |= sample.is_blocked && sample.blocked_time > BACKLOG_DELAY + work_time;
             uploads.push(UploadProgress {
-                submission: *submission,
+                submission: listed.submission,
                 received_bytes: sample.received_bytes,
                 is_blocked: sample.is_blocked,
+                round_trip_ms: listed.round_trip_ms,
+                idle_ms: sample.idle_ms,
             });
         }
         (uploads, has_backlog)
@@ -117,7 +130,12 @@ impl OpenUpload {
             ingest.transfers.next_key.fetch_add(1, Relaxed),
             Arc::new(Transfer::new(chunks)),
         );
-        let entry = (id, origin, transfer.clone());
+        let entry = ListedTransfer {
+            submission: id,
+            origin,
+            round_trip_ms: upload.round_trip_ms,
+            transfer: transfer.clone(),
+        };
         ingest.transfers.open.lock().insert(key, entry);
         Ok(Arc::new(Self {
             ingest: ingest.clone(),
@@ -140,7 +158,11 @@ impl OpenUpload {
                 return Status::failed_precondition(format!("round {round} has ended"));
             }
             let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
-            if is_unfinished && view.to_placement().is_slow(ingest.node.principal) {
+            let has_alternative = self.upload.unreachable_nodes.is_empty();
+            if is_unfinished
+                && has_alternative
+                && view.to_placement().is_slow(ingest.node.principal)
+            {
                 return to_retry("this node is slower than the others");
             }
             if !ingest.store.is_disk_stalled() {
@@ -171,7 +193,7 @@ impl OpenUpload {
         let header_logged = async move { Ok(is_logged || upload.admit_body(false).await?) }
             .boxed()
             .shared();
-        if self.origin == Origin::Bank && !ingest.takes_bodies() {
+        if self.origin == Origin::Bank && !self.is_taken_here(&bodies) {
             return Err(to_retry("this node takes no new bodies"));
         }
         if let Err(refusal) = length_check {
@@ -214,6 +236,11 @@ impl OpenUpload {
                 return Err(self.report_mismatch(&bodies, mismatch.0).await);
             }
         };
+        if self.origin == Origin::Bank {
+            ingest.transfers.completed_count.fetch_add(1, Relaxed);
+            let view = &ingest.leader_connection.get_state().view;
+            (ingest.unreachable_nodes).record_upload(&self.upload, view, &ingest.node.monitor);
+        }
         // A whole body is stored even if its sender disconnects.
         let finish = async move {
             let ingest = &self.ingest;
@@ -253,6 +280,18 @@ impl OpenUpload {
             copies.map(|_| UploadStatus::Stored { log_index })
         };
         tokio::spawn(finish).map_err(to_retry).await?
+    }
+
+    /// Whatever the placement says, a node that is not drained takes the body of a bank that cannot
+    /// reach its own nodes, and lets an upload resume.
+    fn is_taken_here(&self, bodies: &RoundBodies) -> bool {
+        let (ingest, upload) = (&self.ingest, &self.upload);
+        let view = &ingest.leader_connection.get_state().view;
+        let is_needed =
+            !upload.unreachable_nodes.is_empty() || bodies.count_entries(self.id.bank) > 0;
+        let is_available =
+            (view.find_ingest(ingest.node.principal)).is_some_and(|it| !it.is_drained);
+        (is_needed && is_available) || ingest.takes_bodies()
     }
 
     async fn admit_body(&self, may_precede_header: bool) -> Result<bool, Status> {

@@ -31,11 +31,10 @@ async fn upload_chunks(
     proven: &Proven,
     chunks: impl Stream<Item = Bytes> + Send + 'static,
 ) -> Result<UploadStatus, Status> {
-    let request = Upload {
-        header: proven.submission.header.clone(),
-        length: proven.submission.body.len() as u64,
-        is_restart: false,
-    };
+    let request = Upload::new(
+        proven.submission.header.clone(),
+        proven.submission.body.len() as u64,
+    );
     client.upload(target, request, chunks, CALL_TIMEOUT).await
 }
 

@@ -252,11 +252,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                     })
                     .await,
                 connection
-                    .send_request(&Upload {
-                        header: signed_header,
-                        length: large,
-                        is_restart: false,
-                    })
+                    .send_request(&Upload::new(signed_header, large))
                     .await,
             ];
             for status in statuses {

@@ -110,6 +110,7 @@ impl Pool {
                 is_backlogged: load.is_backlogged,
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
+                completed_upload_count: load.completed_upload_count,
             })
         })
     }

@@ -1,0 +1,257 @@
+//! Decides which nodes an upload calls, and when. It does no I/O.
+//!
+//! A node sends a status every 250 ms, however slowly the bytes reach it. While none does, further nodes are
+//! called, and each call keeps reconnecting. The node that has most of the body wins, so a bank that returns from
+//! an outage does not start again at a node that merely answered first.
+
+use std::time::Duration;
+
+use proofgate_core::{
+    Principal, Role,
+    timeouts::{SMALL_BODY_STATUS_TIMEOUT, STALL_TIMEOUT, UPLOAD_HEDGE_INTERVAL},
+};
+use proofgate_proto::upload::Credit;
+use proofgate_transport::Endpoint;
+use tokio::time::Instant;
+
+/// The fallback follows this many other nodes, so that a bank reaches it before it counts as silent.
+const FALLBACK_INDEX: usize = 2;
+/// Limits the partners that a node can add.
+const MAX_TARGET_COUNT: usize = 24;
+
+/// A node, and the number of bytes of the body that it is known to have.
+pub(crate) type Holder = (Endpoint, u64);
+
+/// The nodes that one upload may call, best first.
+pub(crate) struct UploadTargets {
+    targets: Vec<Target>,
+    is_small_body: bool,
+}
+
+struct Target {
+    endpoint: Endpoint,
+    held_bytes: u64,
+    /// Whether the placement sends the bank elsewhere, so that the node is called only if another is unreachable.
+    is_fallback: bool,
+    state: CallState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum CallState {
+    Idle,
+    Running {
+        /// When the next node is called, unless a status arrives.
+        stalls_at: Instant,
+        has_status: bool,
+    },
+    /// The node has answered with an error.
+    Failed,
+}
+
+/// What the upload does next.
+#[derive(Debug, PartialEq)]
+pub(crate) enum NextStep {
+    Call(Endpoint),
+    WaitUntil(Instant),
+    /// Every call is stalled and keeps reconnecting, and no other node is left.
+    WaitForStatus,
+    Fail,
+}
+
+impl UploadTargets {
+    pub fn new(
+        holders: &[Holder],
+        assigned: &[Endpoint],
+        fallbacks: &[Endpoint],
+        is_small_body: bool,
+    ) -> Self {
+        let mut targets = Vec::<Target>::new();
+        let holders = holders.iter().map(|(node, bytes)| (node, *bytes, false));
+        let assigned = assigned.iter().map(|node| (node, 0, false));
+        let fallbacks = fallbacks.iter().map(|node| (node, 0, true));
+        for (endpoint, held_bytes, is_fallback) in holders.chain(assigned).chain(fallbacks) {
+            if targets
+                .iter()
+                .all(|it| it.endpoint.principal != endpoint.principal)
+            {
+                targets.push(Target {
+                    endpoint: endpoint.clone(),
+                    held_bytes,
+                    is_fallback,
+                    state: CallState::Idle,
+                });
+            }
+        }
+        Self {
+            targets,
+            is_small_body,
+        }
+    }
+
+    /// Returns the time without a status after which the call to `node` has stalled.
+    pub fn get_stall_timeout(&self, node: Principal) -> Duration {
+        match self.is_small_body && node.role == Role::Coordinator {
+            true => SMALL_BODY_STATUS_TIMEOUT,
+            false => STALL_TIMEOUT,
+        }
+    }
+
+    /// `coordinator` is the one that answered the bank last.
+    pub fn choose_next_step(&mut self, coordinator: Principal, now: Instant) -> NextStep {
+        let stall_times: Vec<_> =
+            (self.targets.iter().filter_map(Target::get_stall_time)).collect();
+        let latest = stall_times.iter().max().copied();
+        if let Some(time) = latest.filter(|&time| now < time) {
+            return NextStep::WaitUntil(time);
+        }
+        let idle = (0..self.targets.len()).filter(|&index| {
+            let target = &self.targets[index];
+            target.state == CallState::Idle && (latest.is_some() || !target.is_fallback)
+        });
+        let is_due = |index: usize| {
+            stall_times.len() >= FALLBACK_INDEX
+                && self.targets[index].endpoint.principal == coordinator
+        };
+        let Some(index) = idle.min_by_key(|&index| !is_due(index)) else {
+            // A node that has answered with an error may have recovered, which a new upload finds out.
+            let has_failure = self.targets.iter().any(|it| it.state == CallState::Failed);
+            return match latest.map(|time| time + STALL_TIMEOUT) {
+                Some(_) if !has_failure => NextStep::WaitForStatus,
+                Some(time) if now < time => NextStep::WaitUntil(time),
+                _ => NextStep::Fail,
+            };
+        };
+        let endpoint = self.targets[index].endpoint.clone();
+        let timeout = match self.get_stall_timeout(endpoint.principal) {
+            STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
+            timeout => timeout,
+        };
+        self.targets[index].state = CallState::Running {
+            stalls_at: now + timeout,
+            has_status: false,
+        };
+        NextStep::Call(endpoint)
+    }
+
+    /// Records a status of `node`, and stops the calls that it makes unnecessary.
+    pub fn record_status(
+        &mut self,
+        node: Principal,
+        credit: Option<Credit>,
+        partners: &[Endpoint],
+        now: Instant,
+    ) {
+        let stalls_at = now + self.get_stall_timeout(node);
+        let Some(index) = self.find_running(node) else {
+            return;
+        };
+        let target = &mut self.targets[index];
+        target.held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
+        let held_bytes = target.held_bytes;
+        target.state = CallState::Idle;
+        let is_better = |other: &Target| other.is_answering(now) && other.held_bytes >= held_bytes;
+        if self.targets.iter().any(is_better) {
+            return;
+        }
+        for other in &mut self.targets {
+            let is_behind = other.held_bytes <= held_bytes;
+            if other.get_stall_time().is_some() && is_behind {
+                other.state = CallState::Idle;
+            }
+        }
+        self.targets[index].state = CallState::Running {
+            stalls_at,
+            has_status: true,
+        };
+        let written_bytes = credit.map_or(0, |it| it.written_bytes);
+        if written_bytes > 0 {
+            self.record_partners(partners, written_bytes);
+        }
+    }
+
+    /// Records that the connection to `node` broke or could not be opened. Its call reconnects.
+    pub fn record_disconnection(&mut self, node: Principal, now: Instant) {
+        if let Some(index) = self.find_running(node)
+            && let CallState::Running {
+                stalls_at,
+                has_status,
+            } = &mut self.targets[index].state
+            // A node that was answering gets one attempt to reconnect.
+            && !std::mem::take(has_status)
+        {
+            *stalls_at = now.min(*stalls_at);
+        }
+    }
+
+    /// Records that `node` has answered with an error.
+    pub fn record_failure(&mut self, node: Principal) {
+        if let Some(index) = self.find_running(node) {
+            self.targets[index].state = CallState::Failed;
+        }
+    }
+
+    pub fn is_running(&self, node: Principal) -> bool {
+        self.find_running(node).is_some()
+    }
+
+    /// Lists the nodes that the bank prefers to `callee` and whose calls have stalled.
+    pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
+        let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
+        let stalled = preferred.filter(|it| it.get_stall_time().is_some_and(|time| time <= now));
+        stalled.map(|target| target.endpoint.principal).collect()
+    }
+
+    /// Lists the nodes at which a later upload can resume, best first.
+    pub fn list_holders(&self) -> Vec<Holder> {
+        let holders = self.targets.iter().filter(|it| it.held_bytes > 0);
+        holders
+            .map(|it| (it.endpoint.clone(), it.held_bytes))
+            .collect()
+    }
+
+    fn record_partners(&mut self, partners: &[Endpoint], written_bytes: u64) {
+        for partner in partners {
+            let has_room = self.targets.len() < MAX_TARGET_COUNT;
+            match self
+                .targets
+                .iter_mut()
+                .find(|it| it.endpoint.principal == partner.principal)
+            {
+                // A call that is still running has stalled, and must not seem to keep up.
+                Some(target) if target.get_stall_time().is_some() => {}
+                Some(target) => (target.held_bytes, target.is_fallback) = (written_bytes, false),
+                None if has_room => self.targets.push(Target {
+                    endpoint: partner.clone(),
+                    held_bytes: written_bytes,
+                    is_fallback: false,
+                    state: CallState::Idle,
+                }),
+                None => {}
+            }
+        }
+        (self.targets).sort_by_key(|it| {
+            (
+                std::cmp::Reverse(it.held_bytes),
+                it.get_stall_time().is_none(),
+            )
+        });
+    }
+
+    fn find_running(&self, node: Principal) -> Option<usize> {
+        let mut targets = self.targets.iter();
+        targets.position(|it| it.endpoint.principal == node && it.get_stall_time().is_some())
+    }
+}
+
+impl Target {
+    fn get_stall_time(&self) -> Option<Instant> {
+        match self.state {
+            CallState::Running { stalls_at, .. } => Some(stalls_at),
+            CallState::Idle | CallState::Failed => None,
+        }
+    }
+
+    fn is_answering(&self, now: Instant) -> bool {
+        matches!(self.state, CallState::Running { stalls_at, has_status: true } if now < stalls_at)
+    }
+}

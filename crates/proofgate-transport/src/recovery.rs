@@ -1,0 +1,99 @@
+//! The replacement of a connection that has stopped working without closing.
+//!
+//! After an outage TCP waits for its retransmission timer, which has grown to the length of the outage, and a
+//! connection that a NAT has dropped never resumes. A new connection is therefore opened beside the old one, which
+//! is closed only if it is still stalled by then. A slow link or a busy server delays both alike.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use proofgate_core::timeouts::STALL_TIMEOUT;
+use tokio::time::sleep;
+use tonic::Status;
+
+use crate::{Client, Endpoint, connector::Connection, dial::compute_dial_interval};
+
+/// A connection that has received nothing for this long may have been dropped by a NAT or a firewall.
+const MAX_TRUSTED_IDLE_TIME: Duration = Duration::from_secs(3);
+/// The time that a ping gets, beside two round trips.
+const PING_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The connection on which the calls to one endpoint currently start.
+pub struct ConnectionHandle<'a> {
+    client: &'a Client,
+    endpoint: &'a Endpoint,
+    connection: Arc<Connection>,
+}
+
+impl Client {
+    /// Returns the connection to `endpoint`, and opens it if there is none.
+    pub async fn get_connection<'a>(
+        &'a self,
+        endpoint: &'a Endpoint,
+    ) -> Result<ConnectionHandle<'a>, Status> {
+        Ok(ConnectionHandle {
+            client: self,
+            endpoint,
+            connection: self.wait_for_connection(endpoint, Duration::MAX).await?,
+        })
+    }
+
+    /// Runs beside a call to `endpoint` that should end within `expected_duration`. After that time, a silent
+    /// connection is replaced, and the call fails as [`is_connection_failure`](crate::is_connection_failure).
+    pub async fn monitor_call(
+        &self,
+        endpoint: &Endpoint,
+        expected_duration: Duration,
+    ) -> Infallible {
+        if let Ok(handle) = self.get_connection(endpoint).await {
+            let may_be_dropped = handle.may_be_dropped();
+            sleep(expected_duration).await;
+            if !may_be_dropped {
+                sleep(STALL_TIMEOUT.saturating_sub(handle.get_silence())).await;
+            }
+            while !handle.replace_if_silent().await {
+                sleep(STALL_TIMEOUT).await;
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+impl ConnectionHandle<'_> {
+    /// Returns the round-trip time that the TLS handshake showed.
+    pub fn get_round_trip(&self) -> Duration {
+        self.connection.round_trip
+    }
+
+    /// Returns whether the connection has been idle for so long that only an answer shows that it works.
+    pub fn may_be_dropped(&self) -> bool {
+        self.get_silence() >= MAX_TRUSTED_IDLE_TIME
+    }
+
+    /// Sends a ping, and replaces the connection unless any byte arrives first. Returns whether it did.
+    pub async fn replace_if_silent(&self) -> bool {
+        let activity = &self.connection.activity;
+        let response_count = activity.count_responses();
+        activity.request_ping();
+        sleep(PING_TIMEOUT + 2 * self.get_round_trip()).await;
+        (self.replace_unless(|| activity.count_responses() != response_count)).await
+    }
+
+    /// Opens a new connection for later calls, and then closes this one unless it `has_recovered`.
+    /// Returns whether it did.
+    pub async fn replace_unless(&self, has_recovered: impl Fn() -> bool) -> bool {
+        while !has_recovered() {
+            self.connection.activity.retire();
+            if self.client.get_connection(self.endpoint).await.is_err() {
+                sleep(compute_dial_interval(Duration::ZERO)).await;
+            } else if !has_recovered() {
+                self.connection.task.abort();
+                return true;
+            }
+        }
+        false
+    }
+
+    fn get_silence(&self) -> Duration {
+        self.connection.activity.get_silence()
+    }
+}
