@@ -1,4 +1,4 @@
-"""Compares the published file of a BatchNorm model with embeddings against plain FedAvg.
+"""Compares the published file of a BatchNorm model with embeddings against plain FedAvgM.
 
     python examples/batch_norm_credit.py --csv credit.csv
 
@@ -69,7 +69,7 @@ def compute_roc_aucs(
     is_standardized: bool,
     is_on_cluster: bool,
     options: argparse.Namespace,
-    step_bits: int | None = None,
+    step_bits: int | str | None = None,
 ) -> list[float]:
     """Return the held-out ROC-AUC of a new module that loads the file of each round."""
     tables, held_out = split_table(table, options.banks, options.seed, is_standardized)
@@ -100,7 +100,7 @@ def main() -> None:
     torch.set_num_threads(1)
     print("| Features | Method | ROC-AUC by round |\n|---|---|---|")
     for features, is_standardized in [("raw", False), ("standardized", True)]:
-        for method, is_on_cluster in [("plain FedAvg", False), ("proofgate", True)]:
+        for method, is_on_cluster in [("plain FedAvgM", False), ("proofgate", True)]:
             roc_aucs = compute_roc_aucs(table, is_standardized, is_on_cluster, options)
             print(f"| {features} | {method} | {', '.join(f'{each:.4f}' for each in roc_aucs)} |")
 

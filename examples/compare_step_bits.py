@@ -20,17 +20,18 @@ from credit_data import Table
 from federation import parse_count, parse_with_table, train_on_cluster
 from sklearn.metrics import roc_auc_score
 
-STEPS = {"exact": None, "exact, again": None} | {f"{bits} bits": bits for bits in (8, 6, 4, 2)}
+STEPS: dict[str, int | str] = {"exact": "exact", "exact, again": "exact"}
+STEPS |= {f"{bits} bits": bits for bits in (8, 6, 4, 2)}
 ROUND_SECONDS = 4
 
 
-def score_credit(table: Table, seed: int, step_bits: int | None) -> dict[str, float]:
+def score_credit(table: Table, seed: int, step_bits: int | str) -> dict[str, float]:
     options = argparse.Namespace(banks=20, rounds=20, round_seconds=ROUND_SECONDS, seed=seed)
     roc_aucs = batch_norm_credit.compute_roc_aucs(table, False, True, options, step_bits)
     return {"credit, ROC-AUC": roc_aucs[-1]}
 
 
-def score_digits(seed: int, step_bits: int | None) -> dict[str, float]:
+def score_digits(seed: int, step_bits: int | str) -> dict[str, float]:
     torch.manual_seed(seed)
     initial = flower_digits.create_network()
     networks = [copy.deepcopy(initial) for _ in range(10)]
@@ -49,7 +50,7 @@ def score_digits(seed: int, step_bits: int | None) -> dict[str, float]:
     }
 
 
-def score_models(table: Table, seed: int, step_bits: int | None) -> dict[str, float]:
+def score_models(table: Table, seed: int, step_bits: int | str) -> dict[str, float]:
     """Return the scores of the last published files."""
     torch.set_num_threads(1)
     return score_credit(table, seed, step_bits) | score_digits(seed, step_bits)

@@ -14,17 +14,17 @@ class Scenario:
     attack: Attack = "none"
     is_on_cluster: bool = True
     is_weighted: bool = False
-    """Whether plain FedAvg weights each bank by its row count."""
+    """Whether plain FedAvgM weights each bank by its row count."""
     training: dict[str, float] = field(default_factory=dict)
 
 
 SCENARIOS = {
-    "plain": Scenario("plain FedAvg", is_on_cluster=False, is_weighted=True),
-    "plain_equal": Scenario("plain FedAvg, equal weights", is_on_cluster=False),
+    "plain": Scenario("plain FedAvgM", is_on_cluster=False, is_weighted=True),
+    "plain_equal": Scenario("plain FedAvgM, equal weights", is_on_cluster=False),
     "default": Scenario("proofgate"),
     "8_bits": Scenario("proofgate, 8 bits", training={"bits": 8}),
     "plain_sign_flip": Scenario(
-        "plain FedAvg, sign flip", "sign_flip", is_on_cluster=False, is_weighted=True
+        "plain FedAvgM, sign flip", "sign_flip", is_on_cluster=False, is_weighted=True
     ),
     "default_sign_flip": Scenario("proofgate, sign flip", "sign_flip"),
     "collusion": Scenario("proofgate, collusion", "collusion"),

@@ -1,4 +1,4 @@
-"""Trains one classifier over 100 banks, with plain FedAvg and on local proofgate clusters.
+"""Trains one classifier over 100 banks, with plain FedAvgM and on local proofgate clusters.
 
     python examples/federated_credit.py --csv credit.csv --plot results.png
 
@@ -22,7 +22,7 @@ from credit_attacks import add_trigger, train_banks
 from credit_data import Table, generate_table, load_table, split_table
 from credit_network import Weights, compute_logits, create_weights
 from credit_report import SCENARIOS, Result, Scenario, plot_results, print_results
-from federation import parse_count
+from federation import SERVER_MOMENTUM, parse_count
 from local_cluster import start_cluster
 from sklearn.metrics import roc_auc_score
 
@@ -33,14 +33,15 @@ THREAD_COUNT = 25
 def train_plain(
     scenario: Scenario, model: Weights, tables: list[Table], seed: int, options: argparse.Namespace
 ) -> Iterator[tuple[Weights, int]]:
-    """Yield the model and the participant count of each round of floating-point FedAvg."""
+    """Yield the model and the participant count of each round of floating-point FedAvgM."""
     row_counts = [len(table.labels) for table in tables] if scenario.is_weighted else None
+    velocity = {name: 0 * model[name] for name in model}
     for round_index in range(options.rounds):
         trained = train_banks(model, tables, scenario.attack, np.inf, (seed, round_index))
-        model = {
-            name: np.average([weights[name] for weights in trained], 0, row_counts).astype("f4")
-            for name in model
-        }
+        for name in model:
+            mean = np.average([weights[name] for weights in trained], 0, row_counts).astype("f4")
+            velocity[name] = SERVER_MOMENTUM * velocity[name] + mean - model[name]
+        model = {name: model[name] + velocity[name] for name in model}
         yield model, len(tables)
 
 
@@ -110,7 +111,7 @@ def run_scenario(
     initial_model = create_weights(table.features.shape[1], seed)
     train = train_on_cluster if scenario.is_on_cluster else train_plain
     roc_aucs, update_count = [], 0
-    # Under attack, plain FedAvg overflows. A model of NaNs ranks nothing, and scores 0.5.
+    # Under attack, plain FedAvgM overflows. A model of NaNs ranks nothing, and scores 0.5.
     with np.errstate(all="ignore"):
         for model, participant_count in train(scenario, initial_model, tables, seed, options):
             logits = np.nan_to_num(compute_logits(model, held_out.features), posinf=0, neginf=0)

@@ -1,4 +1,4 @@
-"""Trains a PyTorch module over banks, with plain FedAvg or on a local cluster.
+"""Trains a PyTorch module over banks, with plain FedAvgM or on a local cluster.
 
 Both yield the state of a saved file after each round, so that they can be scored alike.
 """
@@ -21,6 +21,9 @@ from local_cluster import LocalCluster, start_cluster
 if TYPE_CHECKING:
     from torch.nn import Module
 
+SERVER_MOMENTUM = 0.5
+"""The default of the service. The plain references have it too."""
+
 State: TypeAlias = dict[str, Any]
 Train: TypeAlias = Callable[[int, int], None]
 """Trains the module of a bank, given the index of the bank and a seed for its random choices.
@@ -30,14 +33,18 @@ The seed is the index of the round, except when an aborted round is repeated.
 
 
 def train_plain(networks: Sequence["Module"], train: Train, round_count: int) -> Iterator[State]:
-    """Average every tensor of `networks`, which has one module per bank, with equal weights."""
+    """Average `networks`, one module per bank, with equal weights. Parameters have momentum."""
     state = copy.deepcopy(networks[0].state_dict())
+    velocity = {name: 0 * state[name] for name, _ in networks[0].named_parameters()}
     for round_index in range(round_count):
         for index, network in enumerate(networks):
             network.load_state_dict(state)
             train(index, round_index)
         states = [network.state_dict() for network in networks]
-        state = {name: sum(each[name] for each in states) / len(states) for name in state}
+        mean = {name: sum(each[name] for each in states) / len(states) for name in state}
+        for name in velocity:
+            velocity[name] = SERVER_MOMENTUM * velocity[name] + mean[name] - state[name]
+        state = mean | {name: state[name] + velocity[name] for name in velocity}
         yield state
 
 
@@ -46,7 +53,7 @@ def train_on_cluster(
     train: Train,
     round_count: int,
     round_seconds: int,
-    step_bits: int | None = None,
+    step_bits: int | str | None = None,
 ) -> Iterator[State]:
     """Do the same with default settings. Banks train before a round opens, to keep it short."""
     settings = {"duration": f"{round_seconds}s", "min_participants": len(networks)}

@@ -1,4 +1,4 @@
-"""Runs an unchanged Flower app, shaped like Flower's PyTorch quickstart, against plain FedAvg.
+"""Runs an unchanged Flower app, shaped like Flower's PyTorch quickstart, against plain FedAvgM.
 
     python examples/flower_digits.py
 
@@ -138,7 +138,7 @@ def main() -> None:
 
     held_out = [tensor[:HELD_OUT_COUNT] for tensor in load_images()]
     ends = run_on_cluster(initial, options)
-    print("| Round | Plain FedAvg | Published file | Banks clipped | Certified eval_acc |")
+    print("| Round | Plain FedAvgM | Published file | Banks clipped | Certified eval_acc |")
     print("|---|---|---|---|---|")
     for index, state in enumerate(train_plain(networks, train_bank, options.rounds)):
         if (report := ends[index].report) is None:

@@ -20,9 +20,9 @@ def create_cluster(tmp_path):
             model_path = tmp_path / "initial.safetensors"
             proofgate.write_initial_model(model_path, weights, exclude)
             settings = {"duration": ROUND_DURATION, "min_participants": 1, **settings}
-            training = {
-                f"training.{key}": value for key, value in settings.pop("training", {}).items()
-            }
+            # Without momentum, each round adds exactly the mean of its updates.
+            training = {"optimizer": "fedavg", **settings.pop("training", {})}
+            training = {f"training.{key}": value for key, value in training.items()}
             return stack.enter_context(
                 start_cluster(tmp_path, model_path, bank_count, settings | training)
             )

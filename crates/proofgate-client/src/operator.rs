@@ -13,7 +13,7 @@ use proofgate_core::{
     Signed,
     state::{Operation, Order, Upgrade},
 };
-use proofgate_model::{Model, OptimizerState};
+use proofgate_model::{Model, OptimizerState, RULES_VERSION};
 use proofgate_proto::{
     operator::{
         Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
@@ -56,7 +56,17 @@ impl Operator {
     }
 
     /// Signs `operation` and applies it exactly once, however often it is retried.
+    ///
+    /// [`Operation::Resume`] first orders the latest training rules, unless the settings have a version.
     pub async fn operate(&self, operation: Operation) -> Result<(), Error> {
+        if matches!(operation, Operation::Resume { .. }) {
+            let mut settings = self.get_administration().await?.settings;
+            if settings.training.version.is_none() {
+                settings.training.version = Some(RULES_VERSION);
+                let configure = Operation::Configure(settings);
+                self.send_order(configure, Schedule::BULK, Operate).await?;
+            }
+        }
         self.send_order(operation, Schedule::BULK, Operate).await
     }
 

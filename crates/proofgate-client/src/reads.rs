@@ -71,6 +71,7 @@ impl Session {
             min_round,
             wait_ms: schedule.get_wait_ms(),
             committee_version: self.get_committees().get_latest().version,
+            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
         let info = self
             .call_coordinators(request, schedule, |info| {

@@ -2,8 +2,10 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use proofgate_model::TrainingSettings;
+use proofgate_model::{PlanInputs, SettingsError, TrainingPlan, TrainingSettings};
 use serde::{Deserialize, Serialize};
+
+use crate::ModelState;
 
 /// The most banks that a setting can count.
 pub const MAX_BANK_COUNT: u32 = 1_000_000;
@@ -67,6 +69,31 @@ impl Default for RoundSettings {
 }
 
 impl RoundSettings {
+    /// Returns the settings before the first order. They are those of release 0.2, so that its logs
+    /// and chains replay unchanged.
+    pub fn create_initial() -> Self {
+        Self {
+            training: TrainingSettings::UNVERSIONED,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the plan of `round`, which trains a model of `dimension` coordinates from `base`.
+    pub fn resolve_plan(
+        &self,
+        round: u64,
+        bank_count: u32,
+        (base, dimension): (ModelState, u64),
+    ) -> Result<TrainingPlan, SettingsError> {
+        self.training.resolve_round(&PlanInputs {
+            round,
+            bank_count,
+            dimension: dimension as usize,
+            model_length: base.model.length,
+            profile: base.profile,
+        })
+    }
+
     /// Returns the `min_participants` of a round with `bank_count` banks, which is at least `floor`.
     pub fn resolve_min_participants(&self, bank_count: u32, floor: u32) -> u32 {
         let half = bank_count.div_ceil(2);

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use proofgate_model::{
-    Model, ModelError, OptimizerState, RoundReport, TrainingPlan, UpdateProfile,
+    Evaluation, Model, ModelError, OptimizerState, RoundReport, TrainingPlan, TrainingSettings,
+    UpdateProfile, evaluate_aggregate,
 };
 use proofgate_proof::{LayoutVersion, ParameterError, Parameters, RoundContext, SegmentBounds};
 use serde::{Deserialize, Serialize};
@@ -116,11 +117,13 @@ impl Statement for Announcement {
             statistics,
             report,
             step_bits,
+            min_variance_ratio,
         } = plan;
         if base.profile != UpdateProfile::EMPTY
             || statistics.is_some()
             || report.is_some()
             || step_bits.is_some()
+            || min_variance_ratio.is_some()
             || operator_chain.is_some()
         {
             return hash_fields(Self::DOMAIN, self);
@@ -147,7 +150,35 @@ impl Statement for Announcement {
     }
 }
 
+/// The version of the protocol that banks of this release implement. Those of release 0.2 state none.
+pub const BANK_PROTOCOL_VERSION: u32 = 2;
+
 impl Announcement {
+    /// Returns whether a bank of release 0.2 can decode this announcement and take part.
+    pub fn admits_unversioned_banks(&self) -> bool {
+        self.plan.get_required_version() == 1
+    }
+
+    /// Returns the report and the next profile for `sum`. `settings` and `model` are the round's.
+    pub fn evaluate_sum(
+        &self,
+        settings: &TrainingSettings,
+        model: &Model,
+        sum: &[i32],
+        participant_count: u32,
+    ) -> Result<Evaluation, ModelError> {
+        let rise_limit = settings.resolve_rise_limit(self.round, self.min_participants);
+        let (profile, statistic_count) = (&self.base.profile, model.get_statistic_count());
+        evaluate_aggregate(
+            &self.plan,
+            profile,
+            statistic_count,
+            sum,
+            participant_count,
+            rise_limit,
+        )
+    }
+
     /// Returns the public inputs of this round's proofs.
     pub fn to_context(&self) -> Result<RoundContext, ParameterError> {
         let version = match self.operator_chain {

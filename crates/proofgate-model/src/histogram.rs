@@ -34,11 +34,17 @@ pub(crate) const WEIGHTS_SCALE: NormScale = NormScale {
     edge_count: 129,
 };
 
-/// From `2^3` to `2^17`, which covers every bound on the statistics.
+/// For the largest absolute code of the statistics: from `2^-7` to `2^7`.
 pub(crate) const STATISTICS_SCALE: NormScale = NormScale {
-    first_exponent: 3.0,
+    first_exponent: -7.0,
     edges_per_doubling: 1.0,
     edge_count: 15,
+};
+
+/// For the L2 norm of the codes, in version 1 of the rules: from `2^3` to `2^17`.
+pub(crate) const VERSION_1_STATISTICS_SCALE: NormScale = NormScale {
+    first_exponent: 3.0,
+    ..STATISTICS_SCALE
 };
 
 impl NormScale {
@@ -73,9 +79,9 @@ impl NormScale {
     }
 }
 
-/// Returns the upper median, as if the norms in a bin were evenly spaced. It is 0 without a bank.
-pub(crate) fn estimate_median(bins: &[NormBin]) -> f64 {
-    let mut rank = bins.iter().map(|bin| bin.count).sum::<u32>() / 2;
+/// Returns the norm at `rank`, from 0 for the smallest, as if the norms in a bin were evenly spaced.
+/// It is 0 if no bank has that rank.
+pub(crate) fn estimate_norm(bins: &[NormBin], mut rank: u32) -> f64 {
     for bin in bins {
         if rank < bin.count {
             let width = bin.maximum.map_or(0.0, |maximum| maximum - bin.minimum);

@@ -6,6 +6,7 @@
 //! `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
 mod annotations;
+mod canonical;
 mod compact_step;
 mod error;
 mod float_environment;
@@ -24,10 +25,12 @@ mod plan;
 mod profile;
 mod quantization;
 mod report;
+mod resolution;
 mod segments;
 mod server_step;
 mod settings;
 mod statistics;
+mod step_bits;
 mod step_source;
 mod tensor;
 
@@ -45,11 +48,14 @@ pub use optimizer_state::OptimizerState;
 pub use plan::{
     MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, STEP_BITS, SegmentPlan, TrainingPlan,
 };
-pub use profile::{NormSummary, UpdateProfile};
+pub use profile::{NormSummary, RiseLimit, UpdateProfile};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, ReportPlan, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;
 pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
 pub use server_step::{StepResult, take_server_step};
-pub use settings::{OptimizerKind, TrainingSettings};
+pub use settings::{
+    MAX_INLINE_MODEL_BYTES, OptimizerKind, PlanInputs, RULES_VERSION, TrainingSettings,
+};
+pub use step_bits::StepBits;
 pub use tensor::{TensorView, read_safetensors};

@@ -17,7 +17,7 @@ pub const STEP_BITS: RangeInclusive<u8> = 2..=8;
 
 /// The training parameters in a round's signed announcement. The first four describe the weights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct TrainingPlan {
     /// Number of trained coordinates.
     pub dimension: usize,
@@ -38,6 +38,10 @@ pub struct TrainingPlan {
     /// The bits per coordinate of the compact step; `None` for the exact step.
     #[serde(default)]
     pub step_bits: Option<u8>,
+    /// The least fraction of a running variance that remains after the round. Only version 2 of the
+    /// rules sets it, and only with `statistics`, whose report then counts each bank's largest code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_variance_ratio: Option<f64>,
 }
 
 /// The size, the proven bounds and the scale of one segment.
@@ -91,7 +95,12 @@ impl TrainingPlan {
 
     /// Returns the bound on each coordinate of the weights, in model units.
     pub fn get_coordinate_bound(&self) -> f64 {
-        f64::from(self.coordinate_bound) * self.scale
+        self.get_weights().get_coordinate_bound()
+    }
+
+    /// Returns the oldest version of the training rules that a bank must implement to take part.
+    pub fn get_required_version(&self) -> u32 {
+        self.min_variance_ratio.map_or(1, |_| 2)
     }
 
     /// Returns the metrics that banks may report.
@@ -115,6 +124,9 @@ impl TrainingPlan {
         if let Some(bits) = self.step_bits {
             let range = f64::from(*STEP_BITS.start())..=f64::from(*STEP_BITS.end());
             check_range("step_bits", bits.into(), range, "2 to 8")?;
+        }
+        if let Some(ratio) = self.min_variance_ratio {
+            check_range("min_variance_ratio", ratio, 0.0..=1.0, "0 to 1")?;
         }
         match self.optimizer {
             Optimizer::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),
@@ -208,6 +220,11 @@ impl SegmentPlan {
     /// Returns the L2 bound, in the segment's units.
     pub fn get_l2_bound(&self) -> f64 {
         (self.squared_norm_bound as f64).sqrt() * self.scale
+    }
+
+    /// Returns the bound on each coordinate, in the segment's units.
+    pub fn get_coordinate_bound(&self) -> f64 {
+        f64::from(self.coordinate_bound) * self.scale
     }
 
     /// Checks that `subject`, which has `actual` coordinates, has the dimension of the segment.

@@ -6,11 +6,18 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Model;
+use crate::histogram::estimate_norm;
+use crate::{Model, NormBin};
 
 /// The first L2 bound on the weights is a generous guess. Their scale and the next bound follow
 /// from this fraction of it, so that small updates keep their precision and attackers lose the room.
 pub(crate) const INITIAL_BOUND_FRACTION: f64 = 0.125;
+
+/// In this many first rounds, bounds rise without limit and variances fall freely.
+pub(crate) const WARM_UP_ROUND_COUNT: u64 = 3;
+
+/// The multiple of the median of the banks' largest codes that the bound on the statistics follows.
+pub(crate) const STATISTICS_MULTIPLE: f64 = 3.0;
 
 /// What a round's plan depends on besides the settings and the dimension.
 ///
@@ -48,7 +55,7 @@ impl UpdateProfile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NormSummary {
-    /// The median before clipping, interpolated within its bin.
+    /// The median before clipping, interpolated within its bin, and reduced by a [`RiseLimit`].
     pub median: f64,
     /// The value from which the next bound falls: the bound of the round, or less if no median set it.
     pub bound: f64,
@@ -57,7 +64,37 @@ pub struct NormSummary {
 /// No field is NaN in a summary that a round produced.
 impl Eq for NormSummary {}
 
-/// A bound that follows the median norm. It rises at once and falls slowly.
+/// Limits how far the reports of one round, which are not proven, raise the adaptive bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct RiseLimit {
+    /// The number of banks whose norms must justify a rise.
+    pub(crate) report_count: u32,
+    /// Whether the next round is past the warm-up, so that its bounds at most double.
+    pub(crate) is_after_warm_up: bool,
+    /// The multiple of the median that the L2 bound follows.
+    pub(crate) l2_multiple: f64,
+}
+
+impl RiseLimit {
+    /// Returns the largest median from which the next bound may follow. `steady_median` is the one
+    /// that leaves it unchanged. A bound that no median has set is a guess, and may more than double.
+    pub(crate) fn compute_max_median(
+        &self,
+        bins: &[NormBin],
+        participant_count: u32,
+        steady_median: f64,
+        is_guess: bool,
+    ) -> f64 {
+        let rank = participant_count.saturating_sub(self.report_count);
+        let supported = estimate_norm(bins, rank).max(steady_median);
+        if self.is_after_warm_up && !is_guess {
+            return supported.min(2.0 * steady_median);
+        }
+        supported
+    }
+}
+
+/// A bound that follows the median norm, and falls slowly.
 pub(crate) struct AdaptiveBound {
     /// The bound until a round has measured the norms.
     pub initial: f64,

@@ -1,17 +1,19 @@
 //! The report segment, and what a round certifies of its sum.
 //!
 //! Its coordinates are: the flag of a clipped update; the flags of the norm of the weights; those of
-//! the norm of the statistics; and per metric, the flag of a reported value and that value.
+//! the largest code of the statistics; and per metric, the flag of a reported value and that value.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::{STATISTICS_SCALE, WEIGHTS_SCALE, estimate_median};
+use crate::histogram::{
+    NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
+};
 use crate::plan::check_coordinate_steps;
-use crate::profile::INITIAL_BOUND_FRACTION;
+use crate::profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE};
 use crate::{
-    ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary,
+    ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary, RiseLimit,
     SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
 };
 
@@ -33,7 +35,7 @@ pub struct RoundReport {
     pub l2_bound: f64,
     /// The median L2 norm of the weights before clipping, estimated from `norm_histogram`.
     pub median_l2_norm: f64,
-    /// The number of banks whose weights either bound changed.
+    /// The number of banks whose weights or running statistics a bound changed.
     pub clipped_count: u32,
     /// The bins of those norms that hold a bank, in ascending order.
     pub norm_histogram: Vec<NormBin>,
@@ -56,13 +58,15 @@ pub struct Evaluation {
 /// Decodes the report segment of `sum`, with the same result on every machine.
 ///
 /// A round without a report keeps `base`, the profile of its announcement. `statistic_count` is that
-/// of the model; `base` lacks it if version 1 of the signed statements named the model.
+/// of the model; `base` lacks it if version 1 of the signed statements named the model. Version 1
+/// of the training rules has no `rise_limit`.
 pub fn evaluate_aggregate(
     plan: &TrainingPlan,
     base: &UpdateProfile,
     statistic_count: usize,
     sum: &[i32],
     participant_count: u32,
+    rise_limit: Option<RiseLimit>,
 ) -> Result<Evaluation, ModelError> {
     // The server step checks the range of the weighted segments.
     let [_, _, sum] = plan.split_sum(sum, u32::MAX, participant_count)?;
@@ -78,16 +82,28 @@ pub fn evaluate_aggregate(
 
     let norm_histogram =
         WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
+    let estimate_median = |bins: &[NormBin]| estimate_norm(bins, participant_count / 2);
+    let limit_median = |bins: &[NormBin], steady_median, previous: Option<NormSummary>| {
+        estimate_median(bins).min(rise_limit.map_or(f64::INFINITY, |limit| {
+            limit.compute_max_median(bins, participant_count, steady_median, previous.is_none())
+        }))
+    };
+    let steady_median = plan.get_l2_bound() / rise_limit.map_or(1.0, |limit| limit.l2_multiple);
     let weights = NormSummary {
-        median: estimate_median(&norm_histogram),
+        median: limit_median(&norm_histogram, steady_median, base.weights),
         bound: plan.get_l2_bound() * base.weights.map_or(INITIAL_BOUND_FRACTION, |_| 1.0),
     };
-    let statistics = plan.statistics.map(|segment| NormSummary {
-        median: estimate_median(
-            &STATISTICS_SCALE
-                .build_bins(statistics_sums.iter().map(count_flags), participant_count),
-        ),
-        bound: segment.get_l2_bound(),
+    let statistics = plan.statistics.map(|segment| {
+        let flag_counts = statistics_sums.iter().map(count_flags);
+        let bins = select_statistics_scale(plan).build_bins(flag_counts, participant_count);
+        let bound = match plan.get_required_version() {
+            1 => segment.get_l2_bound(),
+            _ => segment.get_coordinate_bound(),
+        };
+        NormSummary {
+            median: limit_median(&bins, bound / STATISTICS_MULTIPLE, base.statistics),
+            bound,
+        }
     });
     let metrics = (report.metrics.iter().zip(metric_sums.as_chunks().0))
         .map(|(metric, [flag_sum, value_sum])| {
@@ -103,12 +119,27 @@ pub fn evaluate_aggregate(
         },
         report: Some(RoundReport {
             l2_bound: plan.get_l2_bound(),
-            median_l2_norm: weights.median,
+            median_l2_norm: estimate_median(&norm_histogram),
             clipped_count: count_flags(&sum[0]),
             norm_histogram,
             metrics,
         }),
     })
+}
+
+fn select_statistics_scale(plan: &TrainingPlan) -> &'static NormScale {
+    match plan.get_required_version() {
+        1 => &VERSION_1_STATISTICS_SCALE,
+        _ => &STATISTICS_SCALE,
+    }
+}
+
+/// What a bank reports about its running statistics.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StatisticsReport {
+    /// The largest absolute code before clipping; in version 1 of the rules, the codes' L2 norm.
+    pub norm: f64,
+    pub is_clipped: bool,
 }
 
 impl ReportPlan {
@@ -135,16 +166,17 @@ impl ReportPlan {
     /// Returns the coordinates of one bank.
     pub(crate) fn encode(
         &self,
+        plan: &TrainingPlan,
         weights: &ClipReport,
-        statistics_norm: f64,
+        statistics: StatisticsReport,
         values: &BTreeMap<String, f64>,
     ) -> Vec<i16> {
         let bound = self.coordinate_bound.cast_signed();
         let encode_flag = |is_set| if is_set { bound } else { -bound };
-        let flags = [weights.is_clipped()]
+        let flags = [weights.is_clipped() || statistics.is_clipped]
             .into_iter()
             .chain(WEIGHTS_SCALE.list_flags(weights.original_l2_norm))
-            .chain(STATISTICS_SCALE.list_flags(statistics_norm));
+            .chain(select_statistics_scale(plan).list_flags(statistics.norm));
         let metrics = self.metrics.iter().flat_map(|metric| {
             let value = values
                 .get(&metric.name)

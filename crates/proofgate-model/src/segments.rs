@@ -6,6 +6,7 @@ use rand::Rng;
 use zeroize::Zeroizing;
 
 use crate::quantization::quantize_segment;
+use crate::report::StatisticsReport;
 use crate::statistics::encode_change;
 use crate::{
     ClipReport, ModelError, ModelUpdate, Moments, QuantizedUpdate, TrainingPlan, quantize,
@@ -73,7 +74,7 @@ fn append_segments(
     rng: &mut impl Rng,
 ) -> Result<EncodedUpdate, ModelError> {
     let mut parts = Zeroizing::new(vec![values]);
-    let mut statistics_clipping = None;
+    let (mut statistics_clipping, mut statistics_report) = (None, StatisticsReport::default());
     if let Some(segment) = &plan.statistics {
         let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
         if !statistics.is_empty() {
@@ -98,10 +99,20 @@ fn append_segments(
         let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
         parts.push(quantized.values);
         statistics_clipping = Some(quantized.clipping);
+        statistics_report = StatisticsReport {
+            norm: match plan.get_required_version() {
+                1 => quantized.clipping.original_l2_norm,
+                _ => codes
+                    .iter()
+                    .map(|code| code.abs())
+                    .fold(0.0, f32::max)
+                    .into(),
+            },
+            is_clipped: quantized.clipping.is_clipped(),
+        };
     }
     if let Some(report) = &plan.report {
-        let statistics_norm = statistics_clipping.map_or(0.0, |clipping| clipping.original_l2_norm);
-        parts.push(report.encode(&clipping, statistics_norm, metrics));
+        parts.push(report.encode(plan, &clipping, statistics_report, metrics));
     }
     Ok(EncodedUpdate {
         values: parts.concat().into(),

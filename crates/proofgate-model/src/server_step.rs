@@ -1,6 +1,6 @@
 //! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
-use crate::statistics::apply_change;
+use crate::statistics::{MIN_VARIANCE_RATIO, apply_change};
 use crate::step_source::{BLOCK_LENGTH, StepSource, update_value};
 use crate::{CompactStep, Model, ModelError, Moments, OptimizerState, TrainingPlan};
 
@@ -34,8 +34,13 @@ pub fn take_server_step(
     if let Some(segment) = &plan.statistics {
         segment.check_length("the model's statistics", 2 * statistics.len())?;
         let unit = segment.scale / f64::from(total_weight);
+        let min_variance_ratio = plan.min_variance_ratio.unwrap_or(MIN_VARIANCE_RATIO);
         for (moments, sums) in statistics.iter_mut().zip(statistics_sum.as_chunks().0) {
-            *moments = apply_change(*moments, sums.map(|sum| f64::from(sum) * unit));
+            *moments = apply_change(
+                *moments,
+                sums.map(|sum| f64::from(sum) * unit),
+                min_variance_ratio,
+            );
         }
     }
 

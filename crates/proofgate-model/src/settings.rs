@@ -1,19 +1,29 @@
 //! The operator's training settings, and their resolution to integer bounds.
 //!
-//! The defaults are compared with alternatives in `journal/quantization.md` and
-//! `journal/adaptive-bound.md`.
+//! The defaults are compared with alternatives in `journal/quantization.md`,
+//! `journal/adaptive-bound.md` and `journal/training-rules.md`.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
-use crate::profile::{AdaptiveBound, INITIAL_BOUND_FRACTION, clamp_bound};
-use crate::statistics::CODE_BOUND;
-use crate::{
-    MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, SegmentPlan, SettingsError, TrainingPlan,
-    UpdateProfile,
+use crate::profile::{
+    AdaptiveBound, INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, WARM_UP_ROUND_COUNT, clamp_bound,
 };
+use crate::resolution::Resolution;
+use crate::statistics::{CODE_BOUND, MIN_VARIANCE_RATIO};
+use crate::{
+    MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit, SegmentPlan, SettingsError,
+    StepBits, TrainingPlan, UpdateProfile,
+};
+
+/// The latest version of the training rules. Release 0.2 has version 1.
+pub const RULES_VERSION: u32 = 2;
+
+/// The largest model that comes with its certificate, and so gains nothing from a compact step.
+pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
 
 /// `floor(sqrt(2^63))`: the proof requires a squared norm bound below `2^63`.
 const MAX_L2_STEPS: f64 = 3_037_000_499.0;
@@ -24,16 +34,20 @@ const INTEGER_BOUNDS_SCALE: f64 = 1.0 / 32768.0;
 const DEFAULT_MIN_L2_BOUND: f64 = 1e-4;
 const DEFAULT_MAX_L2_BOUND: f64 = 1e4;
 const DEFAULT_L2_MULTIPLE: f64 = 1.5;
+const DEFAULT_STEP_BITS: u8 = 4;
 
-/// The floor of the adaptive bound on the statistics. It admits a feature that one bank in 32 has.
-const MIN_STATISTICS_BOUND: f64 = 32.0;
+/// The floor of the adaptive bound on each code of the statistics.
+const MIN_CODE_BOUND: f64 = 1.0 / 16.0;
+
+/// The floor of the adaptive L2 bound on the statistics, in version 1 of the rules.
+const VERSION_1_MIN_STATISTICS_BOUND: f64 = 32.0;
 
 /// Metrics keep a resolution of 1/8190 of their range when the weights have few bits.
 const MIN_REPORT_BOUND: u16 = 4095;
 
 /// What the operator writes. Bounds apply to one bank's update, in the model's own units.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct TrainingSettings {
     /// A fixed bound on the L2 norm. By default, the bound follows the median norm.
     pub l2_bound: Option<f64>,
@@ -43,18 +57,19 @@ pub struct TrainingSettings {
     pub min_l2_bound: Option<f64>,
     /// The ceiling of that bound. Default: 10,000.
     pub max_l2_bound: Option<f64>,
-    /// Bound on each coordinate. Default: the L2 bound, or less with fewer than 16 `bits` and in
+    /// Bound on each coordinate. Default: the L2 bound, or less for a large roster and in
     /// the first round of an adaptive bound.
     pub coordinate_bound: Option<f64>,
-    /// Bits per signed integer coordinate, 2 to 16. Default: 16. Conflicts with `scale`.
+    /// Bits per signed integer coordinate, 2 to 16. Default: 16, or fewer for over 256 banks. Without
+    /// `coordinate_bound`, it is raised as far as sparse updates need. Conflicts with `scale`.
     pub bits: Option<u8>,
     /// Model units per integer step. Default: derived from `coordinate_bound` and `bits`.
     pub scale: Option<f64>,
-    /// The server step.
+    /// The server step. Default: FedAvgM.
     pub optimizer: OptimizerKind,
     /// Server learning rate. Default: 1, or 0.01 for FedAdam.
     pub learning_rate: Option<f64>,
-    /// FedAvgM only. Default: 0.9.
+    /// FedAvgM only. Default: 0.5.
     pub momentum: Option<f64>,
     /// FedAdam only. Default: 0.9.
     pub beta1: Option<f64>,
@@ -62,12 +77,11 @@ pub struct TrainingSettings {
     pub beta2: Option<f64>,
     /// FedAdam only. Default: 0.001.
     pub epsilon: Option<f64>,
-    /// Bits per coordinate of the compact step, 2 to 8. At 4 bits, a bank downloads about a fifth
-    /// of the bytes per round. Off by default, because the model then differs from the exact mean by
-    /// a remainder; set it when delivery limits the turnaround. See `journal/compact-step.md`.
-    pub step_bits: Option<u8>,
-    /// A fixed bound on the L2 norm of the codes of the running statistics. By default, it follows
-    /// their median norm.
+    /// Bits per coordinate of the compact step, 2 to 8, or the exact step. Default: 4 bits, unless
+    /// the model comes with its certificate.
+    pub step_bits: Option<StepBits>,
+    /// A fixed bound on the L2 norm of the codes of the running statistics. By default, the bounds
+    /// follow the median of the banks' largest codes.
     pub statistics_bound: Option<f64>,
     /// Whether submissions carry a report. Default: true. `false` saves its proof, needs a fixed
     /// `l2_bound` and no `metrics`, and hides the share of clipped banks. A model with running
@@ -75,14 +89,54 @@ pub struct TrainingSettings {
     pub report: Option<bool>,
     /// The minimum and the maximum of each metric that banks may report, by name.
     pub metrics: BTreeMap<String, [f64; 2]>,
+    /// The version of the rules that turn settings into plans. Default: [`RULES_VERSION`]. It is
+    /// `None` in the settings of release 0.2, which means version 1 until the operator's next order.
+    pub version: Option<u32>,
+}
+
+impl Default for TrainingSettings {
+    fn default() -> Self {
+        Self {
+            optimizer: OptimizerKind::FedAvgM,
+            version: Some(RULES_VERSION),
+            ..Self::UNVERSIONED
+        }
+    }
+}
+
+/// What a round's plan depends on besides the settings. All of it is in the announcement.
+#[derive(Clone, Copy, Debug)]
+pub struct PlanInputs {
+    /// The round number, from 1.
+    pub round: u64,
+    /// The number of enrolled banks.
+    pub bank_count: u32,
+    /// The number of trained coordinates.
+    pub dimension: usize,
+    /// The length of the model file in bytes.
+    pub model_length: u64,
+    /// The norms in the latest published round.
+    pub profile: UpdateProfile,
+}
+
+impl PlanInputs {
+    /// Returns the inputs of round 1, for one bank and a model of trained coordinates alone.
+    pub fn new(dimension: usize) -> Self {
+        Self {
+            round: 1,
+            bank_count: 1,
+            dimension,
+            model_length: dimension.saturating_mul(size_of::<f32>()) as u64,
+            profile: UpdateProfile::EMPTY,
+        }
+    }
 }
 
 /// Selects a variant of [`Optimizer`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum OptimizerKind {
     /// See [`Optimizer::FedAvg`].
-    #[default]
     FedAvg,
     /// See [`Optimizer::FedAvgM`].
     FedAvgM,
@@ -91,32 +145,55 @@ pub enum OptimizerKind {
 }
 
 impl TrainingSettings {
+    /// The defaults of release 0.2. Every replicated state starts with them.
+    pub const UNVERSIONED: Self = Self {
+        l2_bound: None,
+        l2_multiple: None,
+        min_l2_bound: None,
+        max_l2_bound: None,
+        coordinate_bound: None,
+        bits: None,
+        scale: None,
+        optimizer: OptimizerKind::FedAvg,
+        learning_rate: None,
+        momentum: None,
+        beta1: None,
+        beta2: None,
+        epsilon: None,
+        step_bits: None,
+        statistics_bound: None,
+        report: None,
+        metrics: BTreeMap::new(),
+        version: None,
+    };
+
     /// Returns FedAvg settings that resolve to exactly `coordinate_bound` and `l2_bound^2`, at any
-    /// dimension, with scale `2^-15` and no report.
+    /// dimension, with scale `2^-15`, the exact step and no report.
     pub fn from_integer_bounds(coordinate_bound: u16, l2_bound: u64) -> Self {
         Self {
             l2_bound: Some(l2_bound as f64 * INTEGER_BOUNDS_SCALE),
             coordinate_bound: Some(f64::from(coordinate_bound) * INTEGER_BOUNDS_SCALE),
             scale: Some(INTEGER_BOUNDS_SCALE),
+            optimizer: OptimizerKind::FedAvg,
+            step_bits: Some(StepBits::Exact),
             report: Some(false),
             ..Self::default()
         }
     }
 
-    /// Returns the plan of the first round of a model without running statistics.
+    /// Returns the plan for [`PlanInputs::new`].
     pub fn resolve(&self, dimension: usize) -> Result<TrainingPlan, SettingsError> {
-        self.resolve_round(dimension, &UpdateProfile::EMPTY)
+        self.resolve_round(&PlanInputs::new(dimension))
     }
 
     /// Applies the defaults and converts the bounds to integers, with the same result on every machine.
     ///
-    /// The norms in `profile` change only scales and norm bounds, and never cause an error. Settings
+    /// The norms in the profile change only scales and norm bounds, and never cause an error. Settings
     /// with which one round can open therefore let every later round open.
-    pub fn resolve_round(
-        &self,
-        dimension: usize,
-        profile: &UpdateProfile,
-    ) -> Result<TrainingPlan, SettingsError> {
+    pub fn resolve_round(&self, inputs: &PlanInputs) -> Result<TrainingPlan, SettingsError> {
+        let (dimension, profile) = (inputs.dimension, &inputs.profile);
+        let versions = 1.0..=f64::from(RULES_VERSION);
+        check_range("version", self.get_version().into(), versions, "1 or 2")?;
         check_dimension(dimension)?;
         for (parameter, value) in [
             ("l2_bound", self.l2_bound),
@@ -125,12 +202,10 @@ impl TrainingSettings {
         ] {
             value.map_or(Ok(()), |value| check_positive(parameter, value))?;
         }
-        let sqrt_dimension = (dimension as f64).sqrt();
-        let initial = (sqrt_dimension / 128.0).max(8.0);
-        let l2_bound = self.resolve_l2_bound(initial, sqrt_dimension, profile)?;
-        let grid_bound =
-            self.resolve_l2_bound(initial * INITIAL_BOUND_FRACTION, sqrt_dimension, profile)?;
-        let (coordinate_bound, scale) = self.resolve_grid(grid_bound, sqrt_dimension)?;
+        let initial = ((dimension as f64).sqrt() / 128.0).max(8.0);
+        let l2_bound = self.resolve_l2_bound(initial, inputs)?;
+        let grid_bound = self.resolve_l2_bound(initial * INITIAL_BOUND_FRACTION, inputs)?;
+        let (coordinate_bound, scale) = self.resolve_grid(grid_bound, inputs)?;
         let plan = TrainingPlan {
             dimension,
             coordinate_bound,
@@ -139,19 +214,43 @@ impl TrainingSettings {
             optimizer: self.resolve_optimizer()?,
             statistics: self.resolve_statistics(profile)?,
             report: self.resolve_report(coordinate_bound, profile)?,
-            step_bits: self.step_bits,
+            step_bits: self.resolve_step_bits(inputs.model_length),
+            min_variance_ratio: self.resolve_min_variance_ratio(inputs),
         };
         plan.validate()?;
         Ok(plan)
     }
 
+    /// Returns the limit on the reports of `round`, whose announcement has `min_participants`.
+    pub fn resolve_rise_limit(&self, round: u64, min_participants: u32) -> Option<RiseLimit> {
+        (self.get_version() > 1).then(|| RiseLimit {
+            report_count: min_participants - min_participants / 3,
+            is_after_warm_up: round >= WARM_UP_ROUND_COUNT,
+            l2_multiple: self.get_l2_multiple(),
+        })
+    }
+
+    fn get_version(&self) -> u32 {
+        self.version.unwrap_or(1)
+    }
+
+    fn get_l2_multiple(&self) -> f64 {
+        self.l2_multiple.unwrap_or(DEFAULT_L2_MULTIPLE)
+    }
+
+    fn resolve_step_bits(&self, model_length: u64) -> Option<u8> {
+        let is_compact = self.get_version() > 1 && model_length > MAX_INLINE_MODEL_BYTES as u64;
+        (self.step_bits).map_or(is_compact.then_some(DEFAULT_STEP_BITS), StepBits::to_bits)
+    }
+
+    fn resolve_min_variance_ratio(&self, inputs: &PlanInputs) -> Option<f64> {
+        let is_warm_up = inputs.round <= WARM_UP_ROUND_COUNT || inputs.profile.statistics.is_none();
+        let ratio = if is_warm_up { MIN_VARIANCE_RATIO } else { 0.5 };
+        (self.get_version() > 1 && inputs.profile.statistic_count > 0).then_some(ratio)
+    }
+
     /// An adaptive bound starts at `initial`.
-    fn resolve_l2_bound(
-        &self,
-        initial: f64,
-        sqrt_dimension: f64,
-        profile: &UpdateProfile,
-    ) -> Result<f64, SettingsError> {
+    fn resolve_l2_bound(&self, initial: f64, inputs: &PlanInputs) -> Result<f64, SettingsError> {
         for (parameter, value, range, expected) in [
             ("l2_multiple", self.l2_multiple, 1.0..=1e3, "1 to 1000"),
             ("min_l2_bound", self.min_l2_bound, 1e-9..=1e9, "1e-9 to 1e9"),
@@ -174,13 +273,13 @@ impl TrainingSettings {
         }
         let rule = AdaptiveBound {
             initial,
-            median_multiple: self.l2_multiple.unwrap_or(DEFAULT_L2_MULTIPLE),
+            median_multiple: self.get_l2_multiple(),
             decay: 0.8,
         };
-        let mut bound = rule.compute_next(profile.weights);
+        let mut bound = rule.compute_next(inputs.profile.weights);
         if self.scale.is_some() || self.coordinate_bound.is_some() {
             // The scale does not follow the bound, which must remain a valid number of steps.
-            let (_, scale) = self.resolve_grid(bound, sqrt_dimension)?;
+            let (_, scale) = self.resolve_grid(bound, inputs)?;
             bound = clamp_bound(bound, scale..=scale * MAX_L2_STEPS);
         }
         let ceiling = (self.max_l2_bound)
@@ -203,19 +302,32 @@ impl TrainingSettings {
         }
         let dimension = profile.statistic_count.saturating_mul(2);
         check_dimension(dimension)?;
-        // The first round moves the statistics of raw features by many orders of magnitude.
-        let ceiling = CODE_BOUND * (dimension as f64).sqrt();
-        let rule = AdaptiveBound {
-            initial: ceiling,
-            median_multiple: 4.0,
-            decay: 0.5,
+        let sqrt_dimension = (dimension as f64).sqrt();
+        // The first round moves the statistics of raw features by many orders of magnitude, so an
+        // adaptive bound starts at its ceiling.
+        let follow_median = |median_multiple, decay, range: RangeInclusive<f64>| {
+            let rule = AdaptiveBound {
+                initial: *range.end(),
+                median_multiple,
+                decay,
+            };
+            clamp_bound(rule.compute_next(profile.statistics), range)
         };
-        let adaptive_bound = clamp_bound(
-            rule.compute_next(profile.statistics),
-            MIN_STATISTICS_BOUND..=ceiling,
-        );
-        let bound = self.statistics_bound.unwrap_or(adaptive_bound);
-        let scale = bound.min(CODE_BOUND) / f64::from(MAX_COORDINATE_BOUND);
+        let (code_bound, bound) = match self.statistics_bound {
+            Some(bound) => (bound, bound),
+            None if self.get_version() == 1 => {
+                let range = VERSION_1_MIN_STATISTICS_BOUND..=CODE_BOUND * sqrt_dimension;
+                let bound = follow_median(4.0, 0.5, range);
+                (bound, bound)
+            }
+            None => {
+                // The RMS code is limited to half of the bound on each code.
+                let range = MIN_CODE_BOUND..=2.0 * CODE_BOUND;
+                let bound = follow_median(STATISTICS_MULTIPLE, 0.25, range);
+                (bound, bound * (sqrt_dimension / 2.0).max(1.0))
+            }
+        };
+        let scale = code_bound.min(CODE_BOUND) / f64::from(MAX_COORDINATE_BOUND);
         Ok(Some(SegmentPlan {
             dimension,
             coordinate_bound: MAX_COORDINATE_BOUND,
@@ -255,7 +367,7 @@ impl TrainingSettings {
     fn resolve_grid(
         &self,
         l2_bound: f64,
-        sqrt_dimension: f64,
+        inputs: &PlanInputs,
     ) -> Result<(u16, f64), SettingsError> {
         let max_steps = match (self.bits, self.scale) {
             (Some(_), Some(_)) => return Err(SettingsError::BitsAndScale),
@@ -265,8 +377,17 @@ impl TrainingSettings {
             }
             (None, _) => MAX_COORDINATE_BOUND,
         };
-        // A sparse update can have its whole norm in one coordinate. The default admits that, unless
-        // the RMS coordinate of a dense update at the L2 bound would be less than 4 steps.
+        if self.get_version() > 1 && self.scale.is_none() && self.coordinate_bound.is_none() {
+            let (bank_count, dimension) = (inputs.bank_count, inputs.dimension);
+            let resolution = match self.bits {
+                Some(_) => Resolution::for_request(max_steps, bank_count, dimension),
+                None => Resolution::for_roster(bank_count, dimension),
+            };
+            return Ok((resolution.coordinate_steps, l2_bound / resolution.l2_steps));
+        }
+        // With 16 bits this is the L2 bound. With fewer, which only version 1 of the rules brings
+        // here, the RMS coordinate of a dense update at the L2 bound is at least 4 steps.
+        let sqrt_dimension = (inputs.dimension as f64).sqrt();
         let peak_ratio = (f64::from(max_steps + 1) / 4.0).max(1.0);
         let default_bound = l2_bound * (peak_ratio / sqrt_dimension).min(1.0);
         let Some(scale) = self.scale else {
@@ -308,7 +429,9 @@ impl TrainingSettings {
             },
             FedAvgM => Optimizer::FedAvgM {
                 learning_rate: self.learning_rate.unwrap_or(1.0),
-                momentum: self.momentum.unwrap_or(0.9),
+                momentum: self
+                    .momentum
+                    .unwrap_or(if self.get_version() > 1 { 0.5 } else { 0.9 }),
             },
             FedAdam => Optimizer::FedAdam {
                 learning_rate: self.learning_rate.unwrap_or(0.01),

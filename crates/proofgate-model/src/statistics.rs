@@ -17,8 +17,8 @@ const LINEAR_BOUND: f64 = 64.0;
 /// The unit for a variance that has decayed to nothing. It is far below any layer's epsilon.
 const MIN_VARIANCE_UNIT: f64 = 1.0 / (1u32 << 30) as f64;
 
-/// A variance keeps at least this fraction in one round, so that rounding cannot make it negative.
-const MIN_VARIANCE_RATIO: f64 = 1.0 / 256.0;
+/// A variance keeps at least this fraction in any round, so that rounding cannot make it negative.
+pub(crate) const MIN_VARIANCE_RATIO: f64 = 1.0 / 256.0;
 
 /// Returns the codes of the mean and of the variance.
 pub(crate) fn encode_change(base: Moments, trained: Moments) -> [f32; 2] {
@@ -30,7 +30,7 @@ pub(crate) fn encode_change(base: Moments, trained: Moments) -> [f32; 2] {
 }
 
 /// Returns `base` after the change with these codes. Zero codes leave it unchanged.
-pub(crate) fn apply_change(base: Moments, codes: [f64; 2]) -> Moments {
+pub(crate) fn apply_change(base: Moments, codes: [f64; 2], min_variance_ratio: f64) -> Moments {
     let [shift, growth] = codes.map(expand);
     let (variance_unit, variance) = (get_variance_unit(base), f64::from(base.variance));
     Moments {
@@ -38,7 +38,7 @@ pub(crate) fn apply_change(base: Moments, codes: [f64; 2]) -> Moments {
             f64::from(base.mean) + shift * compute_mean_unit(variance_unit, growth),
         ),
         variance: saturate_to_f32(
-            (variance + growth * variance_unit).max(variance * MIN_VARIANCE_RATIO),
+            (variance + growth * variance_unit).max(variance * min_variance_ratio),
         ),
     }
 }

@@ -12,6 +12,7 @@ use proofgate_core::{
     state::MAX_COMMITMENT_MESSAGE_BYTES,
     state::{Order, Phase},
 };
+pub use proofgate_model::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::Endpoint;
 
 use crate::{
@@ -27,8 +28,6 @@ use crate::{
 
 /// The longest that a call waits for a change; a larger `wait_ms` is reduced to it.
 pub const MAX_WAIT_MS: u32 = 30_000;
-/// The largest model that comes with its certificate.
-pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
 /// The most certificates that [`ListCertificates`] returns.
 pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
 
@@ -62,6 +61,8 @@ pub struct GetRound {
     pub wait_ms: u32,
     /// The version of the latest committee that the caller knows.
     pub committee_version: u32,
+    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in release 0.2.
+    pub protocol_version: u32,
 }
 
 /// The state of the cluster, as a bank needs it.

@@ -9,7 +9,7 @@ use proofgate_core::{
     WeightClasses,
     state::{Order, RoundOrders, find_due_replacement},
 };
-use proofgate_model::{Model, OptimizerState, evaluate_aggregate};
+use proofgate_model::{Model, OptimizerState, TrainingSettings};
 use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify_bounds};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -98,8 +98,12 @@ pub fn verify(
         if let Some(found) = classes.get_class_floor().filter(|&found| found < required) {
             return Err(AuditError::ClassFloor { found, required });
         }
+        let settings = (orders.as_ref()).map_or(TrainingSettings::UNVERSIONED, |orders| {
+            orders.mandate.settings.training.clone()
+        });
         verify_result(
             announcement,
+            &settings,
             (certificate, publication),
             data,
             (&participants, &classes),
@@ -299,6 +303,7 @@ fn verify_parts(
 /// Checks that the aggregate is the weighted sum of `participants`, and gives the certified result.
 fn verify_result(
     announcement: &Announcement,
+    settings: &TrainingSettings,
     (certificate, publication): (&Certificate, &Publication),
     data: &PublishedData,
     (participants, classes): (&Participants, &WeightClasses),
@@ -332,14 +337,14 @@ fn verify_result(
         certificate.state,
     )
     .map_err(|error| AuditError::ModelMismatch(error.to_string()))?;
-    let evaluation = evaluate_aggregate(
-        &announcement.plan,
-        &announcement.base.profile,
-        model.get_statistic_count(),
-        aggregate.get_values(),
-        publication.participant_count,
-    )
-    .map_err(|error| AuditError::from_malformed("aggregate", error))?;
+    let evaluation = announcement
+        .evaluate_sum(
+            settings,
+            &model,
+            aggregate.get_values(),
+            publication.participant_count,
+        )
+        .map_err(|error| AuditError::from_malformed("aggregate", error))?;
     check_condition(
         evaluation.report.as_ref() == certificate.get_report(),
         AuditError::ReportMismatch,

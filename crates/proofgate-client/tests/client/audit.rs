@@ -389,7 +389,7 @@ async fn a_round_that_a_majority_altered_fails() {
 #[tokio::test]
 async fn the_compact_step_is_recomputed() {
     let fixture = Fixture::create_with(TrainingSettings {
-        step_bits: Some(4),
+        step_bits: Some(proofgate_model::StepBits::Compact(4)),
         ..TrainingSettings::from_integer_bounds(COORDINATE_BOUND, L2_BOUND)
     })
     .await;

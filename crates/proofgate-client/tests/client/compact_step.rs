@@ -15,7 +15,7 @@ const DIMENSION: usize = 20_000;
 async fn start_cluster() -> (Cluster, Bank) {
     let cluster = Cluster::start(DIMENSION).await;
     cluster.lock_service().optimizer = OptimizerKind::FedAdam;
-    cluster.lock_service().training.step_bits = Some(4);
+    cluster.lock_service().training.step_bits = Some(proofgate_model::StepBits::Compact(4));
     let bank = cluster.open_bank(0);
     run_round(&cluster, &bank).await;
     (cluster, bank)

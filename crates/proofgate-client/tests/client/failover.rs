@@ -403,7 +403,7 @@ async fn a_retried_operation_keeps_its_id() {
     let ids = cluster.lock_service().operation_ids.clone();
     assert!(ids.len() > 1 && ids.iter().all(|id| *id == ids[0]));
     let error = operator
-        .operate(Operation::Resume { round_limit: None })
+        .operate(Operation::Enroll(Vec::new()))
         .await
         .unwrap_err();
     assert!(matches!(error, Error::OperationRefused(cause) if cause == "no model is loaded"));

@@ -9,8 +9,8 @@ use proofgate_core::{
     *,
 };
 use proofgate_model::{
-    Model, OptimizerKind, OptimizerState, TrainingSettings, UpdateProfile, evaluate_aggregate,
-    take_server_step,
+    Model, OptimizerKind, OptimizerState, PlanInputs, TrainingSettings, UpdateProfile,
+    evaluate_aggregate, take_server_step,
 };
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum, RoundContext, SecretKey, unmask};
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
@@ -141,7 +141,10 @@ impl Service {
                 .unwrap_or_default(),
             base: self.store_state(),
             plan: settings
-                .resolve_round(self.model.get_dimension(), &self.profile)
+                .resolve_round(&PlanInputs {
+                    profile: self.profile,
+                    ..PlanInputs::new(self.model.get_dimension())
+                })
                 .unwrap(),
             duration_ms: 1_000,
             bank_count: 10,
@@ -228,6 +231,8 @@ impl Service {
             0,
             aggregate.get_values(),
             participant_count,
+            self.training
+                .resolve_rise_limit(self.announcements.len() as u64, 1),
         )
         .unwrap();
         self.profile = evaluation.profile;

@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use ed25519_dalek::Signature;
+use proofgate_model::StepBits;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Convert, DecodeError};
@@ -79,6 +80,9 @@ convert_values! {
     String as String: Clone::clone, Some;
     Bytes as Bytes: Clone::clone, Some;
     u8 as u32: |&value| value.into(), |field| field.try_into().ok();
+    StepBits as u32:
+        |step| step.to_bits().unwrap_or(0).into(),
+        |field| field.try_into().ok().map(|bits| StepBits::from_bits((bits > 0).then_some(bits)));
     usize as u64: |&value| value as u64, |field| field.try_into().ok();
     [f64; 2] as Vec<f64>: |value| value.to_vec(), |field| field.try_into().ok();
     BankId as u32: |id| id.0, |field| Some(BankId(field));

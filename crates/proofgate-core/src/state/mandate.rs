@@ -60,7 +60,7 @@ impl Mandate {
             issued_keys: BTreeSet::new(),
             exclusions: Exclusions::default(),
             registry: consortium.coordinators.iter().collect(),
-            settings: RoundSettings::default(),
+            settings: RoundSettings::create_initial(),
             initial_model: None,
             round_limit: Some(0),
             succession: (None, None),

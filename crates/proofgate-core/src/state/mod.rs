@@ -127,7 +127,7 @@ impl ClusterState {
             roster: Arc::default(),
             registry: Arc::new(consortium.coordinators.iter().collect()),
             operator_chain: OperatorChain::new(consortium.get_founding_charter()),
-            settings: RoundSettings::default(),
+            settings: RoundSettings::create_initial(),
             round_limit: Some(0),
             model: None,
             next_subset_keys: BTreeMap::new(),
@@ -217,11 +217,28 @@ impl ClusterState {
         if let Some(round) = &self.round {
             return Some(round.announcement.statement.plan.clone());
         }
-        let (state, dimension) = self.model?;
-        self.settings
-            .training
-            .resolve_round(dimension as usize, &state.profile)
-            .ok()
+        self.resolve_next_plan()
+    }
+
+    fn resolve_next_plan(&self) -> Option<TrainingPlan> {
+        let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);
+        (self.settings.resolve_plan(number, bank_count, self.model?)).ok()
+    }
+
+    /// Returns the settings as the operator reads and changes them. If no order has set any, the
+    /// optimizer is the current default, which the order that sets their version then applies.
+    pub fn get_operator_settings(&self) -> RoundSettings {
+        let mut settings = self.settings.clone();
+        let is_configured = self.operator_chain.get_orders().iter().any(|order| {
+            matches!(
+                order.statement.operation,
+                Operation::Configure(_) | Operation::Upgrade(_)
+            )
+        });
+        if !is_configured && self.operator_chain.get_charter().is_some() {
+            settings.training.optimizer = RoundSettings::default().training.optimizer;
+        }
+        settings
     }
 
     /// Lists the current round and the retained ones, newest first.
@@ -266,15 +283,11 @@ impl ClusterState {
         let is_ready = (self.round_limit != Some(0) || replacement.is_some())
             && self.next_committee.is_none()
             && self.next_subset_keys.len() == committee.count_subsets();
-        let Some((base, dimension)) = self.model.filter(|_| is_ready) else {
+        let Some((base, _)) = self.model.filter(|_| is_ready) else {
             return;
         };
         // Every operation checks the plan and the parameters, so only an empty roster fails here.
-        let Ok(plan) = self
-            .settings
-            .training
-            .resolve_round(dimension as usize, &base.profile)
-        else {
+        let Some(plan) = self.resolve_next_plan() else {
             return;
         };
         let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use proofgate_model::{Model, ModelError, OptimizerState, UpdateProfile};
+use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -275,20 +275,17 @@ impl ClusterState {
         {
             self.check_capacity(settings, next, roster, sizes)?;
         }
-        let (profile, dimension) = model.map_or((UpdateProfile::EMPTY, 1), |(state, dimension)| {
-            (state.profile, dimension)
-        });
-        let plan = settings
-            .training
-            .resolve_round(dimension as usize, &profile)?;
-        if model.is_some() {
-            let subset_count = self.committees.get_latest().count_subsets();
-            derive_parameters(
-                &plan,
-                roster.compute_max_total_weight(sizes).max(1),
-                subset_count,
-            )?;
-        }
+        let Some(model) = model else {
+            return Ok(settings.training.resolve(1).map(drop)?);
+        };
+        let bank_count = roster.banks.len() as u32;
+        let plan = settings.resolve_plan(self.get_next_round_number(), bank_count, model)?;
+        let total_weight = roster.compute_max_total_weight(sizes).max(1);
+        derive_parameters(
+            &plan,
+            total_weight,
+            self.committees.get_latest().count_subsets(),
+        )?;
         Ok(())
     }
 

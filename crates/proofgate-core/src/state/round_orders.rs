@@ -56,7 +56,8 @@ impl<'a> RoundOrders<'a> {
             mandate.banks.len() as u32,
         );
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
-        let plan = (settings.training).resolve_round(announcement.plan.dimension, &base.profile);
+        let model = (base, announcement.plan.dimension as u64);
+        let plan = settings.resolve_plan(announcement.round, bank_count, model);
         let is_loaded = mandate
             .initial_model
             .is_none_or(|(initial, _)| initial == base);

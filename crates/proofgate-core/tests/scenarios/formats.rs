@@ -168,6 +168,7 @@ fn announcement_is_frozen() {
             statistics: None,
             report: None,
             step_bits: None,
+            min_variance_ratio: None,
         },
         duration_ms: 600_000,
         bank_count: 3_000,
@@ -229,6 +230,12 @@ fn announcement_is_frozen() {
         &extended,
         "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 01 04 c0cf24 b817 0a 01 08*32 01 09*32",
         "b3a124e58ec854a1edb725ed55862c86cfba3c8a574a05a95dce70a13fc08095",
+    );
+    extended.plan.min_variance_ratio = Some(0.5);
+    assert_frozen(
+        &extended,
+        "01*32 ac02 02*32 04*32 05 06*32 07 02 01 000000000000e03f 000000000000f03f 00 8020 7f 904e 000000000000e03f 00 000000000000f03f 01 04 7f 09 000000000000e03f 01 ff1f 00 02 0104 000000000000e03f c0cf24 b817 0a 01 08*32 01 09*32",
+        "97d7c9a13b243a17f4846b87910cf8bec9bcc7e1110a052ce26a814e1b491a88",
     );
 }
 

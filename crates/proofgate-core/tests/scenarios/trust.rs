@@ -56,10 +56,7 @@ fn only_the_committee_of_a_round_signs_its_statements() {
             round,
             previous_certificate: Digest::default(),
             base: state,
-            plan: (create_settings()
-                .training
-                .resolve_round(DIMENSION, &state.profile))
-            .unwrap(),
+            plan: create_settings().training.resolve(DIMENSION).unwrap(),
             duration_ms: 1,
             bank_count: 1,
             min_participants: 1,

@@ -1,8 +1,8 @@
 //! The compact step: its encoding, its remainders, and switching between it and the exact step.
 
 use proofgate_model::{
-    CompactStep, Dtype, Model, Moments, OptimizerState, STEP_BITS, StepResult, TrainingPlan,
-    UpdateProfile, take_server_step,
+    CompactStep, Dtype, Model, Moments, OptimizerState, PlanInputs, STEP_BITS, StepResult,
+    TrainingPlan, UpdateProfile, take_server_step,
 };
 use rand::RngExt;
 
@@ -13,9 +13,12 @@ use crate::support::{
 /// Two parallel tasks, of which the second ends in a partial block.
 const DIMENSION: usize = 33_001;
 
-/// One step of the sum is exactly 1.
+/// One step of the sum is exactly 1. Unless `settings` differ, the step is that of FedAvg, and exact.
 fn create_plan(settings: &str, dimension: usize) -> TrainingPlan {
-    resolve_toml(&format!("scale = 1.0\n{settings}"), dimension)
+    let mut table: toml::Table =
+        toml::from_str("scale = 1.0\noptimizer = 'fedavg'\nstep_bits = 'exact'").unwrap();
+    table.extend(settings.parse::<toml::Table>().unwrap());
+    resolve_toml(&table.to_string(), dimension)
 }
 
 fn start_from_zeros(dimension: usize) -> StepResult {
@@ -147,7 +150,10 @@ fn create_batch_norm_model() -> Model {
 fn step_batch_norm_model(settings: &str) -> StepResult {
     let model = create_batch_norm_model();
     let settings = format!("l2_bound = 1.0\nreport = false\nstatistics_bound = 1.0\n{settings}");
-    let plan = parse_settings(&settings).resolve_round(2, &UpdateProfile::new(&model));
+    let plan = parse_settings(&settings).resolve_round(&PlanInputs {
+        profile: UpdateProfile::new(&model),
+        ..PlanInputs::new(2)
+    });
     let previous = StepResult {
         model,
         ..start_from_zeros(2)

@@ -108,7 +108,7 @@ fn large_values_within_large_bounds_stay_distinct() {
 
 #[test]
 fn rounding_never_exceeds_the_norm_bound() {
-    let plan = resolve_toml("l2_bound = 1\nbits = 8", 4096);
+    let plan = resolve_toml("l2_bound = 1\nbits = 8\ncoordinate_bound = 0.5", 4096);
     let update = generate_update(4096, 1.0);
     for seed in 0..500 {
         assert!(
@@ -158,6 +158,22 @@ fn rounding_is_unbiased_within_and_at_the_norm_bound() {
 }
 
 #[test]
+fn few_bits_do_not_clamp_a_sparse_update() {
+    for (bits, dimension) in [(8, 4096), (8, 2_000_000), (2, 100_000)] {
+        let plan = resolve_toml(&format!("l2_bound = 1\nbits = {bits}"), dimension);
+        let mut update = vec![0.0; dimension];
+        update[7] = 0.99;
+        let quantized = quantize_checked(&plan, &update, &mut create_rng(0));
+        assert!(!quantized.clipping.is_clipped());
+        assert_near(
+            f64::from(quantized.values[7]) * plan.scale,
+            0.99,
+            plan.scale,
+        );
+    }
+}
+
+#[test]
 fn defaults_preserve_an_update_at_the_norm_bound() {
     // The default coordinate bound at 16 bits is the L2 bound, so rounding noise grows with `sqrt(d)`.
     for (dimension, l2_norm, default_error) in [(4096, 1.0, 0.001), (2_000_000, 5.5, 0.018)] {
@@ -165,7 +181,8 @@ fn defaults_preserve_an_update_at_the_norm_bound() {
         for (settings, max_relative_error) in [
             ("", default_error),
             ("coordinate_bound = 0.125", 0.001),
-            ("bits = 8", 0.12),
+            ("bits = 8", 0.43),
+            ("bits = 8\nversion = 1", 0.12),
         ] {
             let plan = resolve_toml(&format!("l2_bound = {l2_norm}\n{settings}"), dimension);
             let quantized = quantize_checked(&plan, &update, &mut create_rng(3));

@@ -1,8 +1,8 @@
 //! The report segment: the histogram of norms, the adaptive bound and the metrics.
 
 use proofgate_model::{
-    MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, TrainingSettings,
-    UpdateProfile, encode_integer_update, encode_update,
+    MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, PlanInputs,
+    TrainingSettings, UpdateProfile, encode_integer_update, encode_update,
 };
 use proptest::prelude::*;
 
@@ -58,14 +58,45 @@ fn histogram_counts_the_norms_before_clipping() {
 }
 
 #[test]
-fn default_bound_rises_at_once_and_falls_slowly() {
+fn default_bound_falls_slowly_and_at_most_doubles_from_round_4() {
     // 9 is the middle of its bin.
-    let bounds = list_bounds("", &[9.0, 9.0, 0.01, 0.01, 0.01, 900.0, 0.0]);
+    let bounds = list_bounds("", &[9.0, 36.0, 900.0, 0.01, 0.01, 900.0, 0.0]);
     for (bound, expected) in bounds
         .into_iter()
-        .zip([8.0, 13.5, 13.5, 10.8, 8.64, 6.912, 1440.0])
+        .zip([8.0, 13.5, 54.0, 108.0, 86.4, 69.12, 138.24])
     {
         assert_near(bound, expected, 1e-9 * expected);
+    }
+}
+
+#[test]
+fn version_1_raises_the_bound_at_once() {
+    let bounds = list_bounds("version = 1", &[9.0, 9.0, 9.0, 900.0, 0.0]);
+    assert_near(bounds[4], 1440.0, 1e-6);
+}
+
+#[test]
+fn false_norms_raise_the_bound_only_with_two_thirds_of_min_participants() {
+    for (honest_count, false_count, expected_factor) in [
+        (26, 24, 1.0),
+        (25, 25, 1.0),
+        (17, 33, 1.0),
+        (16, 34, 2.0),
+        (0, 50, 2.0),
+    ] {
+        let mut training = create_training("");
+        training.min_participants = 50;
+        let mut updates = vec![create_update(0.1, &[]); honest_count + false_count];
+        for _ in 0..15 {
+            training.run_round(&updates);
+        }
+        let steady_bound = training.resolve_plan().get_l2_bound();
+        assert_near(steady_bound, 0.15, 0.01);
+        updates[..false_count].fill(create_update(1e9, &[]));
+        training.run_round(&updates);
+        let factor = training.resolve_plan().get_l2_bound() / steady_bound;
+        // The honest norms are known only to within their bin.
+        assert_near(factor, expected_factor, 0.1);
     }
 }
 
@@ -121,7 +152,10 @@ fn default_bounds_do_not_clip_a_sparse_update_after_the_first_round() {
             ..UpdateProfile::EMPTY
         };
         let plan = TrainingSettings::default()
-            .resolve_round(dimension, &profile)
+            .resolve_round(&PlanInputs {
+                profile,
+                ..PlanInputs::new(dimension)
+            })
             .unwrap();
         let mut weights = vec![0.0; dimension];
         weights[7] = 0.99 * plan.get_l2_bound() as f32;
@@ -231,7 +265,7 @@ proptest! {
         let summary = Some(NormSummary { median, bound });
         let [first, later] = [None, summary].map(|summary| {
             let profile = UpdateProfile { statistic_count, weights: summary, statistics: summary };
-            let plan = parse_settings(&settings).resolve_round(dimension, &profile).ok()?;
+            let plan = parse_settings(&settings).resolve_round(&PlanInputs { profile, ..PlanInputs::new(dimension) }).ok()?;
             Some(Vec::from_iter(plan.list_segments().map(|segment| (segment.dimension, segment.coordinate_bound))))
         });
         prop_assert_eq!(first, later);

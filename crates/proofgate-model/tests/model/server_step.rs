@@ -36,7 +36,7 @@ fn optimizers_match_frozen_vectors() {
         ),
     ] {
         let plan = resolve_toml(
-            &format!("scale = 1e-5\nlearning_rate = 0.7\noptimizer = '{optimizer}'"),
+            &format!("scale = 1e-5\nlearning_rate = 0.7\noptimizer = '{optimizer}'\nversion = 1"),
             5,
         );
         let (model, state) = apply_rounds(&create_reference_model(), &plan, &rounds);

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use proofgate_model::{MAX_DIMENSION, TrainingSettings, UpdateProfile};
+use proofgate_model::{MAX_DIMENSION, Optimizer, PlanInputs, TrainingSettings, UpdateProfile};
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -92,7 +92,12 @@ fn inconsistent_settings_are_refused() {
             r#"the metric name "<b>" is invalid"#,
         ),
         ("metrics.'' = [0, 1]", "the metric name"),
-        ("momentum = 0.5", r#"only to optimizer = "fedavgm""#),
+        ("version = 3", "version is 3"),
+        ("step_bits = 0", "step_bits is 0"),
+        (
+            "optimizer = 'fedavg'\nmomentum = 0.5",
+            r#"only to optimizer = "fedavgm""#,
+        ),
         ("optimizer = 'fedavgm'\nmomentum = 1", "momentum is 1"),
         ("optimizer = 'fedadam'\nbeta1 = -0.1", "beta1 is -0.1"),
         ("optimizer = 'fedadam'\nbeta2 = nan", "beta2 is NaN"),
@@ -103,6 +108,10 @@ fn inconsistent_settings_are_refused() {
         toml::from_str::<TrainingSettings>("l2_bonud = 1"),
         "unknown field `l2_bonud`",
     );
+    for value in ["'full'", "-1", "256", "true"] {
+        let result = toml::from_str::<TrainingSettings>(&format!("step_bits = {value}"));
+        assert_error_contains(result, r#"expected 2 to 8, or "exact""#);
+    }
     assert_error_contains(
         TrainingSettings::default().resolve(0),
         "0 trained coordinates",
@@ -114,10 +123,17 @@ fn settings_resolve_to_the_documented_integer_bounds() {
     for (text, dimension, expected) in [
         ("", 4096, (32767, 64 * 32767 * 32767)),
         ("l2_bound = 1", 4096, (32767, 32767 * 32767)),
-        ("bits = 8", 4096, (127, 64 * 64_516)),
+        ("bits = 8", 4096, (127, 64 * 127 * 127)),
+        ("bits = 8\nversion = 1", 4096, (127, 64 * 64_516)),
         ("l2_bound = 5", 2_000_000, (32767, 32767 * 32767)),
-        ("l2_bound = 5\nbits = 8", 2_000_000, (127, 31_501_953)),
-        ("bits = 2", 4096, (1, 64 * 4096)),
+        ("l2_bound = 5\nbits = 8", 2_000_000, (1414, 1414 * 1414)),
+        (
+            "l2_bound = 5\nbits = 8\nversion = 1",
+            2_000_000,
+            (127, 31_501_953),
+        ),
+        ("bits = 2", 4096, (64, 64 * 4096)),
+        ("bits = 2\ncoordinate_bound = 0.5", 4096, (1, 256)),
         ("", 1, (32767, 64 * 32767 * 32767)),
         (
             "l2_bound = 0.7\ncoordinate_bound = 0.3\nscale = 0.1",
@@ -132,6 +148,52 @@ fn settings_resolve_to_the_documented_integer_bounds() {
             expected,
             "{text:?} at {dimension}"
         );
+    }
+}
+
+#[test]
+fn large_rosters_get_fewer_bits() {
+    for (text, bank_count, dimension, expected) in [
+        ("", 256, 2_000_000, (32767, 32767)),
+        ("", 257, 2_000_000, (8160, 8160)),
+        ("", 3_000, 2_000_000, (699, 1414)),
+        ("", 4_000, 2_000_000, (1048, 1414)),
+        ("", 3_000, 4096, (699, 699)),
+        ("", 3_000, MAX_DIMENSION, (5592, 8192)),
+        ("bits = 8", 3_000, 2_000_000, (699, 1414)),
+        ("bits = 16", 3_000, 2_000_000, (32767, 32767)),
+        ("version = 1", 3_000, 2_000_000, (32767, 32767)),
+    ] {
+        let inputs = PlanInputs {
+            bank_count,
+            ..PlanInputs::new(dimension)
+        };
+        let plan = parse_settings(&format!("l2_bound = 0.37\n{text}"))
+            .resolve_round(&inputs)
+            .unwrap();
+        assert_eq!(
+            (plan.coordinate_bound, plan.squared_norm_bound),
+            (expected.0, u64::pow(expected.1, 2)),
+            "{text:?} for {bank_count} banks and {dimension} coordinates"
+        );
+    }
+}
+
+#[test]
+fn the_default_step_has_momentum_and_is_compact_for_a_large_model() {
+    let with_momentum = |momentum| Optimizer::FedAvgM {
+        learning_rate: 1.0,
+        momentum,
+    };
+    for (text, dimension, expected) in [
+        ("", 16_384, (with_momentum(0.5), None)),
+        ("", 16_385, (with_momentum(0.5), Some(4))),
+        ("step_bits = 'exact'", 16_385, (with_momentum(0.5), None)),
+        ("step_bits = 6", 4, (with_momentum(0.5), Some(6))),
+        ("version = 1", 16_385, (with_momentum(0.9), None)),
+    ] {
+        let plan = resolve_toml(text, dimension);
+        assert_eq!((plan.optimizer, plan.step_bits), expected, "{text:?}");
     }
 }
 
@@ -151,11 +213,12 @@ proptest! {
         l2_bound in 1e-6..1e3f64,
         bits in 2..=16u8,
         optimizer in "fedavg|fedavgm|fedadam",
+        further in "(version = 1\n)?(step_bits = (4|'exact'))?",
         dimension in 1..=MAX_DIMENSION,
     ) {
-        let text = format!("l2_bound = {l2_bound:?}\nbits = {bits}\noptimizer = '{optimizer}'\nmetrics.auc = [0, {l2_bound:?}]");
+        let text = format!("l2_bound = {l2_bound:?}\nbits = {bits}\noptimizer = '{optimizer}'\nmetrics.auc = [0, {l2_bound:?}]\n{further}");
         assert_round_trips(&toml::from_str::<TrainingSettings>(&text).unwrap());
         let profile = UpdateProfile { statistic_count: 3, ..UpdateProfile::EMPTY };
-        assert_round_trips(&parse_settings(&text).resolve_round(dimension, &profile).unwrap());
+        assert_round_trips(&parse_settings(&text).resolve_round(&PlanInputs { profile, ..PlanInputs::new(dimension) }).unwrap());
     }
 }

@@ -44,8 +44,12 @@ fn list_features(bank: usize) -> [[f64; 2]; 8] {
         [2020.0 + factor, 9.0],
         [1.7e9, 1e10 * factor],
         [0.01 * factor, 1e-4 * factor],
-        // A category that only one bank has, and a constant.
-        if bank == 0 { [0.5, 0.25] } else { [0.0, 0.0] },
+        // A category that a third of the banks have, and a constant.
+        if bank.is_multiple_of(3) {
+            [0.5, 0.25]
+        } else {
+            [0.0, 0.0]
+        },
         [5.0, 0.0],
     ]
 }
@@ -77,9 +81,12 @@ fn statistics_follow_the_arithmetic_mean_under_every_optimizer() {
             let trained =
                 Vec::from_iter((0..BANK_COUNT).map(|bank| train_channels(&plain, bank, retention)));
             for (channel, moments) in plain.iter_mut().enumerate() {
-                *moments = [0, 1].map(|index| {
+                let [mean, variance] = [0, 1].map(|index| {
                     trained.iter().map(|bank| bank[channel][index]).sum::<f64>() / BANK_COUNT as f64
                 });
+                // From round 4 on, a variance at most halves.
+                let min_variance = if round > 3 { moments[1] / 2.0 } else { 0.0 };
+                *moments = [mean, variance.max(min_variance)];
             }
             if round < 3 {
                 continue;
@@ -135,31 +142,89 @@ fn server_step_matches_its_specification() {
     );
 }
 
+/// Returns one bank's update that moves each of `channels` by 90% toward `target`.
+fn approach_target(model: &Model, target: &[[f64; 2]]) -> ModelUpdate {
+    let channels = read_channels(model).into_iter().zip(target);
+    let trained =
+        channels.map(|(old, new)| [0, 1].map(|index| 0.1 * old[index] + 0.9 * new[index]));
+    create_update(model, &Vec::from_iter(trained))
+}
+
+/// Runs rounds in which 10 banks have features near `(0, 1)`, but those of bank 0 are times `factor`.
+fn run_scaled_rounds(training: &mut Training, factor: f64, round_count: usize) -> Vec<u32> {
+    let run_round = |_| {
+        let updates = Vec::from_iter((0..10).map(|bank| {
+            let noise = (f64::from(bank) - 4.5) / 45.0;
+            let factor = if bank == 0 { factor } else { 1.0 };
+            let target = [
+                [(2.0 + noise) * factor, (1.0 + noise) * factor * factor],
+                [noise, 1.0],
+            ];
+            approach_target(&training.model, &target)
+        }));
+        training.run_round(&updates).clipped_count
+    };
+    (0..round_count).map(run_round).collect()
+}
+
 #[test]
-fn bound_on_the_statistics_falls_to_its_floor_and_limits_one_bank() {
+fn one_bank_with_a_scaled_column_is_counted_and_moves_the_statistics_little() {
     let mut training = Training::new("", create_model(&[[0.0, 1.0]; 2]));
-    let mut bounds = Vec::new();
-    for _ in 0..5 {
-        bounds.push(
-            training
-                .resolve_plan()
-                .statistics
-                .unwrap()
-                .get_l2_bound()
-                .round(),
+    assert_eq!(run_scaled_rounds(&mut training, 1.0, 5), [0; 5]);
+    assert_eq!(run_scaled_rounds(&mut training, 100.0, 40), [1; 40]);
+    let [mean, variance] = read_channels(&training.model)[0];
+    assert_near(mean, 2.0, 0.05);
+    assert_near(variance, 1.0, 0.05);
+}
+
+#[test]
+fn forged_codes_cannot_collapse_a_variance() {
+    for (settings, bank_count, forged_count, min_variance) in [
+        ("", 20, 1, 0.99),
+        ("", 100, 10, 0.99),
+        ("statistics_bound = 32", 32, 1, 0.5),
+    ] {
+        let mut training = Training::new(settings, create_model(&[[0.0, 1.0]; 4]));
+        for _ in 0..7 {
+            training.run_round(&[vec![0.0].into()]);
+        }
+        let mut updates = vec![training.encode(&vec![0.0].into()); bank_count];
+        for values in &mut updates[..forged_count] {
+            values[2] = -32767;
+        }
+        training.publish_round(&updates);
+        let variance = read_channels(&training.model)[0][1];
+        assert!(
+            (min_variance..1.0).contains(&variance),
+            "{variance} with {settings:?}"
         );
+    }
+}
+
+#[test]
+fn statistics_reach_a_change_at_all_banks() {
+    let mut training = Training::new("", create_model(&[[0.0, 1.0]; 2]));
+    run_scaled_rounds(&mut training, 1.0, 8);
+    for _ in 0..12 {
+        training.run_round(&[approach_target(
+            &training.model,
+            &[[200.0, 1e4], [0.0, 1.0]],
+        )]);
+    }
+    let [mean, variance] = read_channels(&training.model)[0];
+    assert_near(mean, 200.0, 2.0);
+    assert_near(variance, 1e4, 200.0);
+}
+
+#[test]
+fn version_1_follows_the_l2_norm_down_to_its_floor() {
+    let mut training = Training::new("version = 1", create_model(&[[0.0, 1.0]; 2]));
+    for expected in [256.0, 128.0, 64.0, 32.0, 32.0] {
+        let plan = training.resolve_plan();
+        assert_near(plan.statistics.unwrap().get_l2_bound(), expected, 1e-6);
+        assert_eq!(plan.get_required_version(), 1);
         training.run_round(&[vec![0.0].into()]);
     }
-    assert_eq!(bounds, [256.0, 128.0, 64.0, 32.0, 32.0]);
-    let outlier = create_update(&training.model, &[[1e20, 1.0], [0.0, 1.0]]);
-    let encoded = encode_update(&training.resolve_plan(), &outlier, &mut create_rng(0)).unwrap();
-    assert!(encoded.statistics_clipping.unwrap().is_clipped());
-    let mut updates = vec![ModelUpdate::from(vec![0.0]); 99];
-    updates.push(outlier);
-    training.run_round(&updates);
-    assert_near(read_channels(&training.model)[0][0], 0.32, 0.001);
-
-    // When all banks move, the bound rises at once, and the next round reaches them.
     for _ in 0..2 {
         training.run_round(&[create_update(&training.model, &[[1e6, 1e12], [0.0, 1.0]])]);
     }

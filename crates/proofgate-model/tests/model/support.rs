@@ -4,8 +4,9 @@ use std::fmt::{Debug, Display};
 
 use half::{bf16, f16};
 use proofgate_model::{
-    Dtype, Model, ModelUpdate, OptimizerState, RoundReport, StepResult, TensorView, TrainingPlan,
-    TrainingSettings, UpdateProfile, encode_update, evaluate_aggregate, take_server_step,
+    Dtype, Model, ModelUpdate, OptimizerState, PlanInputs, RoundReport, StepResult, TensorView,
+    TrainingPlan, TrainingSettings, UpdateProfile, encode_update, evaluate_aggregate,
+    take_server_step,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -114,6 +115,9 @@ pub struct Training {
     pub settings: TrainingSettings,
     pub model: Model,
     pub profile: UpdateProfile,
+    /// The number of the next round.
+    pub round: u64,
+    pub min_participants: u32,
     optimizer_state: OptimizerState,
     rng: StdRng,
 }
@@ -124,15 +128,20 @@ impl Training {
             settings: parse_settings(settings),
             profile: UpdateProfile::new(&model),
             model,
+            round: 1,
+            min_participants: 1,
             optimizer_state: OptimizerState::default(),
             rng: create_rng(0),
         }
     }
 
     pub fn resolve_plan(&self) -> TrainingPlan {
-        self.settings
-            .resolve_round(self.model.get_dimension(), &self.profile)
-            .unwrap()
+        let inputs = PlanInputs {
+            round: self.round,
+            profile: self.profile,
+            ..PlanInputs::new(self.model.get_dimension())
+        };
+        self.settings.resolve_round(&inputs).unwrap()
     }
 
     /// Encodes `update`, and checks the integer bounds of every segment.
@@ -178,8 +187,11 @@ impl Training {
             self.model.get_statistic_count(),
             &sum,
             count,
+            self.settings
+                .resolve_rise_limit(self.round, self.min_participants),
         )
         .unwrap();
+        self.round += 1;
         self.profile = evaluation.profile;
         evaluation.report.unwrap()
     }

@@ -79,7 +79,7 @@ fn updates_below_one_half_precision_step_accumulate() {
     for dtype in [Dtype::F16, Dtype::BF16] {
         let initial = [create_tensor("weight", dtype, &[1], &[1.0])];
         let model = Model::from_tensors(&initial, &[]).unwrap();
-        let plan = resolve_toml("scale = 0.0001220703125", 1);
+        let plan = resolve_toml("scale = 0.0001220703125\noptimizer = 'fedavg'", 1);
         let (model, _) = apply_rounds(&model, &plan, &[(&[1][..], 1); 3]);
         assert_eq!(model.to_flat(), [1.0 + 3.0 / 8192.0]);
         // Loading the model into `dtype` gives 1.0 again. Submitting that must not revert the steps.

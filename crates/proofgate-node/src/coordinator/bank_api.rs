@@ -62,6 +62,15 @@ async fn get_round(
             is_on_roster: enrollment
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });
+    if let Some(CurrentRound { announcement, .. }) = &current
+        && request.protocol_version == 0
+        && !announcement.statement.admits_unversioned_banks()
+    {
+        return Err(Status::unimplemented(format!(
+            "round {} uses rules that this release of proofgate lacks; upgrade proofgate to take part",
+            announcement.statement.round
+        )));
+    }
     Ok(RoundInfo {
         committee_changes: state
             .committees

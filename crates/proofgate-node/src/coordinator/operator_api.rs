@@ -300,7 +300,7 @@ async fn get_administration(
 ) -> Result<Administration, Status> {
     coordinator.replica.catch_up().await?;
     let state = coordinator.applied.read();
-    let mut settings = state.settings.clone();
+    let mut settings = state.get_operator_settings();
     if crate::failpoint::trigger("false_settings") {
         settings.retained_rounds = 1;
     }

@@ -12,7 +12,7 @@ use proofgate_client::Operator;
 use proofgate_core::{
     BankId, Certificate, Digest, Principal, Role, RoundResult, RoundSettings, state::Operation,
 };
-use proofgate_model::{Model, OptimizerKind, TrainingSettings};
+use proofgate_model::{Model, TrainingSettings};
 
 pub use self::bank::{BankResult, DemoBank};
 use self::transactions::Transaction;
@@ -42,8 +42,6 @@ pub struct DemoOptions {
 fn create_training_settings() -> TrainingSettings {
     TrainingSettings {
         metrics: [(METRIC_NAME.into(), [0.0, 1.0])].into(),
-        optimizer: OptimizerKind::FedAvgM,
-        momentum: Some(0.5),
         ..TrainingSettings::default()
     }
 }

@@ -12,7 +12,7 @@ use std::{path::Path, time::Duration};
 
 use proofgate_checker::{Behavior, FaultAction, UpdateKind};
 use proofgate_core::{Principal, Role, RoundSettings};
-use proofgate_model::TrainingSettings;
+use proofgate_model::{StepBits, TrainingSettings};
 use proofgate_proto::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
 
@@ -367,7 +367,7 @@ impl Workload {
             duration: Duration::from_secs_f64(self.round.duration_s),
             min_participants: Some(self.round.min_participants),
             training: TrainingSettings {
-                step_bits: self.round.step_bits,
+                step_bits: Some(StepBits::from_bits(self.round.step_bits)),
                 ..TrainingSettings::from_integer_bounds(
                     self.round.coordinate_bound,
                     self.round.l2_bound,

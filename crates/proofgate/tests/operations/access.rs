@@ -28,6 +28,7 @@ pub const GET_ROUND: GetRound = GetRound {
     min_round: 0,
     wait_ms: 0,
     committee_version: 0,
+    protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
 };
 
 fn list_rpcs() -> Vec<(&'static str, &'static [Role])> {
@@ -218,6 +219,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                         min_round: round,
                         wait_ms,
                         committee_version,
+                        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
                     })
                     .await,
                 connection

@@ -13,7 +13,7 @@ const DIMENSION: usize = 130_000;
 
 fn create_step_settings(step_bits: Option<u8>) -> RoundSettings {
     let mut settings = create_large_model_settings();
-    settings.training.step_bits = step_bits;
+    settings.training.step_bits = Some(proofgate_model::StepBits::from_bits(step_bits));
     settings
 }
 

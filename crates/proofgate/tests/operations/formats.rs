@@ -189,7 +189,7 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     };
     tokio::join!(submit(1), submit(2));
     await_certificate(4).await;
-    for (round, order_count) in [(1, 0), (3, 0), (4, 3)] {
+    for (round, order_count) in [(1, 0), (3, 0), (4, 4)] {
         operator.run_script(&format!(
             "proofgate audit fetch --round {round} --output ../fetched.audit"
         ));

@@ -38,7 +38,7 @@ impl Upgrade for TrainingSettings {
             beta1: self.beta1,
             beta2: self.beta2,
             epsilon: self.epsilon,
-            ..Self::Current::default()
+            ..Self::Current::UNVERSIONED
         }
     }
 }
@@ -69,6 +69,7 @@ impl Upgrade for TrainingPlan {
             statistics: None,
             report: None,
             step_bits: None,
+            min_variance_ratio: None,
         }
     }
 }

@@ -14,6 +14,7 @@ use proofgate_core::{
     Announcement, BlobRef, Committee, Endorsed,
     state::{ClusterState, Command, Round, RoundCommand},
 };
+use proofgate_model::TrainingSettings;
 use proofgate_proof::Parameters;
 use proofgate_transport::Status;
 use tokio::time::sleep;
@@ -62,6 +63,7 @@ async fn run_finalizers(coordinator: &Coordinator, releases: &Releases<'_>) -> I
                 number: round.get_number(),
                 participant_count: round.ledger.get_accepted_count(),
                 announcement: round.announcement.clone(),
+                settings: round.settings.training.clone(),
                 committee: round.committee.clone(),
                 parameters: round.to_context().parameters,
             })
@@ -89,6 +91,7 @@ struct Finalizer<'a> {
     number: u64,
     participant_count: u32,
     announcement: Arc<Endorsed<Announcement>>,
+    settings: TrainingSettings,
     committee: Arc<Committee>,
     parameters: Parameters,
 }

@@ -9,8 +9,7 @@ use proofgate_core::{
     signer::{Audit, ReleaseKey, Seal, Unmasked},
 };
 use proofgate_model::{
-    CompactStep, Evaluation, Model, OptimizerState, StepResult, evaluate_aggregate,
-    take_server_step,
+    CompactStep, Evaluation, Model, OptimizerState, StepResult, TrainingSettings, take_server_step,
 };
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum};
 use proofgate_transport::Status;
@@ -24,17 +23,17 @@ type Weights = (Model, OptimizerState);
 
 fn apply_and_evaluate(
     announcement: &Announcement,
+    settings: &TrainingSettings,
     (model, optimizer_state): Weights,
     aggregate: &Aggregate,
     participant_count: u32,
 ) -> anyhow::Result<(StepResult, Evaluation)> {
-    let (plan, profile) = (&announcement.plan, &announcement.base.profile);
+    let plan = &announcement.plan;
     let values = aggregate.get_values();
     let total_weight = aggregate.get_total_weight().unwrap_or(participant_count);
     let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
         .context("cannot apply the aggregate")?;
-    let statistic_count = model.get_statistic_count();
-    let evaluation = evaluate_aggregate(plan, profile, statistic_count, values, participant_count)?;
+    let evaluation = announcement.evaluate_sum(settings, &model, values, participant_count)?;
     Ok((next, evaluation))
 }
 
@@ -53,9 +52,16 @@ impl Finalizer<'_> {
                 unmasked.clone(),
                 self.announcement.clone(),
             );
+            let settings = self.settings.clone();
             let take_step = move || {
                 let aggregate = summed.get_aggregate();
-                apply_and_evaluate(&announcement.statement, base?, aggregate, participant_count)
+                apply_and_evaluate(
+                    &announcement.statement,
+                    &settings,
+                    base?,
+                    aggregate,
+                    participant_count,
+                )
             };
             let (audit, step, aggregate) = tokio::join!(
                 run_blocking(move || audited.audit()),

@@ -1,0 +1,193 @@
+//! The binary encodings of settings and plans, which signatures cover.
+//!
+//! Release 0.2 encodes `step_bits` as an `Option<u8>`. [`StepField`] encodes like that type, and has
+//! a further variant that also holds the later fields. Text formats have plain fields.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{
+    Optimizer, OptimizerKind, ReportPlan, SegmentPlan, StepBits, TrainingPlan, TrainingSettings,
+};
+
+#[derive(Serialize, Deserialize)]
+enum StepField<T> {
+    Unset,
+    Bits(u8),
+    Extended(T),
+}
+
+/// The fields of the settings that precede `step_bits`, in order.
+type LeadingSettings = (
+    [Option<f64>; 5],
+    Option<u8>,
+    Option<f64>,
+    OptimizerKind,
+    [Option<f64>; 5],
+);
+
+type EncodedSettings = (
+    LeadingSettings,
+    StepField<(Option<StepBits>, Option<u32>)>,
+    Option<f64>,
+    Option<bool>,
+    BTreeMap<String, [f64; 2]>,
+);
+
+type EncodedPlan = (
+    SegmentPlan,
+    Optimizer,
+    Option<SegmentPlan>,
+    Option<ReportPlan>,
+    StepField<(Option<u8>, f64)>,
+);
+
+impl From<TrainingSettings> for EncodedSettings {
+    fn from(settings: TrainingSettings) -> Self {
+        let TrainingSettings {
+            l2_bound,
+            l2_multiple,
+            min_l2_bound,
+            max_l2_bound,
+            coordinate_bound,
+            bits,
+            scale,
+            optimizer,
+            learning_rate,
+            momentum,
+            beta1,
+            beta2,
+            epsilon,
+            step_bits,
+            statistics_bound,
+            report,
+            metrics,
+            version,
+        } = settings;
+        let bounds = [
+            l2_bound,
+            l2_multiple,
+            min_l2_bound,
+            max_l2_bound,
+            coordinate_bound,
+        ];
+        let parameters = [learning_rate, momentum, beta1, beta2, epsilon];
+        let step_field = match (step_bits, version) {
+            (None, None) => StepField::Unset,
+            (Some(StepBits::Compact(bits)), None) => StepField::Bits(bits),
+            fields => StepField::Extended(fields),
+        };
+        let leading = (bounds, bits, scale, optimizer, parameters);
+        (leading, step_field, statistics_bound, report, metrics)
+    }
+}
+
+impl From<EncodedSettings> for TrainingSettings {
+    fn from((leading, step_field, statistics_bound, report, metrics): EncodedSettings) -> Self {
+        let (bounds, bits, scale, optimizer, parameters) = leading;
+        let [
+            l2_bound,
+            l2_multiple,
+            min_l2_bound,
+            max_l2_bound,
+            coordinate_bound,
+        ] = bounds;
+        let [learning_rate, momentum, beta1, beta2, epsilon] = parameters;
+        let (step_bits, version) = match step_field {
+            StepField::Unset => (None, None),
+            StepField::Bits(bits) => (Some(StepBits::Compact(bits)), None),
+            StepField::Extended(fields) => fields,
+        };
+        Self {
+            l2_bound,
+            l2_multiple,
+            min_l2_bound,
+            max_l2_bound,
+            coordinate_bound,
+            bits,
+            scale,
+            optimizer,
+            learning_rate,
+            momentum,
+            beta1,
+            beta2,
+            epsilon,
+            step_bits,
+            statistics_bound,
+            report,
+            metrics,
+            version,
+        }
+    }
+}
+
+impl From<TrainingPlan> for EncodedPlan {
+    fn from(plan: TrainingPlan) -> Self {
+        let weights = plan.get_weights();
+        let TrainingPlan {
+            dimension: _,
+            coordinate_bound: _,
+            squared_norm_bound: _,
+            scale: _,
+            optimizer,
+            statistics,
+            report,
+            step_bits,
+            min_variance_ratio,
+        } = plan;
+        let step_field = match (step_bits, min_variance_ratio) {
+            (None, None) => StepField::Unset,
+            (Some(bits), None) => StepField::Bits(bits),
+            (bits, Some(ratio)) => StepField::Extended((bits, ratio)),
+        };
+        (weights, optimizer, statistics, report, step_field)
+    }
+}
+
+impl From<EncodedPlan> for TrainingPlan {
+    fn from((weights, optimizer, statistics, report, step_field): EncodedPlan) -> Self {
+        let (step_bits, min_variance_ratio) = match step_field {
+            StepField::Unset => (None, None),
+            StepField::Bits(bits) => (Some(bits), None),
+            StepField::Extended((bits, ratio)) => (bits, Some(ratio)),
+        };
+        Self {
+            dimension: weights.dimension,
+            coordinate_bound: weights.coordinate_bound,
+            squared_norm_bound: weights.squared_norm_bound,
+            scale: weights.scale,
+            optimizer,
+            statistics,
+            report,
+            step_bits,
+            min_variance_ratio,
+        }
+    }
+}
+
+/// Uses the functions that `#[serde(remote = "Self")]` derives for text, and `$encoded` for binary.
+macro_rules! implement_serde {
+    ($value:ty, $encoded:ty) => {
+        impl Serialize for $value {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    return Self::serialize(self, serializer);
+                }
+                <$encoded>::from(self.clone()).serialize(serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $value {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    return Self::deserialize(deserializer);
+                }
+                <$encoded>::deserialize(deserializer).map(Self::from)
+            }
+        }
+    };
+}
+
+implement_serde!(TrainingSettings, EncodedSettings);
+implement_serde!(TrainingPlan, EncodedPlan);
