@@ -154,6 +154,16 @@ def test_the_flower_example_learns_and_reports_its_metric():
     assert float(published) > float(metric)
 
 
+def test_a_cluster_learns_despite_an_attacker_that_destroys_fedavg():
+    def compute_roc_auc(method):
+        command = [sys.executable, ROOT / "examples" / "unequal_banks.py", f"--method={method}"]
+        command += ["--sizes=5x20000", "--attacker=4", "--rounds=3"]
+        output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+        return float(output.splitlines()[2].split()[1])
+
+    assert compute_roc_auc("fedavg") < 0.6 < compute_roc_auc("cluster")
+
+
 def test_opacus_defeats_the_attack_on_embeddings():
     without_noise, with_noise = run_example("private_credit.py", "--rounds=2")
     assert min(map(float, without_noise[3:])) > 0.85 and max(map(float, with_noise[3:])) < 0.6
