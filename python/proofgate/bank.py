@@ -26,11 +26,14 @@ class Clipping:
     """The factor, from 0 to 1, that was applied to every coordinate."""
     clipped_coordinate_count: int
     """The number of coordinates that still exceeded the coordinate bound, and were clamped."""
+    are_statistics_clipped: bool = False
+    """Whether a bound changed the running statistics. The other fields describe the weights."""
 
     @property
     def is_clipped(self) -> bool:
-        """Whether either bound changed the update."""
-        return self.l2_scale_factor < 1 or self.clipped_coordinate_count > 0
+        """Whether a bound changed the weights or the running statistics."""
+        are_weights_clipped = self.l2_scale_factor < 1 or self.clipped_coordinate_count > 0
+        return are_weights_clipped or self.are_statistics_clipped
 
 
 @dataclass(frozen=True)

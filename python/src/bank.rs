@@ -15,7 +15,12 @@ use crate::{
 
 /// The submission digest, the receipt file, the fields of the clip report, and the error message
 /// if the receipt is for another update.
-type Receipt = (String, PathBuf, Option<(f64, f64, usize)>, Option<String>);
+type Receipt = (
+    String,
+    PathBuf,
+    Option<(f64, f64, usize, bool)>,
+    Option<String>,
+);
 
 #[pyclass(frozen, module = "proofgate._native")]
 pub struct Bank(proofgate_client::Bank);
@@ -119,6 +124,7 @@ impl Round {
                 report.original_l2_norm,
                 report.l2_scale_factor,
                 report.clipped_coordinate_count,
+                report.are_statistics_clipped,
             )
         });
         Ok((

@@ -26,6 +26,7 @@ use crate::Accepted;
 
 const FORMAT_VERSION: u8 = 1;
 const CHAIN_FORMAT_VERSION: u8 = 2;
+const SUBMISSION_FORMAT_VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = 32;
 
 /// The committee changes and the newest certificate.
@@ -102,7 +103,7 @@ impl Store {
     }
 
     pub fn read_submission(&self, round: u64) -> Result<Option<SavedSubmission>, FileError> {
-        read_record(&self.get_submission_path(round))
+        read_submission_file(&self.get_submission_path(round))
     }
 
     /// Saves `saved` durably and returns it, or returns the submission that its round already has.
@@ -111,7 +112,8 @@ impl Store {
         let save = || {
             // Creating a directory takes a sync, which must not delay the receipt.
             create_directory(get_parent(&self.get_receipt_path(0)))?;
-            let file = write_temporary_file(&path, &encode_record(FORMAT_VERSION, &saved))?;
+            let file =
+                write_temporary_file(&path, &encode_record(SUBMISSION_FORMAT_VERSION, &saved))?;
             file.as_file().sync_all()?;
             let is_new = match file.persist_noclobber(&path) {
                 Err(error) if error.error.kind() == ErrorKind::AlreadyExists => false,
@@ -240,7 +242,25 @@ pub(crate) fn read_body(path: &Path) -> Result<Bytes, FileError> {
 }
 
 fn read_existing_submission(path: &Path) -> Result<SavedSubmission, FileError> {
-    read_record(path)?.ok_or_else(|| FileError::new(path, "the saved submission was removed"))
+    read_submission_file(path)?
+        .ok_or_else(|| FileError::new(path, "the saved submission was removed"))
+}
+
+/// A missing file is `None`.
+fn read_submission_file(path: &Path) -> Result<Option<SavedSubmission>, FileError> {
+    let upgrade =
+        |(submission, clipping): (Submission, Option<(f64, f64, usize)>)| SavedSubmission {
+            submission,
+            clipping: clipping.map(|(norm, factor, count)| ClipReport {
+                original_l2_norm: norm,
+                l2_scale_factor: factor,
+                clipped_coordinate_count: count,
+                are_statistics_clipped: false,
+            }),
+        };
+    read_checked(path, |record| {
+        encoding::decode_upgraded(SUBMISSION_FORMAT_VERSION, record, upgrade)
+    })
 }
 
 /// Reads a versioned record and checks its checksum. A missing file is `None`.

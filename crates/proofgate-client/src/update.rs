@@ -35,7 +35,7 @@ impl From<Vec<i16>> for Update {
 }
 
 impl Update {
-    /// Returns the integers of all segments, and how the weights were clipped. Logs a warning for
+    /// Returns the integers of all segments, and how the update was clipped. Logs a warning for
     /// every part of the update that a bound has changed.
     pub(crate) fn encode(
         self,
@@ -61,7 +61,7 @@ impl Update {
         let encoded = encode_update(plan, &update, &mut rand::rng());
         update.weights.zeroize();
         let encoded = encoded?;
-        if encoded.clipping.is_clipped() {
+        if encoded.clipping.are_weights_clipped() {
             tracing::warn!(
                 round,
                 l2_norm = encoded.clipping.original_l2_norm,
@@ -71,12 +71,15 @@ impl Update {
                 "the update exceeds the round's bounds, and was clipped"
             );
         }
-        if let Some(clipping) = encoded.statistics_clipping.filter(ClipReport::is_clipped) {
+        if let Some((channel, [model, trained])) = encoded.largest_change
+            && encoded.clipping.are_statistics_clipped
+        {
             tracing::warn!(
                 round,
-                scale_factor = clipping.l2_scale_factor,
-                clipped_coordinate_count = clipping.clipped_coordinate_count,
-                "the change of the running statistics exceeds the round's bounds, and was clipped"
+                channel,
+                ?model,
+                ?trained,
+                "the change of the running statistics exceeds the round's bounds, and was clipped; this channel changed most, so check the unit of its input"
             );
         }
         for metric in plan.list_metrics() {

@@ -47,11 +47,19 @@ pub struct ClipReport {
     pub l2_scale_factor: f64,
     /// Number of coordinates that exceeded the coordinate bound after the factor was applied.
     pub clipped_coordinate_count: usize,
+    /// Whether a bound changed the running statistics. The other fields describe the weights.
+    #[serde(default)]
+    pub are_statistics_clipped: bool,
 }
 
 impl ClipReport {
-    /// Returns true if either bound changed the update.
+    /// Returns true if a bound changed the weights or the running statistics.
     pub fn is_clipped(&self) -> bool {
+        self.are_weights_clipped() || self.are_statistics_clipped
+    }
+
+    /// Returns true if either bound changed the weights.
+    pub fn are_weights_clipped(&self) -> bool {
         self.l2_scale_factor < 1.0 || self.clipped_coordinate_count > 0
     }
 }
@@ -110,6 +118,7 @@ pub(crate) fn quantize_segment(
                     original_l2_norm,
                     l2_scale_factor: factor,
                     clipped_coordinate_count,
+                    are_statistics_clipped: false,
                 };
                 return Ok(QuantizedUpdate { values, clipping });
             }

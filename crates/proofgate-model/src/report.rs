@@ -134,14 +134,6 @@ fn select_statistics_scale(plan: &TrainingPlan) -> &'static NormScale {
     }
 }
 
-/// What a bank reports about its running statistics.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct StatisticsReport {
-    /// The largest absolute code before clipping; in version 1 of the rules, the codes' L2 norm.
-    pub norm: f64,
-    pub is_clipped: bool,
-}
-
 impl ReportPlan {
     pub(crate) fn validate(&self) -> Result<(), SettingsError> {
         check_coordinate_steps(self.coordinate_bound.into())?;
@@ -163,20 +155,21 @@ impl ReportPlan {
         }
     }
 
-    /// Returns the coordinates of one bank.
+    /// Returns the coordinates of one bank. `statistics_norm` is its largest absolute code before
+    /// clipping or, in version 1 of the rules, the L2 norm of its codes.
     pub(crate) fn encode(
         &self,
         plan: &TrainingPlan,
-        weights: &ClipReport,
-        statistics: StatisticsReport,
+        clipping: &ClipReport,
+        statistics_norm: f64,
         values: &BTreeMap<String, f64>,
     ) -> Vec<i16> {
         let bound = self.coordinate_bound.cast_signed();
         let encode_flag = |is_set| if is_set { bound } else { -bound };
-        let flags = [weights.is_clipped() || statistics.is_clipped]
+        let flags = [clipping.is_clipped()]
             .into_iter()
-            .chain(WEIGHTS_SCALE.list_flags(weights.original_l2_norm))
-            .chain(select_statistics_scale(plan).list_flags(statistics.norm));
+            .chain(WEIGHTS_SCALE.list_flags(clipping.original_l2_norm))
+            .chain(select_statistics_scale(plan).list_flags(statistics_norm));
         let metrics = self.metrics.iter().flat_map(|metric| {
             let value = values
                 .get(&metric.name)

@@ -6,7 +6,6 @@ use rand::Rng;
 use zeroize::Zeroizing;
 
 use crate::quantization::quantize_segment;
-use crate::report::StatisticsReport;
 use crate::statistics::encode_change;
 use crate::{
     ClipReport, ModelError, ModelUpdate, Moments, QuantizedUpdate, TrainingPlan, quantize,
@@ -17,10 +16,10 @@ use crate::{
 pub struct EncodedUpdate {
     /// The segments of the plan, concatenated.
     pub values: Zeroizing<Vec<i16>>,
-    /// How the weights were changed before rounding.
+    /// How the update was changed before rounding.
     pub clipping: ClipReport,
-    /// The same for the statistics, in the units of their codes, if the plan has that segment.
-    pub statistics_clipping: Option<ClipReport>,
+    /// The index of the channel whose running statistics changed most, with the model's and the bank's values.
+    pub largest_change: Option<(usize, [Moments; 2])>,
 }
 
 /// Clips and quantizes the weights and the statistics, and appends the report.
@@ -53,6 +52,7 @@ pub fn encode_integer_update(
         original_l2_norm: (squared_norm as f64).sqrt() * plan.scale,
         l2_scale_factor: 1.0,
         clipped_coordinate_count: 0,
+        are_statistics_clipped: false,
     };
     append_segments(
         plan,
@@ -68,13 +68,16 @@ pub fn encode_integer_update(
 
 fn append_segments(
     plan: &TrainingPlan,
-    QuantizedUpdate { values, clipping }: QuantizedUpdate,
+    QuantizedUpdate {
+        values,
+        mut clipping,
+    }: QuantizedUpdate,
     statistics: &[[Moments; 2]],
     metrics: &BTreeMap<String, f64>,
     rng: &mut impl Rng,
 ) -> Result<EncodedUpdate, ModelError> {
     let mut parts = Zeroizing::new(vec![values]);
-    let (mut statistics_clipping, mut statistics_report) = (None, StatisticsReport::default());
+    let (mut largest_change, mut statistics_norm) = (None, 0.0);
     if let Some(segment) = &plan.statistics {
         let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
         if !statistics.is_empty() {
@@ -98,26 +101,26 @@ fn append_segments(
         }
         let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
         parts.push(quantized.values);
-        statistics_clipping = Some(quantized.clipping);
-        statistics_report = StatisticsReport {
-            norm: match plan.get_required_version() {
-                1 => quantized.clipping.original_l2_norm,
-                _ => codes
-                    .iter()
-                    .map(|code| code.abs())
-                    .fold(0.0, f32::max)
-                    .into(),
-            },
-            is_clipped: quantized.clipping.is_clipped(),
+        clipping.are_statistics_clipped = quantized.clipping.is_clipped();
+        let magnitudes = codes.iter().map(|code| code.abs()).enumerate();
+        let (index, largest_code) = magnitudes
+            .max_by(|a, b| a.1.total_cmp(&b.1))
+            .unwrap_or_default();
+        largest_change = statistics
+            .get(index / 2)
+            .map(|&moments| (index / 2, moments));
+        statistics_norm = match plan.get_required_version() {
+            1 => quantized.clipping.original_l2_norm,
+            _ => largest_code.into(),
         };
     }
     if let Some(report) = &plan.report {
-        parts.push(report.encode(plan, &clipping, statistics_report, metrics));
+        parts.push(report.encode(plan, &clipping, statistics_norm, metrics));
     }
     Ok(EncodedUpdate {
         values: parts.concat().into(),
         clipping,
-        statistics_clipping,
+        largest_change,
     })
 }
 

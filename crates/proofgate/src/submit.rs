@@ -124,13 +124,22 @@ impl SubmitOptions {
             print_line(format_args!(
                 "accepted in round {number}: submission {submission}\nreceipt: {receipt_path}"
             ))?;
-            if let Some(clipping) = accepted.clipping.filter(|clipping| clipping.is_clipped()) {
+            if let Some(clipping) = accepted
+                .clipping
+                .filter(|clipping| clipping.are_weights_clipped())
+            {
                 print_line(format_args!(
                     "clipped: the L2 norm {:.6} was scaled by {:.6}, and {} coordinates exceeded the coordinate bound",
                     clipping.original_l2_norm,
                     clipping.l2_scale_factor,
                     clipping.clipped_coordinate_count
                 ))?;
+            }
+            if accepted
+                .clipping
+                .is_some_and(|clipping| clipping.are_statistics_clipped)
+            {
+                print_line("clipped: the change of the running statistics exceeded its bounds")?;
             }
             if prepared.is_resumed {
                 print_line(format_args!(

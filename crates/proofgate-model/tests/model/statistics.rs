@@ -175,6 +175,11 @@ fn one_bank_with_a_scaled_column_is_counted_and_moves_the_statistics_little() {
     let [mean, variance] = read_channels(&training.model)[0];
     assert_near(mean, 2.0, 0.05);
     assert_near(variance, 1.0, 0.05);
+
+    let update = approach_target(&training.model, &[[2.0, 1.0], [0.0, 1e4]]);
+    let encoded = encode_update(&training.resolve_plan(), &update, &mut create_rng(0)).unwrap();
+    assert!(encoded.clipping.is_clipped() && !encoded.clipping.are_weights_clipped());
+    assert_eq!(encoded.largest_change, Some((1, update.statistics[1])));
 }
 
 #[test]
