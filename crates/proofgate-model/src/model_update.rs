@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::layout::Treatment;
+use crate::statistics::skip_constant_channels;
 use crate::tensor::{round_to_dtype, saturate_to_f32};
 use crate::{Model, ModelError, Moments, Normalization, TensorView};
 
@@ -120,6 +121,7 @@ impl Model {
                 }
             })?;
         }
+        skip_constant_channels(&mut pairs);
         Ok(pairs)
     }
 

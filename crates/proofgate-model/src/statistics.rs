@@ -20,6 +20,36 @@ const MIN_VARIANCE_UNIT: f64 = 1.0 / (1u32 << 30) as f64;
 /// A variance keeps at least this fraction in any round, so that rounding cannot make it negative.
 pub(crate) const MIN_VARIANCE_RATIO: f64 = 1.0 / 256.0;
 
+/// The error of a running average in `f32`, as a fraction of its initial value.
+const DECAY_TOLERANCE: f64 = 3e-7;
+
+/// Keeps the model's variance in those `channels` of one layer whose input was constant at this bank.
+///
+/// The few banks that have a rare feature are clipped, so the others would take its variance to 0.
+/// A constant input leaves the least fraction of the variance that the layer's momentum allows. The
+/// fraction is recognized if two different variances share it, or if a mean fell by it too.
+pub(crate) fn skip_constant_channels(channels: &mut [[Moments; 2]]) {
+    let compute_ratio =
+        |[base, trained]: &[Moments; 2]| f64::from(trained.variance) / f64::from(base.variance);
+    let min_ratio = channels.iter().map(compute_ratio).fold(1.0, f64::min);
+    let is_minimal = |ratio: f64| (ratio - min_ratio).abs() <= DECAY_TOLERANCE;
+    let channel_count = channels.len();
+    let constant = Vec::from_iter(
+        channels
+            .iter_mut()
+            .filter(|channel| is_minimal(compute_ratio(channel))),
+    );
+    let is_recognized = constant.iter().any(|[base, trained]| {
+        base.variance != constant[0][0].variance
+            || is_minimal(f64::from(trained.mean) / f64::from(base.mean))
+    });
+    if is_recognized && constant.len() < channel_count {
+        constant
+            .into_iter()
+            .for_each(|[base, trained]| trained.variance = base.variance);
+    }
+}
+
 /// Returns the codes of the mean and of the variance.
 pub(crate) fn encode_change(base: Moments, trained: Moments) -> [f32; 2] {
     let variance_unit = get_variance_unit(base);

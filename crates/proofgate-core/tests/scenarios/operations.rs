@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofgate_core::{state::*, *};
-use proofgate_model::TrainingSettings;
+use proofgate_model::{PlanInputs, TrainingSettings};
 
 use crate::{
     assert_matches,
@@ -46,6 +46,50 @@ fn rounds_need_a_model_and_a_bank() {
     assert!(cluster.state.round.is_none());
     cluster.operate(resume).unwrap();
     assert_refused(&mut cluster, load_model, "before round 1");
+}
+
+#[test]
+fn the_operator_gets_the_default_optimizer_only_until_an_order_has_set_one() {
+    let mut cluster = Cluster::create_empty();
+    let training = cluster.state.get_operator_settings().training;
+    assert_eq!(
+        training,
+        TrainingSettings {
+            version: None,
+            ..TrainingSettings::default()
+        }
+    );
+    cluster
+        .operate(Operation::Configure(RoundSettings::create_initial()))
+        .unwrap();
+    assert_eq!(
+        cluster.state.get_operator_settings().training,
+        TrainingSettings::UNVERSIONED
+    );
+}
+
+#[test]
+fn default_updates_of_a_large_roster_have_the_documented_bits() {
+    for (bank_count, expected_bits) in [
+        (256, 24),
+        (257, 22),
+        (1_000, 22),
+        (3_000, 22),
+        (10_000, 24),
+        (20_000, 25),
+    ] {
+        let inputs = PlanInputs {
+            bank_count,
+            ..PlanInputs::new(2_000_000)
+        };
+        let plan = TrainingSettings::default().resolve_round(&inputs).unwrap();
+        let parameters = derive_parameters(&plan, bank_count, 4).unwrap();
+        assert_eq!(
+            parameters.get_masked_update_len() * 8 / 2_000_000,
+            expected_bits,
+            "{bank_count} banks"
+        );
+    }
 }
 
 #[test]

@@ -44,11 +44,11 @@ fn list_features(bank: usize) -> [[f64; 2]; 8] {
         [2020.0 + factor, 9.0],
         [1.7e9, 1e10 * factor],
         [0.01 * factor, 1e-4 * factor],
-        // A category that a third of the banks have, and a constant.
+        // A category that most banks hardly have, and a constant.
         if bank.is_multiple_of(3) {
             [0.5, 0.25]
         } else {
-            [0.0, 0.0]
+            [0.01, 0.01]
         },
         [5.0, 0.0],
     ]
@@ -180,6 +180,36 @@ fn one_bank_with_a_scaled_column_is_counted_and_moves_the_statistics_little() {
     let encoded = encode_update(&training.resolve_plan(), &update, &mut create_rng(0)).unwrap();
     assert!(encoded.clipping.is_clipped() && !encoded.clipping.are_weights_clipped());
     assert_eq!(encoded.largest_change, Some((1, update.statistics[1])));
+}
+
+#[test]
+fn a_feature_that_one_bank_has_keeps_its_variance() {
+    // One feature that is 0 at the other banks, and two standardized ones.
+    for absent_values in [&[0.0][..], &[-0.1, -0.3]] {
+        let mut training =
+            Training::new("", create_model(&vec![[0.0, 1.0]; 1 + absent_values.len()]));
+        for _ in 0..30 {
+            let updates = Vec::from_iter((0..BANK_COUNT).map(|bank| {
+                let rare = absent_values.iter().enumerate().map(|(owner, &absent)| {
+                    if bank == owner {
+                        [0.5, 0.25 - absent]
+                    } else {
+                        [absent, 0.0]
+                    }
+                });
+                let common = [0.0, 1.0 + bank as f64 / 100.0];
+                approach_target(&training.model, &Vec::from_iter(rare.chain([common])))
+            }));
+            training.run_round(&updates);
+        }
+        for ([mean, variance], absent) in read_channels(&training.model)
+            .into_iter()
+            .zip(absent_values)
+        {
+            assert_near(mean, *absent, 0.05);
+            assert!((0.1..0.6).contains(&variance), "{variance}");
+        }
+    }
 }
 
 #[test]

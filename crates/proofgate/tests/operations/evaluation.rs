@@ -10,7 +10,7 @@ use crate::support::{
 };
 
 /// Returns a model with one weight and one channel of running statistics.
-fn create_model(values: [f32; 3]) -> Model {
+pub fn create_model(values: [f32; 3]) -> Model {
     let bytes = values.map(f32::to_le_bytes);
     let names = ["weight", "norm.running_mean", "norm.running_var"];
     let tensors =

@@ -1,7 +1,7 @@
 //! Opens the stored data of every release. `tests/fixtures/create.sh` wrote the archives.
 
 use proofgate_core::{BankId, Charter, OperatorKey, Principal, Role, state::Operation};
-use proofgate_model::OptimizerState;
+use proofgate_model::{OptimizerState, RULES_VERSION};
 use proofgate_proto::{get_endpoint, load_consortium, operator::SignCharter};
 use proofgate_sim::{ClusterDirectory, LocalCluster};
 use proofgate_transport::pki::{Authority, issue_identity};
@@ -265,12 +265,19 @@ async fn a_cluster_of_version_2_completes_its_interrupted_round() {
         assert_eq!(cluster.get_status(node).await.unwrap().alarms, []);
     }
 
+    let mut settings = operator.get_administration().await.unwrap().settings;
+    assert_eq!(settings.training.version.replace(RULES_VERSION), None);
     operator
         .operate(Operation::Resume {
             round_limit: Some(1),
         })
         .await
         .unwrap();
+    // The order to resume selects the latest rules, and keeps every setting.
+    assert_eq!(
+        operator.get_administration().await.unwrap().settings,
+        settings
+    );
     let submit = async |id| {
         let bank = cluster.open_bank(BankId(id)).unwrap();
         let round = bank.await_next_round().await.unwrap();

@@ -1,15 +1,17 @@
 //! What a node does with the messages of an earlier and of a later release.
 
 use proofgate_core::{Principal, Role, protobuf::Message};
+use proofgate_model::TrainingSettings;
 use proofgate_node::rpc::RaftAppend;
 use proofgate_proto::{bank::GetRound, schema};
 use proofgate_transport::{Code, Rpc, Status};
 
 use crate::{
     access::{GET_ROUND, connect_as},
+    evaluation::create_model,
     support::{
         assert_contains,
-        cluster::{TestCluster, create_settings},
+        cluster::{TestCluster, create_long_settings, create_settings},
         raw_connection::frame_payload,
     },
 };
@@ -17,6 +19,31 @@ use crate::{
 const BANK: Principal = Principal::new(Role::Bank, 1);
 const RECEIVER: Principal = Principal::new(Role::Coordinator, 1);
 const SENDER: Principal = Principal::new(Role::Coordinator, 2);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_of_release_0_2_must_upgrade_only_for_new_rules_on_statistics() {
+    let mut settings = create_long_settings();
+    settings.training = TrainingSettings::default();
+    let cluster = TestCluster::start_minimal(settings.clone()).await;
+    let model = create_model([0.0, 0.0, 1.0]);
+    (cluster.operator_shell).write_file("model.safetensors", model.as_bytes());
+    cluster.run_operator("load-model model.safetensors");
+    for (version, expected) in [(1, Code::Ok), (2, Code::Unimplemented)] {
+        settings.training.version = Some(version);
+        cluster.configure_rounds(&settings);
+        let round = cluster.open_round().await;
+        let request = schema::GetRound::encode_value(&GetRound {
+            min_round: round,
+            wait_ms: 30_000,
+            protocol_version: 0,
+            ..GET_ROUND
+        });
+        let status = send_payload(&cluster, BANK, GetRound::PATH, &request).await;
+        assert_eq!(status.code(), expected, "{status}");
+        assert_eq!(status.message().contains("upgrade proofgate"), version == 2);
+        cluster.run_operator(&format!("abort {round} --reason test"));
+    }
+}
 
 /// Encodes `content` in nested fields with these `numbers`, outermost first. Each is below 16.
 fn nest_fields(numbers: &[u8], content: &[u8]) -> Vec<u8> {
