@@ -136,7 +136,10 @@ pub struct SignRefusal {
 
 /// Asks for the operators' chain, oldest order first. This is a linearizable read.
 #[derive(Clone, Debug)]
-pub struct ListOrders;
+pub struct ListOrders {
+    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in release 0.2.
+    pub protocol_version: u32,
+}
 
 /// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
 /// This is a linearizable read.

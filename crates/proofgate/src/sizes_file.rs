@@ -53,7 +53,7 @@ fn parse_sizes(bytes: &[u8]) -> anyhow::Result<BTreeMap<BankId, u64>> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     for (delimiter, separator) in DELIMITERS {
         let rows = split_rows(&text, delimiter)?;
-        if let Some(layout) = find_layout(&rows) {
+        if let Some(layout) = find_layout(&rows, separator) {
             return read_rows(&rows[layout.first_row..], &layout, separator);
         }
     }
@@ -88,7 +88,7 @@ fn split_rows(text: &str, delimiter: u8) -> csv::Result<Vec<Row>> {
 }
 
 /// Finds the header, or else the first row of two cells that starts with a bank. Titles may precede both.
-fn find_layout(rows: &[Row]) -> Option<TableLayout> {
+fn find_layout(rows: &[Row], separator: Option<char>) -> Option<TableLayout> {
     let read_header = |(index, Row { cells, .. }): (usize, &Row)| {
         let find_column = |names: &[&str]| {
             let is_named =
@@ -111,7 +111,7 @@ fn find_layout(rows: &[Row]) -> Option<TableLayout> {
     };
     let read_data = |(first_row, Row { cells, .. }): (usize, &Row)| {
         let [bank_column, size_column] = Vec::from_iter(cells.keys().copied()).try_into().ok()?;
-        parse_bank(&cells[&bank_column])?;
+        parse_bank(&cells[&bank_column], separator)?;
         Some(TableLayout {
             first_row,
             bank_column,
@@ -134,14 +134,14 @@ fn read_rows(
     for Row { line, cells } in rows {
         let get_cell = |column| cells.get(&column).map_or("", String::as_str);
         let (bank, size) = (get_cell(layout.bank_column), get_cell(layout.size_column));
-        let bank = parse_bank(bank).with_context(|| {
+        let bank = parse_bank(bank, separator).with_context(|| {
             format!("line {line}: the bank is {bank:?}; expected an id, such as 17 or bank-17")
         })?;
         // An unquoted 60,000 would otherwise be read as 60.
         if let Some((_, cell)) = cells.range(layout.last_column + 1..).next() {
             bail!("line {line}: the cell {cell:?} is beyond the last column");
         }
-        let size = parse_size(size, separator).with_context(|| {
+        let size = parse_whole_number(size, separator).filter(|&size| size > 0).with_context(|| {
             format!(
                 "line {line}: the size of bank {bank} is {size:?}; expected a whole number from 1 to below {MAX_SIZE:e}, such as 60000, best without separators"
             )
@@ -155,19 +155,22 @@ fn read_rows(
     Ok(sizes)
 }
 
-fn parse_bank(cell: &str) -> Option<BankId> {
+fn parse_bank(cell: &str, separator: Option<char>) -> Option<BankId> {
     let cell = cell.to_lowercase();
     let id = cell
         .strip_prefix("bank")
         .map_or(&*cell, |id| id.trim_start_matches([' ', '-']));
-    id.parse().ok().map(BankId)
+    parse_whole_number(id, separator)?
+        .try_into()
+        .ok()
+        .map(BankId)
 }
 
 /// Parses a whole number with any thousands separators, zero decimals or exponent. `1.234` and `1,234`
 /// are ambiguous, so they need `separator`.
-fn parse_size(cell: &str, separator: Option<char>) -> Option<u64> {
+fn parse_whole_number(cell: &str, separator: Option<char>) -> Option<u64> {
     let cell = cell.replace(
-        |character: char| character.is_whitespace() || "'’".contains(character),
+        |character: char| " \u{a0}\u{202f}'’".contains(character),
         "",
     );
     let marks = Vec::from_iter(cell.matches(['.', ',']));
@@ -197,10 +200,10 @@ fn parse_size(cell: &str, separator: Option<char>) -> Option<u64> {
         return None;
     }
     let point = if has_decimals { "." } else { "" };
-    let size: f64 = format!("{}{point}{decimals}", integer.replace(['.', ','], ""))
+    let number: f64 = format!("{}{point}{decimals}", integer.replace(['.', ','], ""))
         .parse()
         .ok()?;
-    ((1.0..MAX_SIZE).contains(&size) && size.fract() == 0.0).then_some(size as u64)
+    ((0.0..MAX_SIZE).contains(&number) && number.fract() == 0.0).then_some(number as u64)
 }
 
 #[cfg(test)]
@@ -214,7 +217,7 @@ mod tests {
             &b"1,1200000\n2,4500"[..],
             b"\xef\xbb\xbfBank,Size\r\nbank-1,\"1,200,000\"\r\nBank 2,\"4,500\"\r\n,\r\n",
             b"Sizes, 2026;;\r;;\rName;Bank ID;Size\rZ\xfcrich, AG;1;1.200.000,00\rB;2;4.500\r",
-            b",rows,bank\n\n, 1.2E+06 ,1\n,4500.0,2\n",
+            b",rows,bank\n\n, 1.2E+06 ,1E+00\n,4500.0,2.0\n",
             "sep=;\nMember;Rows\n1;1\u{a0}200\u{a0}000\n2;4'500\n".as_bytes(),
             &Vec::from_iter(utf16.flat_map(u16::to_le_bytes)),
         ] {

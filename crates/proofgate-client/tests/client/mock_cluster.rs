@@ -236,7 +236,7 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route(node, |node: Arc<Node>, _, FindOrder(id)| async move {
             Ok(node.service.lock().operation_ids.contains(&id))
         })
-        .route(node, |node: Arc<Node>, _, ListOrders| async move {
+        .route(node, |node: Arc<Node>, _, _: ListOrders| async move {
             Ok(node.service.lock().orders.clone())
         })
         .route(node, |_: Arc<Node>, _, GetChainHead| async {

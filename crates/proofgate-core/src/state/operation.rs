@@ -79,6 +79,30 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Returns whether a bank of release 0.2 can decode this operation.
+    pub fn admits_unversioned_banks(&self) -> bool {
+        use Operation::*;
+        match self {
+            Configure(settings) => settings.training.version.is_none(),
+            Upgrade(upgrade) => upgrade.settings.training.version.is_none(),
+            LoadModel { .. }
+            | Enroll(_)
+            | RotateKey(..)
+            | Revoke(_)
+            | Drain(_)
+            | Undrain(_)
+            | ReplaceCoordinator { .. }
+            | Pause
+            | Resume { .. }
+            | Abort { .. }
+            | Register(_)
+            | AddOperator(_)
+            | AddCoordinator(_)
+            | Evict(_) => true,
+            _ => false,
+        }
+    }
+
     /// Creates the operation that loads `model` and `optimizer_state`.
     pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
         Ok(Self::LoadModel {

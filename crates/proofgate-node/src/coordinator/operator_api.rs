@@ -86,18 +86,21 @@ async fn find_order(
 async fn list_orders(
     coordinator: Arc<Coordinator>,
     _: Peer,
-    _: ListOrders,
+    request: ListOrders,
 ) -> Result<Vec<Arc<Signed<Order>>>, Status> {
     if crate::failpoint::trigger("list_orders") {
         return Ok(Vec::new());
     }
     coordinator.replica.catch_up().await?;
-    Ok(coordinator
-        .applied
-        .read()
-        .operator_chain
-        .get_orders()
-        .to_vec())
+    let orders = (coordinator.applied.read().operator_chain.get_orders()).to_vec();
+    let is_readable =
+        |order: &Arc<Signed<Order>>| order.statement.operation.admits_unversioned_banks();
+    if request.protocol_version == 0 && !orders.iter().all(is_readable) {
+        return Err(Status::unimplemented(
+            "the operators' chain has orders that this release of proofgate lacks; upgrade proofgate to audit it",
+        ));
+    }
+    Ok(orders)
 }
 
 /// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.

@@ -4,10 +4,11 @@ use futures::future::try_join_all;
 use proofgate_client::{Bank, EndedRound};
 use proofgate_core::RoundSettings;
 use proofgate_model::{OptimizerKind, TrainingSettings};
+use proofgate_proto::{bank::ListOrders, get_endpoint};
 use serde_json::json;
 
 use crate::support::{
-    DIMENSION, assert_contains,
+    DIMENSION, TIMEOUT, assert_contains,
     browser::Browser,
     cluster::{TestCluster, create_settings},
     parse_principal,
@@ -101,6 +102,16 @@ async fn sizes_weight_the_model_but_not_the_report() {
         &shell.run_script("proofgate status --round 2"),
         "5 on the roster",
     );
+
+    let (session, request) = (
+        cluster.operator.get_session(),
+        ListOrders {
+            protocol_version: 0,
+        },
+    );
+    let endpoint = get_endpoint(&session.get_committees().get_latest().members[0]);
+    let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
+    assert_contains(answer.unwrap_err().message(), "upgrade proofgate");
 
     cluster.run_operator("export --output export");
     let options = "--consortium ../consortium.toml";
