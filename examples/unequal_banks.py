@@ -9,9 +9,11 @@ $PROOFGATE_BINARY. The script needs scikit-learn.
 import argparse
 import functools
 import logging
+import math
 import multiprocessing
 import os
 import tempfile
+import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -30,7 +32,7 @@ from fraud_task import (
     generate_banks,
     train_epoch,
 )
-from local_cluster import start_cluster
+from local_cluster import start_cluster, write_settings
 
 THREAD_COUNT = 10
 ATTACK_FACTOR = -1_000
@@ -73,7 +75,7 @@ def train_on_cluster(
 ) -> tuple[Weights, int]:
     """Return the last published model, and the number of updates that are in no model.
 
-    Banks train before a round opens, to keep it short.
+    Banks train before a round opens, to keep it short. On a busy machine, rounds become longer.
     """
     settings: dict[str, object] = {"duration": f"{options.round_seconds}s"}
     if options.roster:
@@ -89,9 +91,13 @@ def train_on_cluster(
             for round_index in range(options.rounds):
                 trained = train_banks(model, round_index)
                 cluster.open_rounds(1)
+                start_time = time.monotonic()
                 # Every bank joins before any proves, so that none finds the round closed.
                 rounds = list(pool.map(proofgate.Bank.await_next_round, banks))
                 list(pool.map(submit_weights, rounds, trained))
+                seconds = max(options.round_seconds, math.ceil(2 * (time.monotonic() - start_time)))
+                changes = write_settings(Path(name, "changes.toml"), {"duration": f"{seconds}s"})
+                cluster.operate("configure", changes)
                 end = rounds[0].await_end()
                 model = dict(end.model)
                 missed_count += len(banks) - (0 if end.abort_reason else end.participant_count)
