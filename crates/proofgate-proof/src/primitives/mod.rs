@@ -2,5 +2,8 @@
 
 pub mod encapsulation;
 pub mod generators;
+#[cfg(target_arch = "x86_64")]
+pub mod ifma;
 pub mod keys;
+pub mod points;
 pub mod stream;

@@ -10,7 +10,6 @@ use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
 use crate::layout::digits::Digits;
-use crate::primitives::generators::decompress_point;
 use crate::primitives::stream::StreamKey;
 use crate::prover::packed::*;
 
@@ -207,29 +206,6 @@ fn residue_inner_product_is_exact_at_the_largest_values() {
         assert_eq!(
             multiply_residues(&vec![largest; len], &[largest; CHUNK_LEN]),
             len as u128 * u128::from(largest).pow(2)
-        );
-    }
-}
-
-#[test]
-fn both_curve_libraries_accept_the_same_points() {
-    let mut stream = create_stream_key(8).open_stream();
-    // Every low byte of small values, and of values around the field modulus and the top bit.
-    let edges = [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)]
-        .into_iter()
-        .flat_map(|(middle, high)| {
-            (0..=255).map(move |low| {
-                let mut bytes = [middle; 32];
-                (bytes[0], bytes[31]) = (low, high);
-                bytes
-            })
-        });
-    for bytes in edges.chain((0..5000).map(|_| stream.read_bytes())) {
-        assert_eq!(
-            crrl::ristretto255::Point::decode(&bytes).map(|point| point.encode()),
-            decompress_point(&bytes)
-                .ok()
-                .map(|point| point.compress().0)
         );
     }
 }

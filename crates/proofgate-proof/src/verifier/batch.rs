@@ -10,7 +10,7 @@ use crate::arithmetic::unreduced::WideSum;
 use crate::error::VerifyError;
 use crate::layout::parameters::Parameters;
 use crate::layout::segment::SegmentParameters;
-use crate::primitives::generators::{Generators, decompress_point, sum_multiples};
+use crate::primitives::points::{Backend, Bases};
 use crate::primitives::stream::draw_weights;
 use crate::protocol::messages::{Commitment, Proof};
 use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
@@ -19,7 +19,7 @@ use crate::protocol::transcript::Challenges;
 /// A random combination of the two group equations of one segment, as terms that sum to the identity.
 pub struct GroupEquation {
     /// The points of this proof, and their coefficients.
-    points: Vec<RistrettoPoint>,
+    points: Bases,
     point_coefficients: Vec<Scalar>,
     /// The coefficients of the column generators are `opening_weight * opening + auxiliary`.
     opening: Vec<Integer>,
@@ -58,7 +58,8 @@ impl GroupEquation {
             .zip(weights.rows))
         .chain(header.rows.iter().zip(weights.proof_rows))
         .map(|(row, weight)| (row, -opening_weight * weight));
-        let (encodings, point_coefficients): (Vec<_>, _) = row_terms.chain(single_terms).unzip();
+        let (encodings, point_coefficients): (Vec<[u8; 32]>, _) =
+            row_terms.chain(single_terms).unzip();
         let blinder = auxiliary_weight * response.auxiliary_blinder
             + opening_weight * response.opening_blinders.iter().sum::<Scalar>();
         let auxiliary = response
@@ -67,10 +68,7 @@ impl GroupEquation {
             .map(|value| auxiliary_weight * value);
         let [low_limb, high_limb, ..] = opening_weight.into_bigint().0;
         Ok(Self {
-            points: encodings
-                .into_iter()
-                .map(decompress_point)
-                .collect::<Result<_, _>>()?,
+            points: Bases::decompress(Backend::detect(), &encodings)?,
             point_coefficients,
             opening,
             opening_weight: BigInt([low_limb, high_limb]),
@@ -106,8 +104,8 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 
 /// Sums the terms of all `equations`.
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
-    let generators = Generators::get(parameters.get_widest_segment().column_count);
-    let mut column_sums = vec![WideSum::default(); generators.columns.len()];
+    let column_count = parameters.get_widest_segment().column_count;
+    let mut column_sums = vec![WideSum::default(); column_count];
     for equation in equations {
         for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {
             sum.add_product(value, &equation.opening_weight);
@@ -119,12 +117,10 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
         add_elements(&mut coefficients, &equation.auxiliary);
         blinder += equation.blinder;
     }
-    let shared_terms = coefficients
-        .iter()
-        .zip(&generators.columns)
-        .chain([(&blinder, &generators.blinding)]);
+    coefficients.push(blinder);
+    let shared_terms = (&coefficients[..], Bases::get_generators(column_count));
     let proof_terms = equations
         .iter()
-        .flat_map(|equation| equation.point_coefficients.iter().zip(&equation.points));
-    sum_multiples(shared_terms.chain(proof_terms))
+        .map(|equation| (&equation.point_coefficients[..], &equation.points));
+    Bases::sum_multiples(proof_terms.chain([shared_terms]))
 }
