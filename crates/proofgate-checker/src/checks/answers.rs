@@ -7,6 +7,8 @@ use crate::{Behavior, Check, Report, RoundOutcome};
 
 /// The number of different headers that a bank may send in a round.
 const MAX_HEADER_COUNT: usize = 3;
+/// A silent bank is awaited for at least this long after the deadline.
+const MIN_SILENCE_WAIT_S: f64 = 1.0;
 
 pub(super) fn check_only_proven_updates(history: &History, round: &Round, report: &mut Report) {
     let certified_s = round.get_certified_time().unwrap_or(f64::INFINITY);
@@ -78,6 +80,10 @@ pub(super) fn check_right_refusal_reason(history: &History, round: &Round, repor
                     "then got a receipt"
                 } else if !is_reason_true(history, round, attempt, refusal_s, reason) {
                     "that reason does not apply"
+                } else if reason == "body_missing"
+                    && is_silence_wait_cut_short(history, round, attempt, refusal_s)
+                {
+                    "a silent bank must be awaited for longer after the deadline"
                 } else {
                     continue;
                 };
@@ -98,6 +104,16 @@ pub(super) fn check_one_acceptance_per_bank(round: &Round, report: &mut Report) 
             report.add_violation(Check::OneAcceptancePerBank, round.number, message);
         }
     }
+}
+
+fn is_silence_wait_cut_short(
+    history: &History,
+    round: &Round,
+    attempt: &Attempt,
+    refusal_s: f64,
+) -> bool {
+    attempt.submission.behavior == Behavior::AbandonUpload
+        && refusal_s < round.deadline_s + MIN_SILENCE_WAIT_S - history.availability.uncertainty_s
 }
 
 /// Whether `reason` is a true statement about the whole round, which says nothing about an earlier receipt.

@@ -96,3 +96,12 @@ fn a_partition_from_banks_excuses_a_refusal_only_at_a_majority_of_coordinators()
         assert_refusal_judged(&fixture, is_excused);
     }
 }
+
+#[test]
+fn a_silent_bank_is_awaited_for_a_second_after_the_deadline() {
+    let mut fixture = create_history_with_refusal("body_missing");
+    edit!(fixture, Submission(sent) if (sent.round, sent.bank) == (2, 3) => sent.behavior = Behavior::AbandonUpload);
+    fixture.assert_violations(&[RightRefusalReason]);
+    fixture.move_events(240.5, 241.0);
+    fixture.assert_success();
+}

@@ -1,12 +1,12 @@
-//! Small random workloads with faults near the deadline.
+//! Small random workloads with faults and outages of banks near the deadline.
 
-use proofgate_checker::{Behavior, FaultAction, UpdateKind};
+use proofgate_checker::{Behavior, FaultAction, OutageKind, UpdateKind};
 use proofgate_core::Committee;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 
 use super::{
     Arrival, Banks, BehaviorShare, BurstShape, Fault, FaultTarget, Retries, Round, Topology,
-    Workload, link::LinkShare,
+    Workload, link::LinkShare, outage::OutageShare,
 };
 
 const BEHAVIORS: [Behavior; 19] = {
@@ -143,7 +143,66 @@ impl Workload {
         for _ in 0..generator.random_range(1..=4) {
             workload.add_random_fault(generator);
         }
+        if generator.random_bool(0.8) {
+            workload.add_random_bank_conditions(generator);
+        }
         workload
+    }
+
+    /// Adds advised banks, outages, idle timeouts, and nodes that banks cannot reach.
+    fn add_random_bank_conditions(&mut self, generator: &mut ChaCha8Rng) {
+        // A bank needs time to be silent for longer than the service's timeouts.
+        self.round.duration_s = draw_seconds(generator, 7.0..10.0);
+        self.banks.advised_fraction = choose(generator, &[0.0, 0.3, 0.6]);
+        for link in &mut self.links {
+            link.idle_timeout_s = choose(generator, &[None, Some(1.0), Some(3.0)]);
+        }
+        for _ in 0..generator.random_range(1..=3) {
+            self.outages.push(self.draw_outage(generator));
+        }
+        // Many faults extend the deadline, which would hide that an outage costs the round.
+        self.faults.truncate(generator.random_range(0..=4));
+        for _ in 0..generator.random_range(0..=2) {
+            use FaultTarget::{Follower, FollowerSite, Ingest, Leader};
+            let target = choose(generator, &[Ingest, Ingest, Follower, Leader, FollowerSite]);
+            let ingest_count = self.cluster.ingest_nodes.max(1);
+            self.faults.push(Fault {
+                round: generator.random_range(1..=self.rounds),
+                at_s: draw_seconds(generator, -5.0..0.0),
+                action: FaultAction::BankPartition,
+                target,
+                count: (target == Ingest).then(|| choose(generator, &[1, ingest_count])),
+                duration_s: Some(draw_seconds(generator, 1.0..12.0)),
+                ..Fault::default()
+            });
+        }
+    }
+
+    /// Draws an outage that ends shortly before the deadline, or one that the advice must leave time for.
+    fn draw_outage(&self, generator: &mut ChaCha8Rng) -> OutageShare {
+        use OutageKind::{PacketLoss, Pause, Restart};
+        let (first_send_s, _) = self.get_send_window();
+        let earliest_start_s = first_send_s - self.round.duration_s + 0.1;
+        let (duration_s, end_s) = if generator.random_bool(0.5) {
+            let end_s = choose(generator, &[-0.05, -0.2, -0.5, -1.5]);
+            (
+                draw_seconds(generator, 0.5..end_s - earliest_start_s),
+                end_s,
+            )
+        } else {
+            let duration_s = draw_seconds(generator, 0.5..self.round.duration_s / 4.0 - 0.05);
+            let earliest_end_s = earliest_start_s + duration_s;
+            (
+                duration_s,
+                draw_seconds(generator, earliest_end_s..duration_s - 0.05),
+            )
+        };
+        OutageShare {
+            kind: choose(generator, &[PacketLoss, Pause, Restart]),
+            fraction: 0.25,
+            duration_s,
+            end_s,
+        }
     }
 
     fn add_random_fault(&mut self, generator: &mut ChaCha8Rng) {
