@@ -201,10 +201,8 @@ async fn banks_survive_each_outage_on_a_schedule_and_with_advice() {
 /// The banks' links alone need 7 files for each bank, and the relays of the throttle 4 more.
 #[tokio::test]
 async fn proxies_stay_within_the_open_file_limit() {
-    let (directory, _permit) = (
-        tempfile::tempdir().unwrap(),
-        CLUSTER_PERMITS.acquire().await,
-    );
+    let _permit = CLUSTER_PERMITS.acquire().await;
+    let directory = tempfile::tempdir().unwrap();
     let workload = "seed = 1
         cluster = { verifiers = 3 }
         round = { dimension = 10, duration_s = 6 }
