@@ -13,13 +13,11 @@ TRACE_ENVIRONMENT = {
     "PROOFGATE_LOG": "warn,openraft=off,proofgate=info,proofgate_node::stage=trace",
     "PROOFGATE_LOG_FORMAT": "json",
 }
-# Each stage, with the number of records that complete it: two verifiers check every proof.
+# Each stage, with the number of records that complete it: two sites store and verify every body.
 NODE_STAGES = {
     "received": 1,
-    "stored": 1,
-    "queued": 1,
-    "leased": 2,
-    "fetched": 2,
+    "stored": 2,
+    "taken": 2,
     "verified": 2,
     "checked": 1,
     "decided": 1,
@@ -50,7 +48,9 @@ def list_durations(times: StageTimes, number: int, sends: RoundTimes) -> dict[st
             bank = sends.banks[submission]
             ends = [("sent", sends.honest_sends[submission])]
             for stage, count in NODE_STAGES.items():
-                ends.append((stage, sorted(times[number, bank, stage])[:count][-1]))
+                # A leased submission skips some stages.
+                records = sorted(times[number, bank, stage])[:count]
+                ends.append((stage, max(records, default=ends[-1][1])))
             for (_, start_s), (stage, end_s) in pairwise([*ends, ("saved", receipt_s)]):
                 durations[stage].append(end_s - start_s)
     return durations

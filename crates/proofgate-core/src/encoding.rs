@@ -3,6 +3,8 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::Violation;
+
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -66,6 +68,14 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn count_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("every sequence in a proofgate type has a known length")
+}
+
+/// Checks that the encoding of `value` has at most `limit` bytes.
+pub(crate) fn check_size(value: &impl Serialize, limit: usize) -> Result<(), Violation> {
+    let length = count_bytes(value);
+    (length <= limit)
+        .then_some(())
+        .ok_or(Violation::TooLong { length, limit })
 }
 
 /// Decodes a value that occupies all of `bytes`.

@@ -11,6 +11,7 @@ pub mod duration;
 pub mod encoding;
 pub mod history;
 mod ids;
+pub mod pacing;
 pub mod placement;
 pub mod protobuf;
 mod receipt;

@@ -33,6 +33,17 @@ pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval at which each coordinator compares round time with its own clock.
 pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// The mean time between the batches of one step of a node, under load.
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The mean time between the log entries that carry submissions, under load and while a round is open.
+/// Each entry costs every coordinator two syncs.
+pub const ENTRY_INTERVAL: Duration = Duration::from_millis(12);
+/// The most submissions in one batch of a node.
+pub const MAX_BATCH_SUBMISSIONS: usize = 64;
+/// A verifier's poll for proofs returns empty after this long.
+pub const VERIFIER_POLL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A key holder that has not checked a batch of claims within this time has failed.
+pub const CLAIM_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after the deadline during which the service's backlog can pause the body window.
@@ -40,6 +51,9 @@ pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
+const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
+const MIN_CHECK_RATE: f64 = 200e6;
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
 const MIN_MODEL_STORE_RATE: u64 = 100_000_000;
 const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -98,6 +112,33 @@ impl Timeouts {
         NODE_DOWN_TIMEOUT
             + self.round_trip * 4
             + Duration::from_secs_f64(sum_length as f64 * seconds_per_byte)
+    }
+
+    /// Returns the time that a holder waits for its site's verdict on a body of `body_length` bytes. The
+    /// leader then leases the submission.
+    pub fn compute_verdict_timeout(&self, body_length: usize) -> Duration {
+        /// The batch that is running, and the proof's own.
+        const QUEUED_BODY_COUNT: f64 = 16.0;
+        self.node_suspect
+            + self.round_trip
+            + Duration::from_secs_f64(QUEUED_BODY_COUNT * body_length as f64 / MIN_CHECK_RATE)
+    }
+
+    /// Returns the time after which further key holders are asked for the claims of `byte_count` bytes of
+    /// bodies. `first_latency` is that of the first holder, which has the most to check and shows the load.
+    pub fn compute_claim_hedge_delay(
+        &self,
+        byte_count: usize,
+        first_latency: Option<Duration>,
+    ) -> Duration {
+        const MARGIN: Duration = Duration::from_millis(20);
+        let expected = MARGIN + Duration::from_secs_f64(byte_count as f64 / MIN_CHECK_RATE);
+        MARGIN + 2 * (self.round_trip + first_latency.unwrap_or(expected))
+    }
+
+    /// Returns the time for which the header of a small body waits to share the entry of its batch.
+    pub fn compute_header_wait(&self) -> Duration {
+        Duration::from_millis(30) + self.round_trip * 3 / 2
     }
 
     fn assert_relations(&self) {
@@ -200,12 +241,23 @@ pub fn compute_storage_outage_timeout(settings: &RoundSettings) -> Duration {
     (settings.duration / 2).max(MIN_STORAGE_OUTAGE_TIMEOUT)
 }
 
-/// Returns the time between a verifier's leases while a round is open and it keeps up. At 2,000,000
-/// coordinates, a lone proof costs five times as much as one in a batch. Small proofs are not delayed.
-pub fn compute_lease_interval(dimension: usize) -> Duration {
+/// Returns the most bodies of `body_length` bytes whose proofs a verifier gets at once.
+pub fn count_batch_submissions(body_length: usize) -> usize {
+    const MAX_BODY_BYTES: usize = 64 << 20;
+    (MAX_BODY_BYTES / body_length).clamp(1, MAX_BATCH_SUBMISSIONS)
+}
+
+/// Returns the time after which a batch of proofs counts as hung: over 300 times what it needs on a free core.
+pub fn compute_hang_timeout(dimension: usize) -> Duration {
+    Duration::from_secs(10) + Duration::from_micros(50) * dimension as u32
+}
+
+/// Returns the mean time between the batches of a verifier under load, while a round is open. At 2,000,000
+/// coordinates, a lone proof costs several times as much as one in a batch.
+pub fn compute_verification_interval(dimension: usize) -> Duration {
     const COORDINATES_PER_MILLISECOND: usize = 20_000;
-    const MAX_MILLISECONDS: usize = 100;
-    Duration::from_millis((dimension / COORDINATES_PER_MILLISECOND).min(MAX_MILLISECONDS) as u64)
+    let interval = Duration::from_millis((dimension / COORDINATES_PER_MILLISECOND) as u64);
+    interval.clamp(BATCH_INTERVAL, MAX_VERIFICATION_INTERVAL)
 }
 
 #[cfg(test)]

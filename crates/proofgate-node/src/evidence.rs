@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use proofgate_core::{Principal, Signed, Statement, Violation, state::ClusterState};
+use proofgate_core::{
+    Principal, Signed, Statement, Violation, decision::Dissent, state::ClusterState,
+};
 use proofgate_proto::status::{Alarm, NodeStatus};
 use proofgate_transport::Status;
 
@@ -20,6 +22,10 @@ impl Monitor {
     pub fn report_violation(&self, source: impl Display, violation: &Violation) {
         let message = format!("{source} sent an invalid command: {violation}");
         self.raise_alarm("invalid_command", message);
+    }
+
+    pub fn report_dissent(&self, round: u64, dissent: &Dissent) {
+        self.raise_alarm("verdict_disagreement", format!("round {round}: {dissent}"));
     }
 }
 

@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    CommitteeChain, Role,
+    Announcement, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal, Role, Statement,
+    decision::{DecisionContext, VerifierSites},
     retention::Retention,
     state::Exclusions,
     timeouts::{
@@ -41,10 +42,41 @@ pub(crate) struct ReceivedView {
     pub view: View,
     /// The public inputs of the round that is not yet certified, once a majority has signed them.
     pub context: Option<Arc<RoundContext>>,
+    /// What the evidence of that round is checked against.
+    pub decisions: Option<Arc<DecisionContext>>,
+    pub verifier_sites: VerifierSites,
+    /// The nodes that get no new work.
+    drained_nodes: BTreeSet<Principal>,
     pub received_at: Option<Instant>,
 }
 
+/// The round in progress, whose announcement a majority has signed.
+#[derive(Clone)]
+pub(crate) struct CurrentRound {
+    pub announcement: Arc<Endorsed<Announcement>>,
+    /// The digest of `announcement`.
+    pub digest: Digest,
+    pub context: Arc<RoundContext>,
+}
+
 impl ReceivedView {
+    pub fn get_round(&self) -> Option<CurrentRound> {
+        Some(CurrentRound {
+            announcement: self.view.announcement.clone()?,
+            digest: self.decisions.as_ref()?.announcement,
+            context: self.context.clone()?,
+        })
+    }
+
+    /// Returns whether `verifier` takes proofs directly from `holder`.
+    pub fn is_verifier_of(&self, verifier: Principal, holder: Principal) -> bool {
+        let get_site = |node| self.view.registry.get_site(node);
+        let sites = get_site(holder).zip(get_site(verifier));
+        !self.drained_nodes.contains(&verifier)
+            && sites
+                .is_some_and(|(holder, verifier)| self.verifier_sites.is_paired(holder, verifier))
+    }
+
     pub fn is_fresh(&self) -> bool {
         self.received_at
             .is_some_and(|instant| instant.elapsed() < HEARTBEAT_TIMEOUT)
@@ -60,7 +92,7 @@ pub(crate) struct LeaderConnection {
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
     /// The coordinators whose revocation others have confirmed.
-    ignored: RwLock<BTreeSet<proofgate_core::Principal>>,
+    ignored: RwLock<BTreeSet<Principal>>,
     retention: watch::Sender<Retention>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
@@ -117,6 +149,12 @@ impl LeaderConnection {
         }
     }
 
+    /// Returns whether the leader has said that `node` is revoked.
+    pub fn is_revoked(&self, node: Principal) -> bool {
+        let exclusions = self.exclusions.read();
+        (exclusions.iter()).any(|(_, exclusions)| exclusions.revoked_principals.contains(&node))
+    }
+
     /// Returns the first state for which `is_recent` holds, asking the leader at once if needed.
     pub async fn wait_for_state(
         &self,
@@ -149,6 +187,11 @@ impl LeaderConnection {
 
     /// Returns the public inputs of `round` if it is in progress.
     pub async fn get_context(&self, round: u64) -> Result<Arc<RoundContext>, Status> {
+        Ok(self.get_round(round).await?.context)
+    }
+
+    /// Returns `round` if it is in progress.
+    pub async fn get_round(&self, round: u64) -> Result<CurrentRound, Status> {
         let is_recent = |state: &ReceivedView| {
             state.view.certified_count >= round
                 || state
@@ -156,12 +199,9 @@ impl LeaderConnection {
                     .as_ref()
                     .is_some_and(|context| context.round == round)
         };
-        let context = self
-            .wait_for_state(is_recent)
-            .await
-            .and_then(|state| state.context.clone());
-        context
-            .filter(|context| context.round == round)
+        let state = self.wait_for_state(is_recent).await;
+        (state.and_then(|state| state.get_round()))
+            .filter(|current| current.context.round == round)
             .ok_or_else(|| {
                 Status::unavailable(format!(
                     "round {round} is not in progress on {}",
@@ -350,7 +390,24 @@ impl LeaderConnection {
         }
         let view = response.view;
         let context = self.verify_context(&view).await;
+        let announcement = view.announcement.as_ref().filter(|_| context.is_some());
+        let decisions = announcement.map(|announcement| {
+            let (statement, committees) = (&announcement.statement, self.committees.read());
+            Arc::new(DecisionContext {
+                round: statement.round,
+                announcement: statement.compute_digest(),
+                committee: Arc::new(committees.get_for_round(statement.round).clone()),
+                registry: view.registry.clone(),
+                site_count: (view.verdict_site_count as usize).max(MIN_VERDICT_SITES),
+            })
+        });
+        let drained_nodes = (self.exclusions.read().iter())
+            .flat_map(|(_, exclusions)| exclusions.drained_nodes.iter().copied())
+            .collect();
         self.state.send_replace(Arc::new(ReceivedView {
+            decisions,
+            verifier_sites: view.to_verifier_sites(&drained_nodes),
+            drained_nodes,
             view,
             context,
             received_at: Some(Instant::now()),

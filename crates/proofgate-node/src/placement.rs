@@ -1,7 +1,10 @@
 //! Applies [`Placement`] to the leader's view.
 
+use std::collections::BTreeSet;
+
 use proofgate_core::{
-    BankId, Principal,
+    BankId, Principal, Role,
+    decision::VerifierSites,
     placement::{Candidate, Placement},
 };
 use proofgate_transport::Endpoint;
@@ -41,6 +44,24 @@ impl View {
         (targets.filter_map(|node| self.find_endpoint(node)))
             .take(MAX_BANK_TARGETS)
             .collect()
+    }
+
+    /// Pairs the sites that take bodies with those whose verifiers are up and not among `drained`.
+    pub(crate) fn to_verifier_sites(&self, drained: &BTreeSet<Principal>) -> VerifierSites {
+        let coordinators = (self.ingest.iter())
+            .map(|ingest| (ingest.endpoint.principal, ingest.silent_ms))
+            .filter(|(node, _)| self.needs_stand_ins && node.role == Role::Coordinator);
+        let verifiers = (self.verifiers.iter().copied().chain(coordinators))
+            .filter(|(node, silent_ms)| is_up(*silent_ms) && !drained.contains(node));
+        let get_site = |node| self.registry.get_site(node);
+        VerifierSites::new(
+            &self
+                .to_placement()
+                .list_nodes()
+                .filter_map(get_site)
+                .collect(),
+            &verifiers.filter_map(|(node, _)| get_site(node)).collect(),
+        )
     }
 
     pub(crate) fn find_endpoint(&self, node: Principal) -> Option<Endpoint> {

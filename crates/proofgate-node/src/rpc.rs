@@ -12,9 +12,9 @@ use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
     Signed, SubmissionId,
     closing::{FoldError, UploadProgress},
-    decision::{ClaimChecks, ClaimRequest, Verdicts},
+    decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     signer::{ReleaseKey, Seal},
-    state::{BodyReports, Command, Exclusions, Subject},
+    state::{Command, Exclusions, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
@@ -32,7 +32,8 @@ define_rpcs! {
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
     GetCommitteeChanges -> CommitteeNews, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    ReportBodies -> u64, [Coordinator, Ingest], 4 * MIB, SMALL_MESSAGE_BYTES;
+    ProposeBatches -> u64, [Coordinator, Ingest], 8 * MIB, SMALL_MESSAGE_BYTES;
+    TakeProofs -> Option<OfferedProofs>, [Coordinator, Verifier], 16 * MIB, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ReportVerdicts -> (), [Coordinator, Verifier], 16 * MIB, SMALL_MESSAGE_BYTES;
 
@@ -46,8 +47,8 @@ define_rpcs! {
     Propose -> u64, [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator], 32 * MIB, 32 * 1_024;
-    SignLogged -> Vec<(Subject, Signature)>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator, Ingest], 32 * MIB, MAX_STATEMENT_BYTES;
+    SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
     EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
@@ -156,9 +157,33 @@ pub enum Admission {
     NotNeeded,
 }
 
-/// Logs an ingest role's findings. The response is the log index.
+/// Asks the leader to log an ingest role's batches. The response is the log index.
 #[derive(Clone, Debug)]
-pub struct ReportBodies(pub Vec<Signed<BodyReports>>);
+pub struct ProposeBatches(pub Vec<Command>);
+
+/// Gives a holder the verdicts on the proofs of the previous call, and waits for further proofs.
+#[derive(Clone, Debug)]
+pub struct TakeProofs(pub Option<ProofVerdicts>);
+
+/// The proofs of the bodies that a holder has just stored.
+#[derive(Clone, Debug)]
+pub struct OfferedProofs {
+    /// Their round.
+    pub round: u64,
+    /// Each header, with its proof unless the body is corrupt.
+    pub proofs: Vec<(Arc<BankSigned<Header>>, Option<FetchedProof>)>,
+}
+
+/// What a verifier has found about the proofs that it took together.
+#[derive(Clone, Debug)]
+pub struct ProofVerdicts {
+    /// The verdicts.
+    pub verdicts: Arc<Signed<Verdicts>>,
+    /// The mask claims of each verdict, by subset; none for a refusal.
+    pub claims: Vec<Vec<MaskClaim>>,
+    /// The submissions whose bytes were not usable.
+    pub released: Vec<SubmissionId>,
+}
 
 /// Waits briefly for submissions to verify.
 #[derive(Clone, Debug)]
@@ -174,8 +199,6 @@ pub struct Lease {
     pub round: u64,
     /// The submissions.
     pub submissions: Vec<LeasedSubmission>,
-    /// Whether more submissions are waiting.
-    pub has_backlog: bool,
 }
 
 /// One submission of a lease.
@@ -189,18 +212,9 @@ pub struct LeasedSubmission {
     pub holders: Vec<Principal>,
 }
 
-/// Returns the result of a lease.
+/// Returns the result of a lease of this round.
 #[derive(Clone, Debug)]
-pub struct ReportVerdicts {
-    /// The round.
-    pub round: u64,
-    /// The verdicts.
-    pub verdicts: Arc<Signed<Verdicts>>,
-    /// The mask claims of each verdict, by subset; none for a refusal.
-    pub claims: Vec<Vec<MaskClaim>>,
-    /// The submissions whose bodies could not be fetched.
-    pub released: Vec<SubmissionId>,
-}
+pub struct ReportVerdicts(pub u64, pub ProofVerdicts);
 
 /// Asks a holder for what a verifier needs of each body. A missing or corrupt body gives `None`.
 #[derive(Clone, Debug)]
@@ -267,11 +281,13 @@ pub struct CheckMaskClaims {
     pub request: ClaimRequest,
 }
 
-/// Asks a coordinator to sign the statements that lack a majority in its own log.
-#[derive(Clone, Copy, Debug)]
+/// Asks a coordinator to sign statements that lack a majority in its own log.
+#[derive(Clone, Debug)]
 pub struct SignLogged {
     /// The coordinator first applies the log up to this index.
     pub min_log_index: u64,
+    /// The statements. Other calls in progress cover any others.
+    pub subjects: Vec<Subject>,
 }
 
 /// Waits briefly for a coordinator's signature on the seal of this round.

@@ -20,6 +20,10 @@ pub struct View {
     pub voters: BTreeSet<u64>,
     /// The announcement of the round that is not yet certified.
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
+    /// Whether the deadline of that round has passed.
+    pub is_closed: bool,
+    /// The number of independent verdicts that must agree in that round.
+    pub verdict_site_count: u32,
     /// The number of certified rounds.
     pub certified_count: u64,
     /// The blobs that banks may read.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankSigned, Certificate, Commitment, Committee, Digest, Endorsed, Header,
     Outcome, Refusal, RefusalNotice, Signed, SubmissionId,
+    decision::MAX_STATEMENT_BYTES,
     state::MAX_COMMITMENT_MESSAGE_BYTES,
     state::{Order, Phase},
 };
@@ -46,7 +47,7 @@ define_rpcs! {
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
-    Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, 2 * MAX_STATEMENT_BYTES;
     ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     ReadProof -> Bytes, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{BankSigned, Header, Principal, Signed, state::BodyReports};
+use proofgate_core::{
+    BankSigned, Header, Principal, Signed, decision::Verdicts, state::BodyReports,
+};
 use proofgate_transport::Endpoint;
 
 /// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
@@ -30,6 +32,8 @@ pub struct Upload {
     /// The nodes that a bank prefers to this one, and has called without an answer. If there are any, every node that is not
     /// drained takes the body, whatever the placement says.
     pub unreachable_nodes: Vec<Principal>,
+    /// Whether the sender, a node, asks for the verdict of the receiver's site.
+    pub needs_verdict: bool,
 }
 
 impl Upload {
@@ -41,6 +45,7 @@ impl Upload {
             is_restart: false,
             round_trip_ms: None,
             unreachable_nodes: Vec::new(),
+            needs_verdict: false,
         }
     }
 }
@@ -64,7 +69,9 @@ pub enum UploadStatus {
     /// The body is durable on the node.
     Copied {
         /// The node's statement of that. The sender logs it together with its own.
-        report: Signed<BodyReports>,
+        report: Arc<Signed<BodyReports>>,
+        /// The statement with the verdict of its site, if that was asked for and came in time.
+        verdicts: Option<Arc<Signed<Verdicts>>>,
     },
 }
 

@@ -9,13 +9,10 @@ use itertools::Itertools;
 use proofgate_proof::MaskClaim;
 
 use super::{
-    Agreement, ClaimCheck, ClaimChecks, Decisions, Evidence, Finding, Judge, combine_digests,
-    hash_claim,
+    Agreement, ClaimCheck, ClaimChecks, DecisionContext, Decisions, Evidence, VerifiedEvidence,
+    combine_digests, hash_claim, hash_claims,
 };
-use crate::{
-    Committee, CoordinatorId, Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Signed,
-    Statement, SubmissionId, Violation,
-};
+use crate::{CoordinatorId, Digest, Principal, Signed, Statement, SubmissionId, Violation};
 
 /// The claims that one key holder is asked to check.
 #[derive(Clone, Debug)]
@@ -59,41 +56,35 @@ impl ClaimRequest {
     }
 }
 
-/// The undecided agreements of one batch, and the checks received for them.
+/// The undecided agreements of one batch, and the checks received for them. It reads no verdict, so the
+/// checks can begin with the first one.
 pub struct ClaimTally {
-    registry: Arc<NodeRegistry>,
-    committee: Arc<Committee>,
-    announcement: Digest,
-    agreements: Vec<Agreement>,
-    evidence: Evidence,
+    context: Arc<DecisionContext>,
+    /// Each with the digest of its claims.
+    agreements: Vec<(Agreement, Digest)>,
+    /// The key holders' statements.
+    checks: Evidence,
     asked: BTreeSet<(u32, CoordinatorId)>,
 }
 
 impl ClaimTally {
     /// Starts the tally of `agreements`, whose statements are verified.
-    pub fn new(
-        registry: Arc<NodeRegistry>,
-        committee: Arc<Committee>,
-        announcement: Digest,
-        agreements: Vec<Agreement>,
-    ) -> Self {
-        let mut tally = Self {
-            registry,
-            committee,
-            announcement,
-            agreements,
-            evidence: Evidence::default(),
-            asked: BTreeSet::new(),
+    pub fn new(context: Arc<DecisionContext>, agreements: Vec<Agreement>) -> Self {
+        let add_digest = |agreement: Agreement| {
+            let digest = hash_claims(&agreement.claims);
+            (agreement, digest)
         };
-        let statements = tally
-            .agreements
-            .iter()
-            .flat_map(|agreement| &agreement.statements);
-        tally.evidence.verdicts = statements
-            .unique_by(|signed| Arc::as_ptr(signed))
-            .cloned()
-            .collect();
-        tally
+        Self {
+            context,
+            agreements: agreements.into_iter().map(add_digest).collect(),
+            checks: Evidence::default(),
+            asked: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the statements of the key holders so far.
+    pub fn get_checks(&self) -> &Evidence {
+        &self.checks
     }
 
     /// Returns whether every agreement has been taken.
@@ -104,13 +95,15 @@ impl ClaimTally {
     /// Asks one more holder of each subset that lacks a match for some submission: the first in
     /// `order` that has not been asked. With the same order for all subsets, few holders sign.
     pub fn plan_requests(&mut self, order: &[CoordinatorId]) -> Vec<(CoordinatorId, ClaimRequest)> {
-        let (judge, mut plans) = (
-            self.create_judge(),
+        let (verified, mut plans) = (
+            self.verify_checks(),
             BTreeMap::<_, (Vec<_>, BTreeSet<_>)>::new(),
         );
-        for (members, subset) in self.committee.list_subsets().iter().zip(0..) {
-            let is_unmatched =
-                |agreement: &Agreement| count_sites(&judge, agreement, subset, true) == Some(0);
+        for (members, subset) in self.context.committee.list_subsets().iter().zip(0..) {
+            let is_unmatched = |(agreement, digest): &(Agreement, Digest)| {
+                !agreement.claims.is_empty()
+                    && verified.count_sites(agreement.submission, *digest, subset, true) == 0
+            };
             let unmatched: Vec<_> = self.agreements.iter().positions(is_unmatched).collect();
             let holder = order.iter().find(|&&id| {
                 members.iter().any(|member| member.id == id) && !self.asked.contains(&(subset, id))
@@ -134,7 +127,7 @@ impl ClaimTally {
             };
             let submissions = indexes
                 .into_iter()
-                .map(|index| describe(&self.agreements[index]));
+                .map(|index| describe(&self.agreements[index].0));
             let submissions = submissions.collect();
             requests.push((
                 holder,
@@ -161,27 +154,20 @@ impl ClaimTally {
             verdicts: Vec::new(),
             claim_checks: vec![Arc::new(signed)],
         };
-        answer.verify(&self.registry, &self.committee, self.announcement, |_| {
-            false
-        })?;
-        self.evidence.claim_checks.extend(answer.claim_checks);
+        self.context.verify_evidence(&answer, |_| false)?;
+        self.checks.merge(&answer);
         Ok(())
     }
 
-    /// Returns whether the evidence decides every agreement.
+    /// Returns whether no agreement needs a further check.
     pub fn is_settled(&self) -> bool {
-        let judge = self.create_judge();
-        self.agreements.iter().all(|agreement| {
-            agreement.claims.is_empty()
-                || judge
-                    .decide(agreement.submission, MIN_VERDICT_SITES)
-                    .is_some()
-        })
+        let verified = self.verify_checks();
+        (self.agreements.iter()).all(|agreement| is_checked(&verified, agreement))
     }
 
     /// Returns a subset whose holders contradict each other: one that found a match, and one that did not.
     pub fn find_dispute(&self) -> Option<(u32, [Principal; 2])> {
-        let statements = || self.evidence.claim_checks.iter();
+        let statements = || self.checks.claim_checks.iter();
         let find_match = |mismatch: &ClaimCheck, subset| {
             statements().find(|signed| {
                 signed.statement.subsets.contains(subset)
@@ -207,54 +193,44 @@ impl ClaimTally {
     /// failed: a mismatch that no second site has confirmed is then unverifiable, and whatever still
     /// lacks an answer is asked for again.
     pub fn take_decisions(&mut self, is_exhausted: bool) -> Option<Decisions> {
-        let (judge, mut decisions) = (self.create_judge(), Decisions::default());
-        for agreement in &self.agreements {
+        let (verified, mut decisions) = (self.verify_checks(), Decisions::default());
+        let (mut evidence, mut remaining) = (self.checks.clone(), Vec::new());
+        for entry @ (agreement, digest) in &self.agreements {
             let is_unconfirmed = |subset| {
-                let count = |is_match| count_sites(&judge, agreement, subset, is_match);
-                count(true) == Some(0) && count(false) > Some(0)
+                let count = |is_match| {
+                    verified.count_sites(agreement.submission, *digest, subset, is_match)
+                };
+                count(true) == 0 && count(false) > 0
             };
-            let mut subsets = 0..self.committee.count_subsets() as u32;
-            match judge.decide(agreement.submission, MIN_VERDICT_SITES) {
-                Some(_) => decisions.submissions.push(agreement.submission),
-                None if agreement.claims.is_empty()
-                    || (is_exhausted && subsets.any(is_unconfirmed)) =>
-                {
-                    decisions.unverifiable.push(agreement.submission)
-                }
-                None => {}
+            let mut subsets = 0..self.context.committee.count_subsets() as u32;
+            let has_verdicts = !agreement.statements.is_empty();
+            if has_verdicts && is_checked(&verified, entry) {
+                decisions.submissions.push(agreement.submission);
+                evidence.merge(&Evidence::from_verdicts(agreement.statements.clone()));
+            } else if !has_verdicts || (is_exhausted && subsets.any(is_unconfirmed)) {
+                decisions.unverifiable.push(agreement.submission);
+            } else {
+                remaining.push(entry.clone());
             }
         }
         if is_exhausted {
             self.asked.clear();
         }
-        let taken: BTreeSet<_> = decisions
-            .submissions
-            .iter()
-            .chain(&decisions.unverifiable)
-            .collect();
-        self.agreements
-            .retain(|agreement| !taken.contains(&agreement.submission));
-        (!taken.is_empty()).then(|| Decisions {
-            evidence: Arc::new(self.evidence.clone()),
-            ..decisions.clone()
-        })
+        let has_decided = remaining.len() < self.agreements.len();
+        (self.agreements, decisions.evidence) = (remaining, Arc::new(evidence));
+        has_decided.then_some(decisions)
     }
 
-    fn create_judge(&self) -> Judge<'_> {
-        (self.evidence)
-            .verify(&self.registry, &self.committee, self.announcement, |_| {
-                false
-            })
-            .expect("each statement was verified on arrival, and the registry only grows")
+    fn verify_checks(&self) -> VerifiedEvidence<'_> {
+        let verified = self.context.verify_evidence(&self.checks, |_| false);
+        verified.expect("each statement was verified on arrival")
     }
 }
 
-/// Counts the sites that gave one answer for `subset`; `None` unless the proof is valid.
-fn count_sites(judge: &Judge, agreement: &Agreement, subset: u32, is_match: bool) -> Option<usize> {
-    match judge.find_agreed(agreement.submission, MIN_VERDICT_SITES)? {
-        Finding::Valid(claims) => {
-            Some(judge.count_sites(agreement.submission, *claims, subset, is_match))
-        }
-        Finding::Refused(_) => None,
-    }
+/// A proof that is refused has no claims.
+fn is_checked(verified: &VerifiedEvidence, (agreement, digest): &(Agreement, Digest)) -> bool {
+    agreement.claims.is_empty()
+        || verified
+            .decide_claims(agreement.submission, *digest)
+            .is_some()
 }

@@ -1,6 +1,10 @@
 //! The rule by which signed verdicts and claim checks decide a submission.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -8,12 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::{ClaimChecks, Finding, Verdicts};
 use crate::{
     Committee, Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, SiteId,
-    Statement, SubmissionId, Violation,
-    state::{MAX_STATEMENT_BYTES, check_size},
+    Statement, SubmissionId, Violation, encoding,
 };
 
-/// The limit on the [`Decisions`] that another node proposes.
-pub const MAX_DECISIONS_BYTES: usize = 256 << 10;
+/// The limit on the canonical encoding of a node's signed statement.
+pub const MAX_STATEMENT_BYTES: usize = 32 << 10;
 
 /// Signed statements on submissions of one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +27,17 @@ pub struct Evidence {
     pub claim_checks: Vec<Arc<Signed<ClaimChecks>>>,
 }
 
-/// The submissions that one log entry decides. It names no outcome: that follows from the evidence.
+impl Evidence {
+    /// Returns the evidence that consists of `verdicts`.
+    pub fn from_verdicts(verdicts: Vec<Arc<Signed<Verdicts>>>) -> Self {
+        Self {
+            verdicts,
+            claim_checks: Vec::new(),
+        }
+    }
+}
+
+/// The submissions that one command decides. It names no outcome: that follows from the evidence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decisions {
     /// The submissions that `evidence` accepts or refuses.
@@ -35,8 +48,38 @@ pub struct Decisions {
     pub evidence: Arc<Evidence>,
 }
 
-/// The sites on which one verdict depends: the verifier's and the source's.
+/// What the evidence of one round is checked against.
+#[derive(Clone, Debug)]
+pub struct DecisionContext {
+    /// The round.
+    pub round: u64,
+    /// The digest of its announcement.
+    pub announcement: Digest,
+    /// Its coordinators.
+    pub committee: Arc<Committee>,
+    /// The key and the site of every node.
+    pub registry: Arc<NodeRegistry>,
+    /// The number of independent verdicts that must agree.
+    pub site_count: usize,
+}
+
+/// Two verdicts on one submission that differ, each with its verifier and its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dissent(pub SubmissionId, pub [(Principal, Principal); 2]);
+
+impl fmt::Display for Dissent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(id, [(node, source), (other, other_source)]) = self;
+        write!(
+            formatter,
+            "on bank {}, {node} with the copy of {source} disagrees with {other} with the copy of {other_source}",
+            id.bank
+        )
+    }
+}
+
+/// The sites on which one verdict depends: the verifier's and the source's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Sites(pub [SiteId; 2]);
 
 impl Sites {
@@ -53,12 +96,21 @@ impl Sites {
     }
 }
 
-/// Verified evidence, by submission.
-pub struct Judge<'a> {
+/// Evidence whose signatures have been checked, by submission.
+pub struct VerifiedEvidence<'a> {
     subset_count: u32,
-    verdicts: BTreeMap<SubmissionId, Vec<(Sites, &'a Finding)>>,
+    /// By submission and digest of the finding. Only equal verdicts are ever combined, so the work
+    /// stays linear in the number of findings that a liar makes up.
+    verdicts: BTreeMap<(SubmissionId, Digest), EqualVerdicts<'a>>,
     /// By submission and digest of its claims.
     checks: BTreeMap<(SubmissionId, Digest), Vec<SubsetCheck>>,
+}
+
+struct EqualVerdicts<'a> {
+    finding: &'a Finding,
+    /// The verifier and the source of the first.
+    nodes: (Principal, Principal),
+    sites: BTreeSet<Sites>,
 }
 
 struct SubsetCheck {
@@ -67,37 +119,59 @@ struct SubsetCheck {
     is_match: bool,
 }
 
-impl Evidence {
-    /// Checks that every statement is signed for `announcement`, by a registered node that may make it.
-    /// The judge disregards whatever depends on a node for which `is_revoked` holds.
-    pub fn verify<'a>(
-        &'a self,
-        registry: &NodeRegistry,
-        committee: &Committee,
+impl DecisionContext {
+    /// Checks that a registered node has signed `signed`, which names `announcement`, for this round.
+    /// Returns the signer's site.
+    pub fn verify_statement<T: Statement>(
+        &self,
+        signed: &Signed<T>,
         announcement: Digest,
+    ) -> Result<SiteId, Violation> {
+        encoding::check_size(signed, MAX_STATEMENT_BYTES)?;
+        if announcement != self.announcement {
+            let (signer, domain) = (signed.signer, T::DOMAIN);
+            return Err(Violation::WrongContext { signer, domain });
+        }
+        self.registry.verify(signed)
+    }
+
+    /// Checks that every statement is signed for this round, by a registered node that may make it.
+    /// The result omits whatever depends on a node for which `is_revoked` holds.
+    pub fn verify_evidence<'a>(
+        &self,
+        evidence: &'a Evidence,
         is_revoked: impl Fn(Principal) -> bool,
-    ) -> Result<Judge<'a>, Violation> {
-        let subsets = committee.list_subsets();
-        let mut judge = Judge {
+    ) -> Result<VerifiedEvidence<'a>, Violation> {
+        let subsets = self.committee.list_subsets();
+        let mut verified = VerifiedEvidence {
             subset_count: subsets.len() as u32,
             verdicts: BTreeMap::new(),
             checks: BTreeMap::new(),
         };
-        for signed in &self.verdicts {
-            check_context(signed, signed.statement.announcement == announcement)?;
-            registry.verify(signed)?;
+        for signed in &evidence.verdicts {
+            self.verify_statement(signed, signed.statement.announcement)?;
             for verdict in &signed.statement.verdicts {
-                let sites = Sites::find(registry, signed.signer, verdict.source);
-                let is_trusted = !is_revoked(signed.signer) && !is_revoked(verdict.source);
-                let entry = sites.filter(|_| is_trusted).zip(Some(&verdict.finding));
-                let verdicts = judge.verdicts.entry(verdict.submission).or_default();
-                verdicts.extend(entry.filter(|entry| !verdicts.contains(entry)));
+                let (nodes, finding) = ((signed.signer, verdict.source), &verdict.finding);
+                let sites = Sites::find(&self.registry, nodes.0, nodes.1);
+                let Some(sites) = sites.filter(|_| !is_revoked(nodes.0) && !is_revoked(nodes.1))
+                else {
+                    continue;
+                };
+                let key = (
+                    verdict.submission,
+                    Digest::compute(&encoding::encode(finding)),
+                );
+                let equal = verified.verdicts.entry(key).or_insert(EqualVerdicts {
+                    finding,
+                    nodes,
+                    sites: BTreeSet::new(),
+                });
+                equal.sites.insert(sites);
             }
         }
-        for signed in &self.claim_checks {
+        for signed in &evidence.claim_checks {
             let (signer, statement) = (signed.signer, &signed.statement);
-            check_context(signed, statement.announcement == announcement)?;
-            let site = registry.verify(signed)?;
+            let site = self.verify_statement(signed, statement.announcement)?;
             let holds_key = |&subset: &u32| {
                 let mut members = subsets.get(subset as usize).into_iter().flatten();
                 members.any(|member| signer == member.id.into())
@@ -113,41 +187,28 @@ impl Evidence {
                     is_match: !check.mismatches.contains(&subset),
                 };
                 let entries = statement.subsets.iter().map(to_entry);
-                judge.checks.entry(key).or_default().extend(entries);
+                verified.checks.entry(key).or_default().extend(entries);
             }
         }
-        Ok(judge)
+        Ok(verified)
     }
 }
 
-fn check_context<T: Statement>(signed: &Signed<T>, is_current: bool) -> Result<(), Violation> {
-    check_size(signed, MAX_STATEMENT_BYTES)?;
-    is_current.then_some(()).ok_or(Violation::WrongContext {
-        signer: signed.signer,
-        domain: T::DOMAIN,
-    })
-}
-
-impl Judge<'_> {
-    /// Returns the outcome of `submission`, or `None` if the evidence does not suffice.
-    ///
-    /// `site_count` independent verdicts must agree. A mask mismatch blames the bank, so it needs
-    /// two sites too. A match needs one holder per subset, since the other may be down: a false match
-    /// makes the audit of the sum fail, and so admits nothing to the model.
+impl VerifiedEvidence<'_> {
+    /// Returns the outcome of `submission`, on which `site_count` independent verdicts must agree, or
+    /// `None` if the evidence does not suffice.
     pub fn decide(
         &self,
         submission: SubmissionId,
         site_count: usize,
     ) -> Option<Result<(), Refusal>> {
-        let claims = match self.find_agreed(submission, site_count)? {
-            Finding::Refused(refusal) => return Some(Err(refusal.clone())),
-            Finding::Valid(claims) => *claims,
+        let is_agreed = |equal: &&EqualVerdicts| {
+            let mut groups = equal.sites.iter().copied().combinations(site_count);
+            groups.any(|group| Sites::are_independent(group.into_iter()))
         };
-        let count_sites = |subset, is_match| self.count_sites(submission, claims, subset, is_match);
-        let mut subsets = 0..self.subset_count;
-        match (subsets.clone()).find(|&subset| count_sites(subset, false) >= MIN_VERDICT_SITES) {
-            Some(subset) => Some(Err(Refusal::MaskMismatch { subset })),
-            None => (subsets.all(|subset| count_sites(subset, true) > 0)).then_some(Ok(())),
+        match self.list_findings(submission).find(is_agreed)?.finding {
+            Finding::Refused(refusal) => Some(Err(refusal.clone())),
+            Finding::Valid(claims) => self.decide_claims(submission, *claims),
         }
     }
 
@@ -157,21 +218,26 @@ impl Judge<'_> {
         (outcome.and_then(Result::ok)).ok_or(Violation::UnsupportedDecision(submission))
     }
 
-    pub(super) fn find_agreed(
+    /// Returns two verdicts on `submission` that differ.
+    pub fn find_dissent(&self, submission: SubmissionId) -> Option<Dissent> {
+        let nodes = self.list_findings(submission).map(|equal| equal.nodes);
+        Some(Dissent(submission, nodes.take(2).collect_array()?))
+    }
+
+    /// A mask mismatch blames the bank, so it needs two sites. A match needs one holder per subset,
+    /// since the other may be down: a false match makes the audit of the sum fail, and so admits nothing
+    /// to the model.
+    pub(super) fn decide_claims(
         &self,
         submission: SubmissionId,
-        site_count: usize,
-    ) -> Option<&Finding> {
-        let mut groups = self
-            .verdicts
-            .get(&submission)?
-            .iter()
-            .combinations(site_count);
-        let group = groups.find(|group| {
-            group.iter().map(|(_, finding)| finding).all_equal()
-                && Sites::are_independent(group.iter().map(|(sites, _)| *sites))
-        })?;
-        Some(group.first()?.1)
+        claims: Digest,
+    ) -> Option<Result<(), Refusal>> {
+        let count_sites = |subset, is_match| self.count_sites(submission, claims, subset, is_match);
+        let mut subsets = 0..self.subset_count;
+        match (subsets.clone()).find(|&subset| count_sites(subset, false) >= MIN_VERDICT_SITES) {
+            Some(subset) => Some(Err(Refusal::MaskMismatch { subset })),
+            None => (subsets.all(|subset| count_sites(subset, true) > 0)).then_some(Ok(())),
+        }
     }
 
     /// Counts the sites that found the claim of `subset` to hold, or not to, as `is_match` says.
@@ -185,5 +251,10 @@ impl Judge<'_> {
         let checks = self.checks.get(&(submission, claims)).into_iter().flatten();
         let equal = checks.filter(|check| (check.subset, check.is_match) == (subset, is_match));
         equal.map(|check| check.site).sorted().dedup().count()
+    }
+
+    fn list_findings(&self, id: SubmissionId) -> impl Iterator<Item = &EqualVerdicts<'_>> {
+        let range = (id, Digest([0; 32]))..=(id, Digest([u8::MAX; 32]));
+        self.verdicts.range(range).map(|(_, equal)| equal)
     }
 }

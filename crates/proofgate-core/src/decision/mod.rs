@@ -1,20 +1,28 @@
 //! From verdicts to decisions. Verifiers sign [`Verdicts`], key holders sign [`ClaimChecks`], and
-//! both enter the log as the [`Evidence`] from which every replica derives the outcome. The leader's
-//! [`LeaseQueue`] and [`ClaimTally`] only collect them.
+//! both enter the log as the [`Evidence`] from which every replica derives the outcome.
+//!
+//! The node that a bank uploads to gathers that evidence, and proposes a [`SubmissionBatch`]. A stored
+//! body that this leaves undecided goes to the leader's [`LeaseQueue`], which handles every failure.
 
+mod batch;
 mod claims;
 mod evidence;
 mod job;
 mod queue;
+mod verifier_sites;
 
 use std::sync::Arc;
 
+pub use batch::{MAX_BATCH_BYTES, StoredBody, SubmissionBatch};
 pub use claims::{ClaimRequest, ClaimTally};
-pub use evidence::{Decisions, Evidence, Judge, MAX_DECISIONS_BYTES};
+pub use evidence::{
+    DecisionContext, Decisions, Dissent, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
+};
 pub use job::Assignment;
 use proofgate_proof::{MaskClaim, VerifyError};
 pub use queue::{LeaseQueue, LeaseRequest, Recorded, VerifierId};
 use serde::{Deserialize, Serialize};
+pub use verifier_sites::VerifierSites;
 
 use crate::{Digest, Principal, Refusal, Signed, Statement, SubmissionId, encoding};
 
@@ -33,10 +41,15 @@ pub enum Finding {
 impl From<&Verification> for Finding {
     fn from(verification: &Verification) -> Self {
         match verification {
-            Ok(claims) => Self::Valid(combine_digests(claims.iter().map(hash_claim))),
+            Ok(claims) => Self::Valid(hash_claims(claims)),
             Err(refusal) => Self::Refused(refusal.clone()),
         }
     }
+}
+
+/// Returns the digest of a submission's claims, as in [`Finding::Valid`].
+pub fn hash_claims(claims: &[MaskClaim]) -> Digest {
+    combine_digests(claims.iter().map(hash_claim))
 }
 
 fn hash_claim(claim: &MaskClaim) -> Digest {
@@ -60,7 +73,7 @@ pub struct Verdict {
     pub finding: Finding,
 }
 
-/// What a verifier signs for one lease.
+/// What a verifier signs for the proofs that it took together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdicts {
     /// The digest of the announcement against which it verified.
@@ -111,7 +124,7 @@ impl From<VerifyError> for Refusal {
     }
 }
 
-/// A submission that needs no further verdict.
+/// The equal verdicts on a submission, whose mask claims are still unchecked.
 #[derive(Clone, Debug)]
 pub struct Agreement {
     /// The submission.

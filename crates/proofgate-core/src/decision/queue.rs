@@ -1,4 +1,4 @@
-//! Leases submissions to verifiers and tallies their verdicts. This is the leader's soft state: a
+//! Leases the stored submissions that their batches have left undecided, and tallies the verdicts. This is the leader's soft state: a
 //! new leader rebuilds it from the pending submissions. The caller passes the time.
 
 use std::{
@@ -10,9 +10,9 @@ use std::{
 use proofgate_proof::MaskClaim;
 
 use super::{
-    Agreement, Assignment, Finding, Verdicts, combine_digests,
+    Agreement, Assignment, Dissent, Finding, Verdicts,
     evidence::Sites,
-    hash_claim,
+    hash_claims,
     job::{Job, Lease, Mode, Vote},
 };
 use crate::{NodeRegistry, Principal, Signed, SubmissionId};
@@ -51,8 +51,8 @@ pub struct LeaseRequest {
 pub struct Recorded {
     /// The agreements that it completed.
     pub agreements: Vec<Agreement>,
-    /// The earlier verdicts that it contradicts: the submission, the verifier and the source.
-    pub dissents: Vec<(SubmissionId, Principal, Principal)>,
+    /// Its verdicts that contradict earlier ones, which come second.
+    pub dissents: Vec<Dissent>,
 }
 
 /// The submissions of one round that await the verdicts of enough sites, oldest first.
@@ -66,8 +66,6 @@ pub struct LeaseQueue {
     /// Until a verifier restarts, no job is suspect, and a lease need not look at every job.
     has_seen_restart: bool,
     next_sweep: Duration,
-    /// The time of each verifier's latest lease, if that was not full.
-    partial_leases: HashMap<Principal, Duration>,
 }
 
 impl LeaseQueue {
@@ -81,7 +79,6 @@ impl LeaseQueue {
             incarnations: HashMap::new(),
             has_seen_restart: false,
             next_sweep: Duration::ZERO,
-            partial_leases: HashMap::new(),
         }
     }
 
@@ -143,14 +140,6 @@ impl LeaseQueue {
         }
         (unverifiable.iter()).for_each(|agreement| self.remove(agreement.submission));
         unverifiable
-    }
-
-    /// Returns how much longer `node` should wait, so that submissions gather and share the fixed cost of
-    /// a batch. Its leases are `interval` apart, except after a full one.
-    pub fn get_lease_delay(&self, node: Principal, interval: Duration, now: Duration) -> Duration {
-        (self.partial_leases.get(&node)).map_or(Duration::ZERO, |&time| {
-            (time + interval).saturating_sub(now)
-        })
     }
 
     /// Leases submissions to a registered verifier. `list_holders` returns the live holders of a body;
@@ -227,11 +216,6 @@ impl LeaseQueue {
                 .filter(|lease| lease.node == node && lease.expiry <= now)
                 .for_each(|lease| lease.is_solo = false);
         }
-        if leased.len() == request.capacity {
-            self.partial_leases.remove(&node);
-        } else if !leased.is_empty() {
-            self.partial_leases.insert(node, now);
-        }
         leased
     }
 
@@ -257,7 +241,7 @@ impl LeaseQueue {
             (statement.signer, self.site_count, Recorded::default());
         for (verdict, claims) in statement.statement.verdicts.iter().zip(claims) {
             let has_claims = match verdict.finding {
-                Finding::Valid(digest) => digest == combine_digests(claims.iter().map(hash_claim)),
+                Finding::Valid(digest) => digest == hash_claims(claims),
                 Finding::Refused(_) => claims.is_empty(),
             };
             let sites = Sites::find(registry, node, verdict.source).filter(|_| has_claims);
@@ -280,8 +264,10 @@ impl LeaseQueue {
                 .votes
                 .iter()
                 .filter(|vote| vote.finding != verdict.finding);
-            (recorded.dissents)
-                .extend(dissenting.map(|vote| (verdict.submission, vote.get_voter(), vote.source)));
+            recorded.dissents.extend(dissenting.map(|vote| {
+                let nodes = [(node, verdict.source), (vote.get_voter(), vote.source)];
+                Dissent(verdict.submission, nodes)
+            }));
             job.voted_at = now;
             job.votes.push(Vote {
                 statement: statement.clone(),

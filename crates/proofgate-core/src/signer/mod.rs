@@ -120,8 +120,17 @@ impl Signer {
 
     /// Signs the statements in `state` that lack a majority and this coordinator's signature.
     pub fn sign_logged(&mut self, state: &ClusterState) -> Unsynced<LogSignatures> {
+        self.sign_subjects(state, state.list_unsigned(self.keys.id))
+    }
+
+    /// Signs those of `subjects` that the rules permit.
+    pub fn sign_subjects(
+        &mut self,
+        state: &ClusterState,
+        subjects: Vec<Subject>,
+    ) -> Unsynced<LogSignatures> {
         let mut output = LogSignatures::default();
-        for subject in state.list_unsigned(self.keys.id) {
+        for subject in subjects {
             match self.approve(state, subject) {
                 Ok((subject, digest)) => {
                     let signature = self.keys.signing_key.sign(&digest.0);

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{BodyReports, Fold, Holder, Order, Subject, Tick};
 use crate::{
     BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Signed,
-    SubmissionId, decision::Decisions, signer::SubsetKey,
+    SubmissionId,
+    decision::{Decisions, SubmissionBatch},
+    signer::SubsetKey,
 };
 
 /// One input of the state machine. A command may be lost, delayed or committed twice: one that no
@@ -35,12 +37,14 @@ pub enum Command {
         /// The commitment.
         commitment: Option<Arc<BankSigned<Commitment>>>,
     },
-    /// What an ingest role has found about its copies of bodies.
+    /// What an ingest role has found about its copies of bodies, in a log of release 0.2.
     ReportBodies(Signed<BodyReports>),
     /// An input of the current round; it is ignored in any other.
     Round(u64, RoundCommand),
     /// A newcomer to the committee has caught up.
     ReportReady(Signed<super::Readiness>),
+    /// Reports on bodies, and the decisions on them. The acceptances among them are signed together.
+    Batch(SubmissionBatch),
 }
 
 /// An input of one round.
@@ -52,7 +56,7 @@ pub enum RoundCommand {
     Deadline,
     /// Ends the wait for these bodies of a closed round, each with the holders that the leader saw.
     ExpireBodies(Vec<(SubmissionId, Vec<Holder>)>),
-    /// Decisions on pending submissions. The acceptances among them form one signed batch.
+    /// The leader's decisions on submissions that it has leased. The acceptances among them are signed together.
     Decide(Decisions),
     /// Records a durable sum of the first acceptances, unless a later one is recorded.
     Fold(Fold),

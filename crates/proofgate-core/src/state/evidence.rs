@@ -1,7 +1,10 @@
 //! Checks the signatures that a command carries. Raft orders commands, and vouches for none.
 
 use super::{ClusterState, Command, RoundCommand};
-use crate::{BankId, BankSigned, Commitment, Statement, Violation};
+use crate::{
+    BankId, BankSigned, Commitment, Statement, Violation, decision::MAX_STATEMENT_BYTES,
+    encoding::check_size,
+};
 
 impl ClusterState {
     /// Checks the evidence of `command`. A command that passes in one state passes in every later
@@ -31,7 +34,14 @@ impl ClusterState {
                 })
             }
             Command::Round(number, RoundCommand::Decide(decisions)) => {
-                self.check_decisions(*number, decisions)
+                self.check_decisions(*number, &decisions.submissions, &decisions.evidence)
+            }
+            Command::Batch(batch) => {
+                for reports in &batch.reports {
+                    check_size(reports, MAX_STATEMENT_BYTES)?;
+                    self.registry.verify(reports)?;
+                }
+                self.check_decisions(batch.round, &batch.submissions, &batch.evidence)
             }
             Command::OfferSubsetKey(offer) => {
                 let committee = self.committees.get_latest();

@@ -47,7 +47,7 @@ impl ClusterState {
     /// Applies `signed`, whose signature has been checked, if it is about the current round.
     pub(super) fn apply_body_reports(
         &mut self,
-        signed: Signed<BodyReports>,
+        signed: &Signed<BodyReports>,
         changes: &mut Changes,
     ) {
         let (node, batch) = (signed.signer, &signed.statement);
@@ -77,7 +77,7 @@ impl ClusterState {
             }
         }
         if is_evidence {
-            ledger.mismatch_reports.push(signed);
+            ledger.mismatch_reports.push(signed.clone());
         }
     }
 }

@@ -3,7 +3,10 @@
 //! A replica answers banks from its ledger and signs what it finds there. A refusal that blames a bank
 //! therefore keeps its evidence for as long as the round is retained, and is derived again from it here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 
@@ -81,12 +84,13 @@ impl<'a> LedgerCheck<'a> {
         let (round, registry) = (self.round, &self.terms.registry);
         let announcement = round.announcement.statement.compute_digest();
         let is_revoked = |node| self.terms.revoked_nodes.contains(&node);
-        let (mut findings, site_count) =
-            (Findings::default(), round.settings.get_verdict_site_count());
+        let (mut findings, context) = (
+            Findings::default(),
+            round.to_decision_context(&Arc::new(registry.clone())),
+        );
         for decisions in &round.ledger.decisions {
-            let evidence = &decisions.evidence;
-            let judge = evidence.verify(registry, &round.committee, announcement, is_revoked)?;
-            let decide = |&id| Some((id, judge.decide(id, site_count)?));
+            let verified = context.verify_evidence(&decisions.evidence, is_revoked)?;
+            let decide = |&id| Some((id, verified.decide(id, context.site_count)?));
             (findings.outcomes).extend(decisions.submissions.iter().filter_map(decide));
         }
         for signed in &round.ledger.mismatch_reports {

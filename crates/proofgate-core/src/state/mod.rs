@@ -15,6 +15,7 @@ mod holders;
 mod ledger;
 mod ledger_check;
 mod mandate;
+mod matches;
 mod operation;
 mod operation_error;
 mod order;
@@ -47,12 +48,12 @@ pub use eviction::{Restart, RestartOrder};
 pub use holders::{BodyReport, BodyReports, Holder};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use mandate::Mandate;
+pub use matches::MatchedClaims;
 pub use operation::Operation;
 pub use operation_error::OperationError;
 pub use order::{OperationRecord, OperatorChain, Order};
 use proofgate_model::TrainingPlan;
-pub(crate) use proposal::check_size;
-pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES, MAX_STATEMENT_BYTES};
+pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
 pub use registration::Upgrade;
 pub use replacement::{ModelChange, find_due_replacement};
 pub use retained::CheckpointPolicy;
@@ -179,7 +180,8 @@ impl ClusterState {
             Command::Round(number, RoundCommand::Decide(decisions)) => {
                 self.apply_decisions(number, decisions, changes)
             }
-            Command::ReportBodies(reports) => self.apply_body_reports(reports, changes),
+            Command::ReportBodies(reports) => self.apply_body_reports(&reports, changes),
+            Command::Batch(batch) => self.apply_batch(batch, changes),
             Command::Round(number, command) => {
                 if let Some(round) = self
                     .round

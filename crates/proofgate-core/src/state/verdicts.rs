@@ -1,18 +1,21 @@
 //! Applies decisions. Every replica derives each outcome from the signed evidence, and keeps that
 //! evidence until the round ends, for its signer and for the replicas that install its snapshot.
 
+use std::sync::Arc;
+
 use super::{Changes, ClusterState, Round, evidence::verify_bank};
 use crate::{
-    Principal, Refusal, Statement, Violation,
-    decision::{Decisions, Evidence, Judge},
+    NodeRegistry, Refusal, Statement, SubmissionId, Violation,
+    decision::{DecisionContext, Decisions, Evidence, SubmissionBatch},
 };
 
 impl ClusterState {
-    /// Checks that the evidence decides every submission that `decisions` lists for round `number`.
+    /// Checks that `evidence` decides each of `submissions` in round `number`.
     pub(super) fn check_decisions(
         &self,
         number: u64,
-        decisions: &Decisions,
+        submissions: &[SubmissionId],
+        evidence: &Evidence,
     ) -> Result<(), Violation> {
         let Some(round) = self
             .round
@@ -24,11 +27,29 @@ impl ClusterState {
                 .then_some(())
                 .ok_or(Violation::UnopenedRound(number));
         };
-        let judge = self.create_judge(round, &decisions.evidence, |_| false)?;
-        let site_count = round.settings.get_verdict_site_count();
-        let mut submissions = decisions.submissions.iter().copied();
-        let unsupported = submissions.find(|&id| judge.decide(id, site_count).is_none());
+        let context = round.to_decision_context(&self.registry);
+        let verified = context.verify_evidence(evidence, |_| false)?;
+        let is_unsupported = |&id: &_| verified.decide(id, context.site_count).is_none();
+        let unsupported = submissions.iter().copied().find(is_unsupported);
         unsupported.map_or(Ok(()), |id| Err(Violation::UnsupportedDecision(id)))
+    }
+
+    /// An ingest node proposes batches, and must not be able to abort the round with an acceptance whose
+    /// body has no copies. Such a submission stays pending.
+    pub(super) fn apply_batch(&mut self, mut batch: SubmissionBatch, changes: &mut Changes) {
+        for reports in &batch.reports {
+            self.apply_body_reports(reports, changes);
+        }
+        batch.submissions.retain(|&id| {
+            let attempt = (self.round.as_ref()).and_then(|round| round.ledger.find_attempt(id));
+            attempt.is_some_and(|attempt| !attempt.holders.is_empty())
+        });
+        let decisions = Decisions {
+            submissions: batch.submissions,
+            unverifiable: Vec::new(),
+            evidence: batch.evidence,
+        };
+        self.apply_decisions(batch.round, decisions, changes);
     }
 
     /// A submission whose evidence depends on a node that has since been revoked stays pending.
@@ -42,15 +63,12 @@ impl ClusterState {
         let Some(round) = self.round.as_ref().filter(is_deciding) else {
             return;
         };
-        let judge = self.create_judge(round, &decisions.evidence, |node| {
-            self.roster.is_revoked(node)
-        });
-        let (judge, site_count) = (
-            judge.expect("apply checks each command"),
-            round.settings.get_verdict_site_count(),
-        );
+        let context = round.to_decision_context(&self.registry);
+        let verified = context
+            .verify_evidence(&decisions.evidence, |node| self.roster.is_revoked(node))
+            .expect("apply checks each command");
         let decided = (decisions.submissions.iter())
-            .filter_map(|&id| Some((id, judge.decide(id, site_count)?)));
+            .filter_map(|&id| Some((id, verified.decide(id, context.site_count)?)));
         let unverifiable =
             (decisions.unverifiable.iter()).map(|&id| (id, Err(Refusal::Unverifiable)));
         let outcomes = decided.chain(unverifiable).collect();
@@ -72,9 +90,10 @@ impl ClusterState {
         let evidence = decisions
             .map(|decisions| decisions.evidence.clone())
             .unwrap_or_default();
-        let judge = self.create_judge(round, &evidence, |_| false)?;
+        let verified =
+            (round.to_decision_context(&self.registry)).verify_evidence(&evidence, |_| false)?;
         batch.leaves.iter().try_for_each(|leaf| {
-            let id = crate::SubmissionId {
+            let id = SubmissionId {
                 bank: leaf.bank,
                 digest: leaf.submission,
             };
@@ -83,7 +102,7 @@ impl ClusterState {
                 &attempt.ok_or(Violation::UnsupportedDecision(id))?.header,
                 id.bank,
             )?;
-            judge.check_acceptance(id)
+            verified.check_acceptance(id)
         })
     }
 
@@ -92,14 +111,17 @@ impl ClusterState {
         let charter = self.operator_chain.get_charter();
         charter.is_none_or(|charter| round.get_number() < charter.first_round)
     }
+}
 
-    fn create_judge<'a>(
-        &self,
-        round: &Round,
-        evidence: &'a Evidence,
-        is_revoked: impl Fn(Principal) -> bool,
-    ) -> Result<Judge<'a>, Violation> {
-        let announcement = round.announcement.statement.compute_digest();
-        evidence.verify(&self.registry, &round.committee, announcement, is_revoked)
+impl Round {
+    /// Returns what the evidence of this round is checked against.
+    pub fn to_decision_context(&self, registry: &Arc<NodeRegistry>) -> DecisionContext {
+        DecisionContext {
+            round: self.get_number(),
+            announcement: self.announcement.statement.compute_digest(),
+            committee: self.committee.clone(),
+            registry: registry.clone(),
+            site_count: self.settings.get_verdict_site_count(),
+        }
     }
 }

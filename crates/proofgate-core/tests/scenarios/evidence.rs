@@ -163,12 +163,8 @@ fn holder_that_reports_a_false_mismatch_is_outvoted_and_named() {
     let round = cluster.get_round().clone();
     let announcement = round.announcement.statement.compute_digest();
     let agreements = vec![create_agreement(&round, proof, get_id(&submission))];
-    let mut tally = ClaimTally::new(
-        cluster.state.registry.clone(),
-        round.committee.clone(),
-        announcement,
-        agreements,
-    );
+    let context = round.to_decision_context(&cluster.state.registry);
+    let mut tally = ClaimTally::new(context.into(), agreements);
     for wave in 0..2 {
         assert!(tally.take_decisions(false).is_none(), "wave {wave}");
         for (holder, request) in tally.plan_requests(&HOLDERS) {

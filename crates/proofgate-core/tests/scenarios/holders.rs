@@ -70,21 +70,27 @@ fn report_counts_only_with_its_signature_and_the_announcement_of_the_round() {
     let (mut cluster, submission) = start_with_shared_site();
     cluster.report_body(1, &submission, BodyReport::Stored);
     let id = get_id(&submission);
-    let command = create_body_report(cluster.get_round(), get_ingest(1), id, BodyReport::Stored);
-    let Command::ReportBodies(mut reports) = command else {
-        unreachable!()
+    let signed = sign_body_reports(
+        cluster.get_round(),
+        get_ingest(1),
+        &[id],
+        BodyReport::Stored,
+    );
+    let mut reports = Signed::clone(&signed);
+    let to_batch = |reports: Signed<_>| {
+        Command::Batch(decision::SubmissionBatch::from_reports(
+            1,
+            vec![reports.into()],
+        ))
     };
     reports.signer = get_ingest(2);
-    let changes = cluster.apply(Command::ReportBodies(reports.clone()));
+    let changes = cluster.apply(to_batch(reports.clone()));
     assert_matches!(
         &changes.violations[..],
         [Violation::InvalidSignature { .. }]
     );
     reports.statement.announcement = Digest::default();
-    cluster.apply(Command::ReportBodies(sign_as(
-        get_ingest(2),
-        reports.statement,
-    )));
+    cluster.apply(to_batch(sign_as(get_ingest(2), reports.statement)));
     assert_eq!(list_holder_ids(&cluster, &submission), [0; 0]);
 }
 

@@ -155,7 +155,11 @@ fn site_votes_once_and_a_third_site_settles_a_disagreement() {
         );
     }
     let second = record_verdict(&mut queue, 1, "b");
-    let dissenters: Vec<_> = second.dissents.iter().map(|dissent| dissent.1.id).collect();
+    let dissenters: Vec<_> = second
+        .dissents
+        .iter()
+        .map(|dissent| dissent.1[1].0.id)
+        .collect();
     assert_eq!((second.agreements.len(), dissenters), (0, vec![0, 10]));
     assert_eq!(
         [0, 11, 2].map(|node| lease_jobs(&mut queue, node, 0).len()),
@@ -309,20 +313,4 @@ fn crash_is_no_evidence_against_an_expired_lease_once_the_node_has_other_work() 
         assert!(restart_verifier(&mut queue, node, crash_number.into()).is_empty());
         queue.remove(other);
     }
-}
-
-#[test]
-fn only_a_lease_that_was_not_full_delays_the_next_one_of_its_verifier() {
-    let get_delay_ms = |queue: &LeaseQueue, node, now_ms| {
-        let [interval, now] = [100, now_ms].map(Duration::from_millis);
-        (queue.get_lease_delay(get_verifier(node), interval, now)).as_millis()
-    };
-    let mut queue = create_queue(3);
-    assert_eq!(lease_jobs(&mut queue, 0, 0), [0, 1]);
-    assert_eq!(get_delay_ms(&queue, 0, 0), 0);
-    assert_eq!(lease_jobs(&mut queue, 0, 10), [2]);
-    assert_eq!(get_delay_ms(&queue, 0, 40), 70);
-    assert_eq!(get_delay_ms(&queue, 1, 40), 0);
-    assert!(lease_jobs(&mut queue, 0, 110).is_empty());
-    assert_eq!(get_delay_ms(&queue, 0, 110), 0);
 }

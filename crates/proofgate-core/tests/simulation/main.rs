@@ -1,4 +1,4 @@
-//! Seeded deterministic simulation of the round logic: the real `ClusterState` and `LeaseQueue`,
+//! Seeded deterministic simulation of the round logic: the real `ClusterState`, batches and `LeaseQueue`,
 //! real proofs and signatures, and models of the log, the network and the tasks of the nodes.
 //!
 //! The module `signers` runs the real signers, also against a liar.
@@ -65,6 +65,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "fold replaced",
     "holder of a fold failed",
     "base of a fold missing",
+    "batch with a decision",
+    "batch without a decision",
     "verdicts disagree",
     "body uploaded again",
     "snapshot restored",

@@ -84,9 +84,80 @@ impl World {
         if let Some(refusal) = body.err() {
             return self.report_body(number, nodes[0], id, BodyReport::Mismatch(refusal.into()));
         }
-        for node in nodes {
-            self.disks.get_mut(&node).unwrap().insert(id);
-            self.report_body(number, node, id, BodyReport::Stored);
+        for node in &nodes {
+            self.disks.get_mut(node).unwrap().insert(id);
+        }
+        if let Ok(round) = self.head.get_round(number).cloned() {
+            self.propose_batch(&round, id, &nodes);
+        }
+    }
+
+    /// The first of `holders` gathers what arrives of the evidence on the body `id`, and proposes its batch.
+    fn propose_batch(&mut self, round: &Round, id: SubmissionId, holders: &[Principal]) {
+        let context = round.to_decision_context(&self.head.registry);
+        let mut evidence = Evidence::default();
+        for &source in holders {
+            let index = self.rng.random_range(0..self.verifiers.len());
+            let verification = self.verify_proof(index, id);
+            let Some(verification) = verification.filter(|_| self.rng.random_bool(0.9)) else {
+                continue;
+            };
+            let verdict = Verdict {
+                submission: id,
+                source,
+                finding: Finding::from(&verification),
+            };
+            let statements = vec![sign_verdicts(
+                round,
+                self.verifiers[index].id.node,
+                vec![verdict],
+            )];
+            evidence.merge(&Evidence::from_verdicts(statements.clone()));
+            if source == holders[0] && self.head.round.as_ref() == Some(round) {
+                let agreement = Agreement {
+                    submission: id,
+                    statements,
+                    claims: verification.unwrap_or_default(),
+                };
+                let members = round.committee.members.iter().map(|member| member.id);
+                let key_holders: Vec<_> = members.filter(|_| self.rng.random_bool(0.9)).collect();
+                evidence
+                    .merge(&decide_agreements(&self.head, vec![agreement], &key_holders).evidence);
+            }
+        }
+        let sign_report = |node, ids: &[_]| sign_body_reports(round, node, ids, BodyReport::Stored);
+        // A partner may have failed after its verdict.
+        let partners = holders[1..].iter().filter(|_| self.rng.random_bool(0.98));
+        let body = StoredBody {
+            submission: id,
+            reports: partners.map(|&node| sign_report(node, &[id])).collect(),
+            evidence,
+        };
+        let sign_own = |ids: &[_]| sign_report(holders[0], ids);
+        for batch in SubmissionBatch::assemble(&context, &[body], &sign_own, &mut Vec::new()) {
+            self.count_event(match batch.submissions.is_empty() {
+                true => "batch without a decision",
+                false => "batch with a decision",
+            });
+            self.send(Message::Propose(Command::Batch(batch)));
+        }
+    }
+
+    /// Returns what verifier `index` says of `submission`, unless it fails to answer.
+    fn verify_proof(&self, index: usize, submission: SubmissionId) -> Option<Verification> {
+        let request = self.find_request(submission);
+        let proof = request.proof;
+        match self.verifiers[index].fault {
+            _ if request.behavior == Behavior::CrashesVerifiers => None,
+            Some(VerifierFault::AcceptsAll) => {
+                let valid = get_proof(&proof.context, proof.bank, ProofKind::Valid(0));
+                Some(valid.mask_claims.clone())
+            }
+            Some(VerifierFault::RefusesAll) => Some(Err(Refusal::InvalidProof {
+                detail: "simulated".into(),
+            })),
+            Some(_) => None,
+            None => Some(proof.mask_claims.clone()),
         }
     }
 
@@ -156,18 +227,8 @@ impl World {
             return;
         }
         for (number, Assignment { submission, source }) in work {
-            let proof = self.find_request(submission).proof;
-            let verification = match fault {
-                Some(VerifierFault::NeverAnswers) => continue,
-                Some(VerifierFault::AcceptsAll) => {
-                    get_proof(&proof.context, proof.bank, ProofKind::Valid(0))
-                        .mask_claims
-                        .clone()
-                }
-                Some(VerifierFault::RefusesAll) => Err(Refusal::InvalidProof {
-                    detail: "simulated".into(),
-                }),
-                _ => proof.mask_claims.clone(),
+            let Some(verification) = self.verify_proof(index, submission) else {
+                continue;
             };
             let Ok(round) = self.head.get_round(number) else {
                 continue;

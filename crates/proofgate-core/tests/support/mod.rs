@@ -279,6 +279,21 @@ pub fn create_tick(elapsed_ms: u64) -> Tick {
     }
 }
 
+/// Returns the statement in which `node` gives `report` on each of the bodies `ids` of `round`.
+pub fn sign_body_reports(
+    round: &Round,
+    node: Principal,
+    ids: &[SubmissionId],
+    report: BodyReport,
+) -> std::sync::Arc<Signed<BodyReports>> {
+    let reports = BodyReports {
+        announcement: round.announcement.statement.compute_digest(),
+        incarnation: 0,
+        reports: ids.iter().map(|&id| (id, report.clone())).collect(),
+    };
+    sign_as(node, reports).into()
+}
+
 /// Returns the command in which `node` reports on the body `id` of `round`.
 pub fn create_body_report(
     round: &Round,
@@ -286,12 +301,11 @@ pub fn create_body_report(
     id: SubmissionId,
     report: BodyReport,
 ) -> Command {
-    let reports = BodyReports {
-        announcement: round.announcement.statement.compute_digest(),
-        incarnation: 0,
-        reports: vec![(id, report)],
-    };
-    Command::ReportBodies(sign_as(node, reports))
+    let reports = vec![sign_body_reports(round, node, &[id], report)];
+    Command::Batch(decision::SubmissionBatch::from_reports(
+        round.get_number(),
+        reports,
+    ))
 }
 
 /// Returns `submission` with its header changed by `change` and signed again.

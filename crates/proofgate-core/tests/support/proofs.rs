@@ -199,13 +199,8 @@ pub fn decide_agreements(
     holders: &[CoordinatorId],
 ) -> Decisions {
     let round = state.round.as_ref().expect("a round is in progress");
-    let announcement = round.announcement.statement.compute_digest();
-    let mut tally = ClaimTally::new(
-        state.registry.clone(),
-        round.committee.clone(),
-        announcement,
-        agreements,
-    );
+    let context = round.to_decision_context(&state.registry);
+    let mut tally = ClaimTally::new(context.into(), agreements);
     loop {
         let requests = tally.plan_requests(holders);
         if requests.is_empty() || tally.is_settled() {

@@ -2,14 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{Signed, decision::ClaimChecks};
-use proofgate_transport::{Peer, Status};
+use proofgate_core::{
+    Signed,
+    decision::ClaimChecks,
+    signer::{Denial, RoundKeys},
+};
+use proofgate_transport::Status;
 use tokio::time::timeout;
 
-use super::Coordinator;
+use super::signing::LocalSigner;
 use crate::{
     failpoint,
-    node::{run_computation, to_retry},
+    node::{Node, run_computation, to_retry},
+    raft::AppliedState,
     rpc::CheckMaskClaims,
 };
 
@@ -17,34 +22,43 @@ use crate::{
 const DECAPSULATION_BYTES: usize = 48 << 10;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A coordinator without a key asks for a retry; it never reports a mismatch.
-pub(super) async fn check_claims(
-    coordinator: &Coordinator,
-    CheckMaskClaims { round, request }: CheckMaskClaims,
-) -> Result<Signed<ClaimChecks>, Status> {
-    let applied = &coordinator.applied;
-    let is_announced =
-        applied.wait_for_round_numbers(|round_numbers| round_numbers.announced >= round);
-    _ = timeout(ROUND_TIMEOUT, is_announced).await;
-    failpoint::trigger("claims_requested");
-    let keys = coordinator.get_round_keys(round)?;
-    let claim_bytes = DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
-    let claim_count = request.submissions.len() * request.subsets.len();
-    let checks = run_computation(claim_count * claim_bytes, move || {
-        request.check_claims(keys.get_announcement(), |subset, claim| {
-            keys.check_claim(subset, claim)
-        })
-    });
-    let checks = checks
-        .await
-        .ok_or_else(|| to_retry("this coordinator lacks the key of a subset"))?;
-    Ok(coordinator.node.sign(checks))
+pub(super) struct KeyHolder {
+    pub node: Arc<Node>,
+    pub applied: Arc<AppliedState>,
+    pub signer: LocalSigner,
 }
 
-pub(super) async fn handle_claims(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    request: CheckMaskClaims,
-) -> Result<Signed<ClaimChecks>, Status> {
-    check_claims(&coordinator, request).await
+impl KeyHolder {
+    /// A coordinator without a key asks for a retry; it never reports a mismatch.
+    pub async fn check_claims(
+        self: Arc<Self>,
+        CheckMaskClaims { round, request }: CheckMaskClaims,
+    ) -> Result<Signed<ClaimChecks>, Status> {
+        let is_announced =
+            (self.applied).wait_for_round_numbers(|round_numbers| round_numbers.announced >= round);
+        _ = timeout(ROUND_TIMEOUT, is_announced).await;
+        failpoint::trigger("claims_requested");
+        let keys = self.get_round_keys(round)?;
+        let claim_bytes =
+            DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
+        let claim_count = request.submissions.len() * request.subsets.len();
+        let checks = run_computation(claim_count * claim_bytes, move || {
+            request.check_claims(keys.get_announcement(), |subset, claim| {
+                Some(keys.check_claim(subset, claim)? || failpoint::trigger("false_mask_match"))
+            })
+        });
+        let checks = checks
+            .await
+            .ok_or_else(|| to_retry("this coordinator lacks the key of a subset"))?;
+        Ok(self.node.sign(checks))
+    }
+
+    /// Returns this coordinator's keys for round `number`, each checked against its public key.
+    pub fn get_round_keys(&self, number: u64) -> Result<Arc<RoundKeys>, Status> {
+        self.signer.run_step(|signer, state| {
+            let keys = signer.get_round_keys(state)?;
+            let is_current = keys.get_context().round == number;
+            is_current.then_some(keys).ok_or(Denial::NotReady)
+        })
+    }
 }

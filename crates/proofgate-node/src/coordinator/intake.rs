@@ -54,7 +54,7 @@ pub(super) async fn handle_commit(
             == Some(digest))
     };
     coordinator
-        .log_commands(is_logged, vec![Command::Commit(commitment.clone())])
+        .log_command(is_logged, Command::Commit(commitment.clone()))
         .await
 }
 
@@ -215,14 +215,14 @@ impl Coordinator {
             None => state.check_submit(&header, has_commitment).map(|_| false),
         };
         failpoint::trigger("header_received");
-        let mut commands = vec![Command::Submit {
+        let command = Command::Submit {
             header: header.clone(),
             commitment,
-        }];
+        };
         if is_uploading && is_logged(&self.applied.read()) == Ok(false) {
-            commands.extend(self.ingest.wait_for_reports(id).await);
+            self.ingest.offer_header(id, command.clone()).await;
         }
-        let logged = self.log_commands(is_logged, commands).await?;
+        let logged = self.log_command(is_logged, command).await?;
         failpoint::trigger("header_logged");
         queued.record_logged(
             self.leader_connection
@@ -234,12 +234,12 @@ impl Coordinator {
         Ok(logged)
     }
 
-    /// Proposes `commands` unless `is_logged` finds the first in the state or refuses it. A refusal is
+    /// Proposes `command` unless `is_logged` finds it in the state or refuses it. A refusal is
     /// returned only from a state that is at least as recent as the request.
-    async fn log_commands(
+    async fn log_command(
         &self,
         is_logged: impl Fn(&ClusterState) -> Result<bool, Refusal>,
-        commands: Vec<Command>,
+        command: Command,
     ) -> Result<Result<(), Refusal>, Status> {
         let check = || is_logged(&self.applied.read());
         if check().is_err() {
@@ -249,7 +249,7 @@ impl Coordinator {
             }
         }
         if check() != Ok(true) {
-            self.replica.propose(commands).await?;
+            self.replica.propose([command]).await?;
         }
         match check() {
             Ok(true) => Ok(Ok(())),

@@ -4,11 +4,9 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use proofgate_core::{
     Committee, Member,
-    signer::{Denial, RoundKeys},
     state::{ClusterState, Command},
 };
 use proofgate_proof::SecretKey;
-use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
 
 use super::{Coordinator, RETRY_DELAY};
@@ -66,14 +64,5 @@ impl Coordinator {
             }
         }
         futures::future::join_all(offers).await;
-    }
-
-    /// Returns this coordinator's keys for round `number`, each checked against its public key.
-    pub(super) fn get_round_keys(&self, number: u64) -> Result<Arc<RoundKeys>, Status> {
-        self.signer.run_step(|signer, state| {
-            let keys = signer.get_round_keys(state)?;
-            let is_current = keys.get_context().round == number;
-            is_current.then_some(keys).ok_or(Denial::NotReady)
-        })
     }
 }

@@ -4,6 +4,7 @@
 mod bank_api;
 mod blobs;
 mod claim_checks;
+mod claim_review;
 mod delivery;
 mod eviction;
 mod exchange;
@@ -24,6 +25,7 @@ mod status;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use parking_lot::RwLock;
 use proofgate_core::{CoordinatorId, Member, PublicKey, Role};
 use proofgate_proto::get_endpoint;
@@ -32,6 +34,7 @@ use tokio::sync::watch;
 
 use self::{
     blobs::BlobStore,
+    claim_checks::KeyHolder,
     exchange::Results,
     folds::FoldStore,
     header_queue::HeaderQueue,
@@ -86,6 +89,14 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let replica = Replica::start(&node).await?;
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
+    let key_holder = Arc::new(KeyHolder {
+        node: node.clone(),
+        applied: replica.applied.clone(),
+        signer: signer.clone(),
+    });
+    let local_key_holder = key_holder.clone();
+    let check_claims = move |request| local_key_holder.clone().check_claims(request).boxed();
+    _ = ingest.claim_client.local.set(Box::new(check_claims));
     let coordinator = Arc::new(Coordinator {
         id,
         node: node.clone(),
@@ -122,9 +133,18 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(delivery::push_certificates(coordinator.clone()));
     tasks.spawn(coordinator.clone().supervise_stand_in());
     tasks.spawn(coordinator.history.clone().record_rounds());
+    tasks.spawn(claim_review::review_claims(
+        key_holder.clone(),
+        leader_connection.clone(),
+        coordinator.audit_failures.subscribe(),
+    ));
     let folds = FoldStore::new(coordinator.clone());
     tasks.spawn(folds.clone().delete_superseded());
-    let router = Router::new().route(&folds, FoldStore::handle_store);
+    let router = Router::new()
+        .route(&folds, FoldStore::handle_store)
+        .route(&key_holder, |holder: Arc<KeyHolder>, _, request| {
+            holder.check_claims(request)
+        });
     let router = coordinator.headers.probes.add_tasks(router);
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
     let applied = replica.applied.clone();
@@ -194,7 +214,6 @@ impl Coordinator {
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(&self.history, History::handle_sync)
-            .route(self, claim_checks::handle_claims)
             .route(&self.mask_sums, MaskSums::encrypt_sum)
             .route(&self.mask_sums, MaskSums::release_sum)
             .route_download(self, blobs::handle_read)

@@ -248,11 +248,18 @@ impl LocalSigner {
 
     pub async fn sign_logged(
         &self,
-        SignLogged { min_log_index }: SignLogged,
+        SignLogged {
+            min_log_index,
+            subjects,
+        }: SignLogged,
     ) -> Result<Vec<(Subject, Signature)>, Status> {
         self.applied.wait_for_index(min_log_index).await?;
         let output = self
-            .commit_step(|signer, state| Ok(signer.sign_logged(state)))
+            .commit_step(|signer, state| {
+                let mut unsigned = state.list_unsigned(CoordinatorId(self.node.principal.id));
+                unsigned.retain(|subject| subjects.contains(subject));
+                Ok(signer.sign_subjects(state, unsigned))
+            })
             .await?;
         if let Some(denial) = output.denial {
             self.report_denial(denial);

@@ -1,12 +1,16 @@
 //! Makes the coordinator a verifier while the pool is short. A child process reads the proofs, so one
 //! that crashes or takes over that process gets neither the coordinator nor its keys.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use tokio::time::{sleep, timeout};
 
 use super::Coordinator;
-use crate::verifier::verify_in_child;
+use crate::verifier::{BINARY, Verifier, run_with_child};
 
 /// The stand-in stops once the pool has been complete for this long.
 const STOP_DELAY: Duration = Duration::from_secs(5);
@@ -14,8 +18,7 @@ const RESTART_DELAY: Duration = Duration::from_millis(200);
 
 impl Coordinator {
     pub(super) async fn supervise_stand_in(self: Arc<Self>) -> Infallible {
-        // Once an upgrade has replaced the file, `current_exe` returns a path that does not exist.
-        let binary = std::env::current_exe().unwrap_or_default();
+        LazyLock::force(&BINARY);
         let mut states = self.leader_connection.subscribe();
         loop {
             _ = states.wait_for(|state| state.view.needs_stand_ins).await;
@@ -31,7 +34,7 @@ impl Coordinator {
             tracing::info!("starting the stand-in verifier");
             tokio::select! {
                 () = is_unneeded => {}
-                Err(cause) = verify_in_child(&self.node, &self.leader_connection, &binary) => {
+                Err(cause) = run_with_child(&self.node, &self.leader_connection, Verifier::serve_proofs) => {
                     let message = format!("the stand-in verifier ended: {cause}");
                     self.node.monitor.raise_alarm("stand_in_exited", message);
                 }

@@ -2,8 +2,10 @@
 //! and dedicated nodes run nothing else.
 
 mod admission;
+mod batches;
 mod header_entry;
 mod partial_sum;
+mod proof_queue;
 mod reads;
 mod replication;
 mod reports;
@@ -14,11 +16,11 @@ use std::{
     convert::Infallible,
     io,
     path::Path,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::Context;
-use proofgate_core::{Role, Statement};
+use proofgate_core::Role;
 use proofgate_dataplane::body::{BodyStore, RoundBodies, StoreObserver};
 use proofgate_proto::MIB;
 use proofgate_transport::{Router, Status};
@@ -26,28 +28,26 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::{
     admission::{check_admission, needs_upload},
-    reports::log_reports,
+    reports::log_batches,
 };
 use self::{
-    header_entry::ReportCells, replication::Partners, reports::SignedReports,
-    unreachable::UnreachableNodes, upload::Transfers,
+    batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue, replication::Partners,
+    reports::SignedReports, unreachable::UnreachableNodes, upload::Transfers,
 };
 use crate::{
-    batcher::Batcher,
+    claim_client::ClaimClient,
     delivery::Relay,
     failpoint,
     files::prepare_directory,
     leader_connection::LeaderConnection,
     monitor::Monitor,
-    node::{Node, Tasks, to_retry},
+    node::{Node, Tasks},
     raft::Replica,
     rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
     sums::Reducer,
 };
 
-const MAX_REPORT_BATCH: usize = 256;
-const CONCURRENT_REPORTS: usize = 4;
 /// Bounds the reads that are in memory for verifiers.
 const MAX_READERS: usize = 16;
 
@@ -83,8 +83,10 @@ pub(crate) struct Ingest {
     store: Arc<BodyStore>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
-    reports: Batcher<Vec<SignedReports>, u64>,
-    report_cells: ReportCells,
+    pub claim_client: Arc<ClaimClient>,
+    proofs: ProofQueue,
+    batches: Batches,
+    headers: WaitingHeaders,
     transfers: Transfers,
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
@@ -104,22 +106,16 @@ impl Ingest {
             .and_then(|()| BodyStore::open(&directory, memory_bytes, node.monitor.clone()))
             .with_context(|| format!("cannot open {}", directory.display()))?;
         let reader_count = std::thread::available_parallelism()?.get();
-        let start_reports = |ingest: Weak<Self>| {
-            Batcher::start(MAX_REPORT_BATCH, CONCURRENT_REPORTS, move |reports| {
-                let ingest = ingest
-                    .upgrade()
-                    .ok_or_else(|| to_retry("the node is shutting down"));
-                async { ingest?.send_reports(reports).await }
-            })
-        };
         let ingest = Arc::new_cyclic(|ingest| Self {
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             address,
             store,
             replica: OnceLock::new(),
-            reports: start_reports(ingest.clone()),
-            report_cells: ReportCells::default(),
+            claim_client: ClaimClient::new(node, leader_connection),
+            proofs: ProofQueue::default(),
+            batches: Batches::start(ingest),
+            headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
@@ -135,6 +131,7 @@ impl Ingest {
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
+            .route(self, proof_queue::handle_take)
             .route(self, reads::handle_read_proof)
             .route(self, partial_sum::handle_sum)
             .route(&reducer, Reducer::handle_reduce)
@@ -166,13 +163,8 @@ impl Ingest {
     }
 
     async fn open_round(&self, round: u64) -> Result<Arc<RoundBodies>, Status> {
-        self.leader_connection.get_context(round).await?;
-        let state = self.leader_connection.get_state();
-        let (context, announcement) = (state.context.clone().zip(state.view.announcement.as_ref()))
-            .filter(|(context, _)| context.round == round)
-            .ok_or_else(|| to_retry(format!("round {round} has ended")))?;
-        let compute_announcement = || announcement.statement.compute_digest();
-        self.store.open_round(context, compute_announcement).await
+        let round = self.leader_connection.get_round(round).await?;
+        self.store.open_round(round.context, || round.digest).await
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
@@ -180,6 +172,7 @@ impl Ingest {
         loop {
             (receiver.changed().await).expect("the connection holds the sender");
             let retention = receiver.borrow_and_update().clone();
+            self.proofs.forget_ended(retention.certified_count);
             self.store
                 .delete_ended(retention.certified_count, &retention.proof_rounds)
                 .await;

@@ -37,7 +37,7 @@ pub(super) async fn handle_fetch(
     Ok(proofs)
 }
 
-fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
+pub(super) fn read_proof(bodies: &RoundBodies, id: SubmissionId) -> Option<FetchedProof> {
     let (bytes, projection) = bodies.read_proof(id)?;
     let projection = projection.map(|projection| failpoint::falsify("projection", projection));
     Some(FetchedProof { bytes, projection })

@@ -4,13 +4,13 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{Principal, state::BodyReport};
+use proofgate_core::{Principal, Signed, decision::Verdicts, state::BodyReport};
 use proofgate_dataplane::body::{
     BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
 };
@@ -85,6 +85,13 @@ impl Partners {
     }
 }
 
+/// What a partner returns for its copy.
+#[derive(Clone)]
+pub(super) struct StoredCopy {
+    pub report: SignedReports,
+    pub verdicts: Option<Arc<Signed<Verdicts>>>,
+}
+
 /// The copies of one upload.
 pub(super) struct CopyPlan {
     pub ingest: Arc<Ingest>,
@@ -97,11 +104,12 @@ pub(super) struct CopyPlan {
     /// When each partner first granted credit. Before that it waits for the log, which is not its slowness.
     pub credited_at: Mutex<HashMap<Principal, Instant>>,
     pub tokens: Mutex<Vec<Arc<()>>>,
+    pub call_count: AtomicUsize,
 }
 
 impl CopyPlan {
-    /// Returns the reports of the other holders.
-    pub async fn send_copies(self) -> Result<Vec<SignedReports>, Status> {
+    /// Returns the statements of the other holders.
+    pub async fn send_copies(self) -> Result<Vec<StoredCopy>, Status> {
         let ingest = &self.ingest;
         let connection_index = rand::random_range(0..CONNECTIONS_PER_PARTNER);
         let client = match self.bodies.get_body_length() > BLOCK_BYTES {
@@ -117,22 +125,27 @@ impl CopyPlan {
 }
 
 impl UploadPlan for CopyPlan {
-    type Output = SignedReports;
+    type Output = StoredCopy;
 
-    /// This node would be blamed for an invalid report that it logs.
-    fn check_result(&self, target: Principal, status: UploadStatus) -> Option<SignedReports> {
-        let UploadStatus::Copied { report } = status else {
+    /// This node would be blamed for an invalid statement that it logs.
+    fn check_result(&self, target: Principal, status: UploadStatus) -> Option<StoredCopy> {
+        let UploadStatus::Copied { report, verdicts } = status else {
             return None;
         };
-        let expected = [(
-            self.upload.header.statement.compute_id(),
-            BodyReport::Stored,
-        )];
+        let context = self
+            .ingest
+            .leader_connection
+            .get_state()
+            .decisions
+            .clone()?;
+        let (id, reports) = (self.upload.header.statement.compute_id(), &report.statement);
         let is_valid = report.signer == target
-            && report.statement.announcement == self.bodies.announcement
-            && report.statement.reports == expected
-            && self.ingest.get_registry().verify(&report).is_ok();
-        is_valid.then_some(report)
+            && reports.reports.contains(&(id, BodyReport::Stored))
+            && (context.verify_statement(&report, reports.announcement)).is_ok();
+        let verdicts = verdicts.filter(|signed| {
+            (context.verify_statement(signed, signed.statement.announcement)).is_ok()
+        });
+        is_valid.then_some(StoredCopy { report, verdicts })
     }
 
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
@@ -146,12 +159,19 @@ impl UploadPlan for CopyPlan {
         let get_site = |node: &Principal| view.registry.get_site(*node);
         let used_sites: Vec<_> = holders.iter().chain([&own]).filter_map(get_site).collect();
         let shares_site = |node| get_site(&node).is_some_and(|site| used_sites.contains(&site));
+        let shares_verifier = |node| {
+            let are_independent = |site| {
+                (used_sites.iter()).all(|&used| received.verifier_sites.are_independent(used, site))
+            };
+            !get_site(&node).is_some_and(are_independent)
+        };
         let target = (view.to_placement().list_successors(own).into_iter())
             .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
             .min_by_key(|&node| {
                 (
                     shares_site(node),
                     partners.has_failed(node),
+                    shares_verifier(node),
                     partners.count_copies(node),
                 )
             })?;
@@ -167,10 +187,15 @@ impl UploadPlan for CopyPlan {
     }
 
     fn start_call(&self) -> (Upload, impl BodyReader) {
-        (
-            self.upload.clone(),
-            RecordReader::new(&self.bodies, &self.record),
-        )
+        // With more copies than verdicts, the last partners only store. A replacement may be for any partner.
+        let view = &self.ingest.leader_connection.get_state().view;
+        let holder_number = self.call_count.fetch_add(1, Relaxed) + 2;
+        let upload = Upload {
+            needs_verdict: holder_number <= view.verdict_site_count as usize
+                || holder_number > view.get_copy_count(),
+            ..self.upload.clone()
+        };
+        (upload, RecordReader::new(&self.bodies, &self.record))
     }
 
     fn get_first_status_timeout(&self, target: Principal) -> Duration {

@@ -1,26 +1,27 @@
-//! Signs what this node has found about its own copies, and logs that with its partners' reports.
+//! Signs what this node has found about its own copies, and proposes batches to the leader.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use proofgate_core::{
-    NodeRegistry, Principal, Signed, SubmissionId,
-    state::{BodyReport, BodyReports, Command, Holder},
+    Principal, Signed, SubmissionId,
+    decision::SubmissionBatch,
+    state::{BodyReport, BodyReports, ClusterState, Command},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
 use tokio::time::{Instant, sleep};
 
 use super::Ingest;
-use crate::{raft::Replica, rpc::ReportBodies};
+use crate::{raft::Replica, rpc::ProposeBatches};
 
-/// A report outlasts an election, so that a leader change does not make banks upload again.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A proposal outlasts an election, so that a leader change does not make banks upload again.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// One signature covers this many lost bodies at most.
 const MAX_LOSSES_PER_STATEMENT: usize = 256;
 
-pub(crate) type SignedReports = Signed<BodyReports>;
+pub(crate) type SignedReports = Arc<Signed<BodyReports>>;
 
 impl Ingest {
     pub(super) fn sign_reports(
@@ -28,31 +29,22 @@ impl Ingest {
         bodies: &RoundBodies,
         reports: Vec<(SubmissionId, BodyReport)>,
     ) -> SignedReports {
-        self.node.sign(BodyReports {
+        Arc::new(self.node.sign(BodyReports {
             announcement: bodies.announcement,
             incarnation: self.node.incarnation,
             reports,
-        })
+        }))
     }
 
-    /// Returns the keys against which the log checks reports.
-    pub(super) fn get_registry(&self) -> Arc<NodeRegistry> {
-        match self.replica.get() {
-            Some(replica) => replica.applied.read().registry.clone(),
-            None => self.leader_connection.get_state().view.registry.clone(),
-        }
-    }
-
-    /// Returns a log index at which the signers of `reports` hold the body `id`, if this node has applied one.
-    pub(super) fn find_logged(&self, id: SubmissionId, reports: &[SignedReports]) -> Option<u64> {
-        let applied = &self.replica.get()?.applied;
-        let state = applied.read();
-        let holders = &state.round.as_ref()?.ledger.find_attempt(id)?.holders;
-        let is_logged = |report: &SignedReports| {
-            let (node, incarnation) = (report.signer, report.statement.incarnation);
-            holders.contains(&Holder { node, incarnation })
-        };
-        reports.iter().all(is_logged).then(|| applied.get_index())
+    /// Signs and logs `reports`, and returns the log index.
+    pub(super) async fn log_reports(
+        &self,
+        bodies: &RoundBodies,
+        reports: Vec<(SubmissionId, BodyReport)>,
+    ) -> Result<u64, Status> {
+        let signed = vec![self.sign_reports(bodies, reports)];
+        let batch = SubmissionBatch::from_reports(bodies.context.round, signed);
+        self.propose_persistently(vec![Command::Batch(batch)]).await
     }
 
     /// Logs that this node lacks these bodies. If that fails, the next read reports it again.
@@ -61,31 +53,27 @@ impl Ingest {
             && let Ok(bodies) = self.open_round(round).await
         {
             let report = |ids: &[SubmissionId]| {
-                let losses = ids.iter().map(|&id| (id, BodyReport::Lost)).collect();
-                (self.reports).submit(vec![self.sign_reports(&bodies, losses)])
+                let losses = ids.iter().map(|&id| (id, BodyReport::Lost));
+                self.log_reports(&bodies, losses.collect())
             };
             join_all(submissions.chunks(MAX_LOSSES_PER_STATEMENT).map(report)).await;
         }
     }
 
-    pub(super) async fn send_reports(
-        self: Arc<Self>,
-        reports: Vec<Vec<SignedReports>>,
-    ) -> Result<u64, Status> {
-        let request = ReportBodies(reports.concat());
-        let start = Instant::now();
+    pub(super) async fn propose_persistently(&self, commands: Vec<Command>) -> Result<u64, Status> {
+        let (request, start) = (ProposeBatches(commands), Instant::now());
         loop {
             let result = match self.replica.get() {
-                Some(replica) => log_reports(replica, self.node.principal, request.clone()).await,
+                Some(replica) => log_batches(replica, self.node.principal, request.clone()).await,
                 None => {
                     self.leader_connection
-                        .call_leader(request.clone(), REPORT_TIMEOUT)
+                        .call_leader(request.clone(), PROPOSAL_TIMEOUT)
                         .await
                 }
             };
             match result {
                 Ok(log_index) => return Ok(log_index),
-                Err(_) if start.elapsed() < REPORT_TIMEOUT => sleep(RETRY_DELAY).await,
+                Err(_) if start.elapsed() < PROPOSAL_TIMEOUT => sleep(RETRY_DELAY).await,
                 Err(status) => {
                     let message = format!("cannot reach the leader: {}", status.message());
                     return Err(Status::unavailable(message));
@@ -95,26 +83,28 @@ impl Ingest {
     }
 }
 
-/// Logs the reports that `sender` has sent, and returns the log index.
-pub(crate) async fn log_reports(
+/// Logs the commands that the ingest role of `sender` has proposed, and returns the log index.
+pub(crate) async fn log_batches(
     replica: &Replica,
     sender: Principal,
-    ReportBodies(mut batches): ReportBodies,
+    ProposeBatches(mut commands): ProposeBatches,
 ) -> Result<u64, Status> {
-    // A verifier can make a node look for any body. Only a holder's loss is worth a log entry.
-    batches.retain(|batch: &Signed<BodyReports>| {
-        let state = replica.applied.read();
-        let is_holder = |id| {
-            let attempt = (state.round.as_ref()).and_then(|round| round.ledger.find_attempt(id));
-            attempt.is_some_and(|attempt| attempt.holders.iter().any(|it| it.node == batch.signer))
-        };
-        (batch.statement.reports.iter())
-            .any(|(id, report)| !matches!(report, BodyReport::Lost) || is_holder(*id))
-    });
-    if batches.is_empty() {
+    commands.retain(|command| !is_void_loss(&replica.applied.read(), command));
+    if commands.is_empty() {
         return Ok(0);
     }
-    let commands: Vec<_> = batches.into_iter().map(Command::ReportBodies).collect();
     replica.check_commands(sender, &commands).await?;
     replica.propose(commands).await
+}
+
+/// A verifier can make a node look for any body. Only a holder's loss is worth a log entry.
+fn is_void_loss(state: &ClusterState, command: &Command) -> bool {
+    let is_void = |signed: &SignedReports| {
+        signed.statement.reports.iter().all(|(id, report)| {
+            let attempt = (state.round.as_ref()).and_then(|round| round.ledger.find_attempt(*id));
+            let mut holders = attempt.into_iter().flat_map(|attempt| &attempt.holders);
+            *report == BodyReport::Lost && holders.all(|holder| holder.node != signed.signer)
+        })
+    };
+    matches!(command, Command::Batch(batch) if batch.reports.iter().all(is_void))
 }

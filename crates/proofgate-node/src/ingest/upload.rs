@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Principal, PublicKey, Refusal, Role, SubmissionId,
     closing::UploadProgress,
+    decision::StoredBody,
     state::{BodyReport, MAX_ATTEMPTS},
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
@@ -22,7 +23,10 @@ use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus
 use proofgate_transport::{ChunkReader, Peer, Status};
 use tokio::time::sleep;
 
-use super::{Ingest, replication::CopyPlan};
+use super::{
+    Ingest,
+    replication::{CopyPlan, StoredCopy},
+};
 use crate::{failpoint, node::to_retry, rpc::AdmitUpload, stage::trace_stage};
 
 /// An upload that has waited for the service for this long, plus the time to process its bytes at
@@ -215,6 +219,7 @@ impl OpenUpload {
             is_obsolete: false.into(),
             credited_at: Mutex::default(),
             tokens: Mutex::default(),
+            call_count: 0.into(),
         };
         let copies = match self.origin {
             Origin::Bank => plan.send_copies().boxed().left_future(),
@@ -254,30 +259,16 @@ impl OpenUpload {
                 if !is_small {
                     header_logged.clone().await?;
                 }
-                self.commit_body(received).await?;
-                Ok::<_, Status>(ingest.sign_reports(&bodies, vec![(self.id, BodyReport::Stored)]))
+                self.commit_body(received).await
             });
-            let mut report = tokio::select! {
-                report = &mut store => report?,
+            tokio::select! {
+                result = &mut store => result?,
                 _ = copies.clone() => store.await?,
             };
-            if self.origin == Origin::Node {
-                report.statement.incarnation ^= u64::from(failpoint::trigger("forge_copy_report"));
-                return Ok(UploadStatus::Copied { report });
+            match self.origin {
+                Origin::Node => Ok(self.report_copy(&bodies).await),
+                Origin::Bank => self.log_body(bodies, copies, header_logged.clone()).await,
             }
-            // Without partners, this copy still counts together with those of the bank's next upload.
-            let copies = copies.await;
-            let reports = [&[report], copies.as_deref().unwrap_or_default()].concat();
-            let offer = ingest.report_cells.offer_reports(self.id, &reports);
-            header_logged.clone().await?;
-            drop(offer);
-            // For an older header, the applied state may not show yet that a holder has lost its copy.
-            let log_index = match ingest.find_logged(self.id, &reports).filter(|_| !is_logged) {
-                Some(log_index) => log_index,
-                None => ingest.reports.submit(reports).await?,
-            };
-            failpoint::trigger("body_logged");
-            copies.map(|_| UploadStatus::Stored { log_index })
         };
         tokio::spawn(finish).map_err(to_retry).await?
     }
@@ -292,6 +283,48 @@ impl OpenUpload {
         let is_available =
             (view.find_ingest(ingest.node.principal)).is_some_and(|it| !it.is_drained);
         (is_needed && is_available) || ingest.takes_bodies()
+    }
+
+    async fn report_copy(&self, bodies: &Arc<RoundBodies>) -> UploadStatus {
+        let (ingest, header) = (&self.ingest, self.upload.header.clone());
+        let verdict = match self.upload.needs_verdict {
+            true => ingest.request_verdict(bodies, header, true).await,
+            false => None,
+        };
+        let (verdicts, report) = verdict.map(|it| (it.statement, it.report)).unzip();
+        let sign_report = || ingest.sign_reports(bodies, vec![(self.id, BodyReport::Stored)]);
+        let mut report = report.flatten().unwrap_or_else(sign_report);
+        if failpoint::trigger("forge_copy_report") {
+            Arc::make_mut(&mut report).statement.incarnation ^= 1;
+        }
+        UploadStatus::Copied { report, verdicts }
+    }
+
+    /// Logs the holders of the stored body, and its outcome if the evidence arrives in time.
+    async fn log_body(
+        &self,
+        bodies: Arc<RoundBodies>,
+        copies: impl Future<Output = Result<Vec<StoredCopy>, Status>>,
+        header_logged: impl Future<Output = Result<bool, Status>>,
+    ) -> Result<UploadStatus, Status> {
+        let ingest = &self.ingest;
+        let (mut evidence, copies) =
+            tokio::join!(ingest.gather_evidence(&bodies, &self.upload.header), copies);
+        // Without partners, this copy still counts together with those of the bank's next upload.
+        let stored = copies.as_deref().unwrap_or_default();
+        (evidence.verdicts).extend(stored.iter().filter_map(|copy| copy.verdicts.clone()));
+        let body = StoredBody {
+            submission: self.id,
+            reports: stored.iter().map(|copy| copy.report.clone()).collect(),
+            evidence,
+        };
+        let header = ingest.headers.take_header(self.id);
+        if header.is_none() {
+            header_logged.await?;
+        }
+        let log_index = ingest.log_body(bodies, body, header).await?;
+        failpoint::trigger("body_logged");
+        copies.map(|_| UploadStatus::Stored { log_index })
     }
 
     async fn admit_body(&self, may_precede_header: bool) -> Result<bool, Status> {
@@ -325,8 +358,7 @@ impl OpenUpload {
         let report = async {
             self.admit_body(false).await?;
             let reports = vec![(self.id, BodyReport::Mismatch(refusal.into()))];
-            let signed = self.ingest.sign_reports(bodies, reports);
-            self.ingest.reports.submit(vec![signed]).await
+            self.ingest.log_reports(bodies, reports).await
         };
         (report.await.err()).unwrap_or_else(|| Status::invalid_argument(message))
     }

@@ -229,7 +229,10 @@ impl AppliedState {
 /// Returns whether `command` can change only the ledger and the clock of an open round.
 fn is_ledger_only(command: &Command) -> bool {
     match command {
-        Command::Commit(_) | Command::Submit { .. } | Command::ReportBodies(_) => true,
+        Command::Commit(_)
+        | Command::Submit { .. }
+        | Command::ReportBodies(_)
+        | Command::Batch(_) => true,
         Command::Round(_, command) => matches!(
             command,
             RoundCommand::Tick(_) | RoundCommand::Decide(_) | RoundCommand::Fold(_)

@@ -6,6 +6,7 @@ mod config;
 mod conversions;
 mod disk;
 mod election;
+mod entry_queue;
 mod forwarder;
 mod leadership;
 mod log_store;

@@ -8,6 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     CoordinatorId, Principal,
     state::{ClusterState, Command},
+    timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Router, Status};
@@ -17,6 +18,7 @@ use super::{
     AppliedState, DiskOwner, Raft,
     config::create_config,
     disk::Disk,
+    entry_queue::{EntryQueue, start_entry_queue},
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     log_store::LogStore,
     network::Network,
@@ -25,7 +27,7 @@ use super::{
     write_claims::{ClaimVerdict, WriteClaims},
 };
 use crate::{
-    batcher::Batcher,
+    batcher::{Batcher, PIPELINE_DEPTH},
     evidence::to_rejection,
     node::{Node, run_blocking, to_retry},
     rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
@@ -33,7 +35,6 @@ use crate::{
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BATCH_PROPOSALS: usize = 256;
-const CONCURRENT_BATCHES: usize = 3;
 /// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
 pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 /// Keeps a snapshot out of the time in which banks download the model.
@@ -48,6 +49,7 @@ pub(crate) struct Replica {
     pub(super) claims: Arc<WriteClaims>,
     /// Changes with every AppendEntries that this replica has handled.
     pub(super) appends: tokio::sync::watch::Sender<()>,
+    entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
@@ -93,23 +95,20 @@ impl Replica {
             applied: applied.clone(),
         });
         let read_forwarder = forwarder.clone();
-        let proposals = Batcher::start(
-            MAX_BATCH_PROPOSALS,
-            CONCURRENT_BATCHES,
-            move |proposals: Vec<Vec<_>>| {
-                let commands = proposals.into_iter().flatten().collect();
-                forwarder
-                    .clone()
-                    .run_on_leader(Propose(commands), |raft, Propose(commands)| {
-                        commit_as_leader(raft, commands)
-                    })
-            },
-        );
-        let reads = Batcher::start(usize::MAX, CONCURRENT_BATCHES, move |_| {
-            read_forwarder
-                .clone()
-                .run_on_leader(GetReadIndex, |raft, _| get_read_index(raft))
-        });
+        let entries = Arc::new(start_entry_queue(raft.clone(), applied.clone()));
+        let own_entries = entries.clone();
+        let forward = move |proposals: Vec<Vec<_>>| {
+            let (request, entries) = (Propose(proposals.concat()), own_entries.clone());
+            (forwarder.clone()).run_on_leader(request, |_, Propose(commands)| async move {
+                entries.submit(commands).await
+            })
+        };
+        let limits = (MAX_BATCH_PROPOSALS, PIPELINE_DEPTH);
+        let proposals = Batcher::start(limits, || BATCH_INTERVAL / 2, forward);
+        let read = move |_| {
+            (read_forwarder.clone()).run_on_leader(GetReadIndex, |raft, _| get_read_index(raft))
+        };
+        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || ENTRY_INTERVAL, read);
         Ok(Arc::new(Self {
             applied,
             raft,
@@ -117,6 +116,7 @@ impl Replica {
             node: node.clone(),
             claims,
             appends: tokio::sync::watch::Sender::new(()),
+            entries,
             proposals,
             reads,
             membership_change: tokio::sync::Mutex::default(),
@@ -130,7 +130,7 @@ impl Replica {
                 self,
                 |replica: Arc<Self>, peer, Propose(commands)| async move {
                     replica.check_commands(peer.principal, &commands).await?;
-                    replica.commit_as_leader(commands).await
+                    replica.queue_as_leader(commands).await
                 },
             )
             .route(self, |replica: Arc<Self>, _, GetReadIndex| {
@@ -172,7 +172,12 @@ impl Replica {
         self.proposals.submit(commands.into()).await
     }
 
-    /// Commits `commands` as one entry, only if this coordinator is the leader.
+    /// Commits `commands` in the next entry that is shared with other proposals, only if this coordinator is the leader.
+    pub async fn queue_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
+        self.entries.submit(commands).await
+    }
+
+    /// Commits `commands` at once as one entry, only if this coordinator is the leader.
     pub async fn commit_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
         commit_as_leader(self.raft.clone(), commands).await
     }

@@ -1,8 +1,7 @@
 //! Verifies the signatures of submissions before the state is locked for writing.
 //!
-//! Each submission brings four signatures. In a spike, checking them one by one under the write lock
-//! stops every request of the coordinator. Valid signatures are memoized, so the later checks, which
-//! alone decide, cost only a hash each.
+//! In a spike, checking them one by one under the write lock stops every request of the coordinator.
+//! Valid signatures are memoized, so the later checks, which alone decide, cost only a hash each.
 
 use std::sync::Arc;
 
@@ -20,7 +19,7 @@ pub(super) async fn memoize_signatures(applied: &Arc<AppliedState>, commands: &[
     let is_per_submission = |command: &&Command| {
         matches!(
             command,
-            Command::Commit(_) | Command::Submit { .. } | Command::ReportBodies(_)
+            Command::Commit(_) | Command::Submit { .. } | Command::Batch(_)
         )
     };
     let commands: Vec<_> = commands.iter().filter(is_per_submission).collect();

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failpoint;
 
-/// The proofs of one lease.
+/// The proofs that are verified together.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProofBatch {
     pub announcement: Arc<Endorsed<Announcement>>,

@@ -59,7 +59,7 @@ pub async fn run_stand_in() -> anyhow::Result<()> {
     }
 }
 
-/// The coordinator's end of the pipes. Each worker has one batch in flight, which bounds the queue.
+/// The coordinator's end of the pipes. Each thread has one batch in flight, which bounds the queue.
 pub(super) struct ChildProcess {
     frames: mpsc::UnboundedSender<Bytes>,
     responders: Mutex<HashMap<u64, oneshot::Sender<BatchResult>>>,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::join_all};
-use proofgate_core::{Body, Principal};
+use proofgate_core::{Body, Header, Principal};
 use proofgate_proof::RoundContext;
 use proofgate_transport::{Endpoint, Status, call_hedged};
 
@@ -22,6 +22,23 @@ const MIN_FETCH_RATE: f64 = 100e6;
 /// A proof, with the node that projects its masked update; `None` if no holder had intact bytes.
 pub(super) type Fetched = Option<(Principal, Proof)>;
 
+/// Bytes that are not the bank's get no verdict, and neither does a holder's word that a body is malformed.
+pub(super) fn check_projected(
+    context: &RoundContext,
+    header: &Header,
+    source: Principal,
+    fetched: Option<FetchedProof>,
+) -> Fetched {
+    let FetchedProof { bytes, projection } = fetched?;
+    header.open_proof(&context.parameters, &bytes).ok()?;
+    let proof = Proof {
+        bank: header.bank,
+        bytes,
+        projection: Some(projection.ok()?),
+    };
+    Some((source, proof))
+}
+
 pub(super) struct Fetcher<'a> {
     pub node: &'a Node,
     pub view: &'a View,
@@ -29,31 +46,29 @@ pub(super) struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
-    /// Fetches `submissions`, with one call per source, and returns them in any order.
-    pub async fn fetch_proofs(
-        &self,
-        submissions: Vec<LeasedSubmission>,
-    ) -> Vec<(LeasedSubmission, Fetched)> {
+    /// Fetches `submissions`, with one call per source, and returns one entry for each.
+    pub async fn fetch_proofs(&self, submissions: &[LeasedSubmission]) -> Vec<Fetched> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for submission in submissions {
-            groups
-                .entry(submission.source)
-                .or_default()
-                .push(submission);
+        for (index, submission) in submissions.iter().enumerate() {
+            groups.entry(submission.source).or_default().push(index);
         }
-        let fetches = groups.into_iter().map(async |(source, group)| {
+        let fetches = groups.into_iter().map(async |(source, indexes)| {
+            let group: Vec<_> = indexes.iter().map(|&index| &submissions[index]).collect();
             let projected = source.map(|source| self.fetch_projected(source, &group).boxed());
             let whole = join_all(group.iter().map(|submission| self.fetch_whole(submission)));
             // Another holder's projection might not be independent of the other verdicts.
             let attempts = projected.into_iter().chain([whole.map(Ok).boxed()]);
             let attempts: Vec<_> = attempts.collect();
             let fetched = call_hedged(attempts, 1, self.compute_hedge_delay(group.len())).await;
-            let fetched = fetched.into_iter().flatten().flatten();
-            group
+            indexes
                 .into_iter()
-                .zip(fetched.chain(std::iter::repeat(None)))
+                .zip(fetched.into_iter().flatten().flatten())
         });
-        join_all(fetches).await.into_iter().flatten().collect()
+        let mut results = vec![None; submissions.len()];
+        for (index, fetched) in join_all(fetches).await.into_iter().flatten() {
+            results[index] = fetched;
+        }
+        results
     }
 
     fn compute_hedge_delay(&self, body_count: usize) -> Duration {
@@ -73,7 +88,7 @@ impl Fetcher<'_> {
     async fn fetch_projected(
         &self,
         source: Principal,
-        group: &[LeasedSubmission],
+        group: &[&LeasedSubmission],
     ) -> Result<Vec<Fetched>, Status> {
         let headers = || group.iter().map(|submission| &submission.header.statement);
         let request = FetchProofs {
@@ -85,21 +100,8 @@ impl Fetcher<'_> {
             .client
             .call(self.find_endpoint(source)?, request, CALL_TIMEOUT)
             .await?;
-        // Bytes that are not the bank's are never judged, and neither is a holder's word that a body is malformed.
-        let fetched = headers().zip(proofs).map(|(header, fetched)| {
-            let FetchedProof { bytes, projection } = fetched?;
-            header.open_proof(&self.context.parameters, &bytes).ok()?;
-            let (bank, projection) = (header.bank, Some(projection.ok()?));
-            Some((
-                source,
-                Proof {
-                    bank,
-                    bytes,
-                    projection,
-                },
-            ))
-        });
-        Ok(fetched.collect())
+        let check = |(header, proof)| check_projected(self.context, header, source, proof);
+        Ok(headers().zip(proofs).map(check).collect())
     }
 
     async fn fetch_whole(&self, submission: &LeasedSubmission) -> Fetched {

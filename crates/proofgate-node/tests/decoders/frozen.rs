@@ -72,6 +72,16 @@ fn describe_schema() -> BTreeSet<String> {
     lines.into_iter().filter(is_own).map(shorten).collect()
 }
 
+/// The parts of the frozen schema that only nodes of release 0.2 send to each other. Nodes are upgraded together.
+const RETIRED: &[&str] = &[
+    "/Node/ReportBodies(",
+    "ReportBodies.",
+    "ReportVerdicts.claims ",
+    "ReportVerdicts.released ",
+    "ReportVerdicts.verdicts ",
+    "Lease.has_backlog ",
+];
+
 #[test]
 fn schema_only_grows() {
     let (frozen, current) = (
@@ -79,7 +89,9 @@ fn schema_only_grows() {
         describe_schema(),
     );
     assert!(frozen.lines().count() > 500);
-    let changed = Vec::from_iter(frozen.lines().filter(|&line| !current.contains(line)));
+    let is_retired = |line: &str| RETIRED.iter().any(|prefix| line.starts_with(prefix));
+    let is_changed = |&line: &&str| current.contains(line) == is_retired(line);
+    let changed = Vec::from_iter(frozen.lines().filter(is_changed));
     assert_eq!(changed, [""; 0], "see the rules in docs/formats.md");
 }
 

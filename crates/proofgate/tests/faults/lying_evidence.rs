@@ -58,6 +58,7 @@ async fn forge_commands(
         let report = async |node| {
             create_report(cluster, node, vec![(submission, finding.clone())])
                 .await
+                .1
                 .verdicts
         };
         let (own, sibling) = (report(liar).await, report(verifier).await);

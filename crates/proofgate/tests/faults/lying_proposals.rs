@@ -16,7 +16,15 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Returns the leader's answer to the `commands` of `liar` for round 1.
 async fn propose_commands(cluster: &Cluster, liar: Principal, commands: &[RoundCommand]) -> Code {
     let to_command = |command: &RoundCommand| Command::Round(1, command.clone());
-    let request = Propose(commands.iter().map(to_command).collect());
+    send_proposal(
+        cluster,
+        liar,
+        Propose(commands.iter().map(to_command).collect()),
+    )
+    .await
+}
+
+async fn send_proposal(cluster: &Cluster, liar: Principal, request: Propose) -> Code {
     let client = cluster.open_node_client(liar);
     wait_for("the leader's answer", async || {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
@@ -107,7 +115,7 @@ async fn padded_decisions_do_not_enter_the_state() {
     round.send_header(&victim).await;
     let submission = victim.submission.header.statement.compute_id();
     let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
-    let create_decisions = |detail_length, statement_count, unverifiable: &[SubmissionId]| {
+    let create_evidence = |detail_length, statement_count| {
         let detail = "x".repeat(detail_length);
         let verdicts = Verdicts {
             announcement: announcement.statement.compute_digest(),
@@ -117,26 +125,26 @@ async fn padded_decisions_do_not_enter_the_state() {
                 finding: Finding::Refused(Refusal::InvalidProof { detail }),
             }],
         };
-        [RoundCommand::Decide(Decisions {
-            submissions: Vec::new(),
-            unverifiable: unverifiable.to_vec(),
-            evidence: Evidence {
-                verdicts: vec![sign_as(&cluster, liar, liar, verdicts); statement_count],
-                claim_checks: Vec::new(),
-            }
-            .into(),
-        })]
+        let statement = sign_as(&cluster, liar, liar, verdicts);
+        Evidence::from_verdicts(vec![statement; statement_count]).into()
     };
     for (detail_length, statement_count) in [(16 << 20, 1), (40_000, 1), (20_000, 20)] {
-        let commands = create_decisions(detail_length, statement_count, &[]);
-        let code = propose_commands(&cluster, liar, &commands).await;
+        let batch = SubmissionBatch {
+            evidence: create_evidence(detail_length, statement_count),
+            ..SubmissionBatch::from_reports(1, Vec::new())
+        };
+        let code = send_proposal(&cluster, liar, Propose(vec![Command::Batch(batch)])).await;
         assert_eq!(code, Code::OutOfRange);
     }
     wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
 
     // Every replica skips such a command if the leader logs it.
     cluster.arm_failpoint(ANY_NODE, "check_proposal", "fail");
-    let commands = create_decisions(40_000, 1, &[submission]);
+    let commands = [RoundCommand::Decide(Decisions {
+        submissions: Vec::new(),
+        unverifiable: vec![submission],
+        evidence: create_evidence(40_000, 1),
+    })];
     assert_eq!(propose_commands(&cluster, liar, &commands).await, Code::Ok);
     round.expect_receipts(&[victim]).await;
     round.submit_all().await;

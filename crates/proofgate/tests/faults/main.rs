@@ -14,6 +14,7 @@ macro_rules! define_tests {
 }
 
 mod banks;
+mod batches;
 mod clocks;
 mod closing;
 mod committee_changes;

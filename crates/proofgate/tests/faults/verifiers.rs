@@ -6,7 +6,7 @@ use proofgate_core::{
     BankId, Digest, Principal, Refusal, Role, Signed, Statement, SubmissionId,
     decision::{Finding, Verdict, Verdicts},
 };
-use proofgate_node::rpc::{FetchProofs, Heartbeat, LeaseWork, ReportVerdicts};
+use proofgate_node::rpc::{FetchProofs, Heartbeat, LeaseWork, ProofVerdicts, ReportVerdicts};
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Code;
 
@@ -57,7 +57,7 @@ async fn stand_ins_decide_after_the_deadline_when_all_verifiers_are_dead() {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Misbehavior {
+pub enum Misbehavior {
     RefuseAll,
     AcceptAll,
     /// Says that it could not fetch any body.
@@ -74,9 +74,9 @@ define_tests! {
     one_verifier_that_releases_all_cannot_stall: run_with_faulty_verifier(Misbehavior::ReleaseAll);
     one_verifier_that_holds_all_cannot_stall: run_with_faulty_verifier(Misbehavior::HoldAll);
     one_verifier_that_restarts_always_refuses_nobody: run_with_faulty_verifier(Misbehavior::RestartAlways);
-    proof_that_panics_verifiers_is_refused_alone: submit_poisonous_proof("panic");
-    proof_that_kills_verifiers_is_refused_alone: submit_poisonous_proof("crash");
-    proof_that_hangs_verifiers_is_refused_alone: submit_poisonous_proof("hang");
+    proof_that_panics_verifiers_is_refused_alone: submit_crashing_proof("panic");
+    proof_that_kills_verifiers_is_refused_alone: submit_crashing_proof("crash");
+    proof_that_hangs_verifiers_is_refused_alone: submit_crashing_proof("hang");
 }
 
 /// The faulty verifier is this test, with the identity of a fourth verifier. It gets every submission first.
@@ -130,7 +130,7 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
             let findings = ids.iter().filter_map(|&id| Some((id, finding.clone()?)));
             let mut report = create_report(cluster, verifier, findings.collect()).await;
             match misbehavior {
-                Misbehavior::ReleaseAll => report.released = ids,
+                Misbehavior::ReleaseAll => report.1.released = ids,
                 Misbehavior::RestartAlways => incarnation += 1,
                 _ => {}
             }
@@ -169,26 +169,26 @@ pub async fn create_report(
         .get_node(verifier)
         .get_identity_path();
     let identity = proofgate_transport::Identity::load(&path).unwrap();
-    ReportVerdicts {
-        round: 1,
+    let result = ProofVerdicts {
         claims: vec![Vec::new(); verdicts.verdicts.len()],
         verdicts: Signed::sign(verdicts, verifier, identity.get_signing_key()).into(),
         released: Vec::new(),
-    }
+    };
+    ReportVerdicts(1, result)
 }
 
 /// Every verifier, stand-ins included, fails on any batch that holds the proof of bank 3.
-async fn submit_poisonous_proof(action: &str) {
+async fn submit_crashing_proof(action: &str) {
     let cluster = start_with_idle_verifiers().await;
     let round = cluster.open_round().await;
     let mut honest = round.prove_honest();
     round.store_bodies(&honest).await;
-    let poisonous = honest.remove(2);
+    let crashing = honest.remove(2);
     cluster.arm_failpoint(ANY_NODE, "verify_bank_3", action);
     cluster.disarm_failpoint(ANY_NODE, "lease");
     tokio::join!(
         round.expect_receipts(&honest),
-        round.expect_refusal(&poisonous, "unverifiable")
+        round.expect_refusal(&crashing, "unverifiable")
     );
     cluster.wait_for_alarm("unverifiable_proof", None).await;
     round.finish().await;

@@ -1,35 +1,21 @@
-//! Has key holders check the mask claims of agreed verdicts, and logs the decisions.
+//! Has key holders check the mask claims of the leases' agreements, and logs the decisions.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    CoordinatorId, Signed, Statement,
-    decision::{Agreement, ClaimChecks, ClaimRequest, ClaimTally, Decisions},
+    Refusal,
+    decision::{Agreement, Decisions},
     state::{Round, RoundCommand},
 };
-use proofgate_transport::{Endpoint, Status};
-use tokio::{
-    sync::mpsc,
-    task::JoinSet,
-    time::{Instant, sleep, timeout_at},
-};
+use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 use super::{Leader, RETRY_DELAY};
-use crate::{
-    coordinator::claim_checks::check_claims, failpoint, rpc::CheckMaskClaims, stage::trace_stage,
-};
+use crate::{failpoint, stage::trace_stage};
 
-const CONCURRENT_BATCHES: usize = 8;
+const CONCURRENT_BATCHES: usize = 32;
 /// A batch has this many agreements or coordinates at most. It becomes one log entry and one signed Merkle root.
 const MAX_BATCH: usize = 128;
 const MAX_BATCH_COORDINATES: usize = 16 << 20;
-const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Further holders are asked after this long, two round trips and twice the time of the leader's own
-/// check, which is the largest and shows the load.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// The delay until the leader's own check has ended.
-const INITIAL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub(super) async fn decide_agreements(
@@ -67,57 +53,18 @@ impl Leader {
 
     /// Asks key holders in waves, and logs each decision as soon as a wave has settled it.
     async fn decide_batch(self: Arc<Self>, number: u64, agreements: Vec<Agreement>) {
-        let (applied, monitor) = (&self.coordinator.applied, &self.coordinator.node.monitor);
+        let (coordinator, applied) = (&self.coordinator, &self.coordinator.applied);
         let registry = applied.read().registry.clone();
-        let describe = |round: &Round| {
-            (
-                round.committee.clone(),
-                round.announcement.statement.compute_digest(),
-            )
-        };
-        let Some((committee, announcement)) = applied.inspect_round(number, describe) else {
+        let describe = |round: &Round| Arc::new(round.to_decision_context(&registry));
+        let Some(context) = applied.inspect_round(number, describe) else {
             return;
         };
-        let mut holders = self.order_callees(&committee.members.iter().collect::<Vec<_>>());
-        holders.retain(|holder| !applied.read().roster.is_revoked(holder.principal));
-        let order: Vec<_> = holders
-            .iter()
-            .map(|holder| CoordinatorId(holder.principal.id))
-            .collect();
-        let mut tally = ClaimTally::new(registry, committee, announcement, agreements);
-        let (mut running, mut hedge_delay) = (FuturesUnordered::new(), INITIAL_HEDGE_DELAY);
-        let round_trip = (self
-            .coordinator
-            .leader_connection
-            .get_state()
-            .view
-            .get_timeouts())
-        .round_trip;
-        while !tally.is_empty() && applied.inspect_round(number, Round::is_deciding) == Some(true) {
-            for (id, request) in tally.plan_requests(&order) {
-                let holder = holders.iter().find(|holder| holder.principal == id.into());
-                let answer = holder.map(|holder| self.ask_holder(holder, number, request));
-                running.extend(answer.map(|answer| async move { (id, answer.await) }));
-            }
-            let (is_exhausted, start) = (running.is_empty(), Instant::now());
-            while !tally.is_settled()
-                && let Ok(Some((holder, answer))) =
-                    timeout_at(start + hedge_delay, running.next()).await
-            {
-                if holder == self.coordinator.id {
-                    hedge_delay = MIN_HEDGE_DELAY + 2 * (round_trip + start.elapsed());
-                }
-                if let Ok(Err(violation)) = answer.map(|signed| tally.record(holder, signed)) {
-                    monitor.report_violation(proofgate_core::Principal::from(holder), &violation);
-                }
-            }
-            if let Some((subset, [matching, refusing])) = tally.find_dispute() {
-                let message = format!(
-                    "in round {number}, {matching} finds a claim of subset {subset} to hold, and {refusing} does not"
-                );
-                monitor.raise_alarm("claim_disagreement", message);
-            }
-            match tally.take_decisions(is_exhausted) {
+        let mut run = (coordinator.ingest.claim_client).create_run(context, agreements);
+        while !run.tally.is_empty()
+            && applied.inspect_round(number, Round::is_deciding) == Some(true)
+        {
+            let is_exhausted = run.run_wave().await;
+            match run.tally.take_decisions(is_exhausted) {
                 Some(decisions) => self.log_decisions(number, decisions).await,
                 None if is_exhausted => sleep(RETRY_DELAY).await,
                 None => {}
@@ -140,9 +87,9 @@ impl Leader {
             let mut attempts = submissions
                 .iter()
                 .filter_map(|&id| round.ledger.find_attempt(id));
-            if let Some(attempt) = attempts.find(|attempt| {
-                attempt.get_refusal() == Some(&proofgate_core::Refusal::Unverifiable)
-            }) {
+            if let Some(attempt) =
+                attempts.find(|attempt| attempt.get_refusal() == Some(&Refusal::Unverifiable))
+            {
                 let message = format!(
                     "no two sites could agree on the proof of bank {} in round {number}",
                     attempt.id.bank
@@ -153,22 +100,5 @@ impl Leader {
                     .raise_alarm("unverifiable_proof", message);
             }
         });
-    }
-
-    async fn ask_holder(
-        &self,
-        holder: &Endpoint,
-        round: u64,
-        request: ClaimRequest,
-    ) -> Result<Signed<ClaimChecks>, Status> {
-        let (coordinator, request) = (&self.coordinator, CheckMaskClaims { round, request });
-        if holder.principal == coordinator.node.principal {
-            return check_claims(coordinator, request).await;
-        }
-        coordinator
-            .node
-            .client
-            .call(holder, request, CHECK_TIMEOUT)
-            .await
     }
 }

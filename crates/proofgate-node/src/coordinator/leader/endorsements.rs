@@ -13,9 +13,8 @@ use proofgate_transport::Status;
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{Coordinator, RETRY_DELAY};
-use crate::{node::to_retry, rpc::SignLogged};
+use crate::{batcher::PIPELINE_DEPTH, node::to_retry, rpc::SignLogged};
 
-const CONCURRENT_ATTEMPTS: usize = 3;
 const SIGN_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Response = (CoordinatorId, Vec<(Subject, Signature)>);
@@ -35,7 +34,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<Coordinator>) -> Infalli
         };
         let uncovered = coordinator.applied.wait_for_ledger(find_uncovered);
         tokio::select! {
-            subjects = uncovered, if running.len() < CONCURRENT_ATTEMPTS => {
+            subjects = uncovered, if running.len() < PIPELINE_DEPTH => {
                 covered.extend(&subjects);
                 let coordinator = coordinator.clone();
                 running.spawn(async move {
@@ -59,11 +58,12 @@ async fn endorse_subjects(coordinator: &Coordinator, subjects: &BTreeSet<Subject
     let applied = &coordinator.applied;
     let request = SignLogged {
         min_log_index: applied.get_index(),
+        subjects: subjects.iter().copied().collect(),
     };
     let members = applied.read().committees.get_latest().members.clone();
     let mut calls: FuturesUnordered<_> = members
         .iter()
-        .map(|member| ask_signer(coordinator, member, request))
+        .map(|member| ask_signer(coordinator, member, request.clone()))
         .collect();
     let mut responses = Vec::new();
     loop {
@@ -94,7 +94,7 @@ async fn endorse_subjects(coordinator: &Coordinator, subjects: &BTreeSet<Subject
         });
     let commands: Vec<_> = commands.collect();
     if !commands.is_empty() {
-        _ = coordinator.replica.commit_as_leader(commands).await;
+        _ = coordinator.replica.queue_as_leader(commands).await;
     }
     is_completed_by(&applied.read(), subjects, &[])
 }

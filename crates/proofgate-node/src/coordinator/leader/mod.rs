@@ -1,4 +1,4 @@
-//! What only the leader does: keep round time, direct verification and seal. All of
+//! What only the leader does: keep round time, lease undecided submissions and seal. All of
 //! its state is soft, and a new leader rebuilds it from the log and from heartbeats.
 
 mod claims;
@@ -12,20 +12,19 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Member,
     closing::RoundWait,
     state::{Command, RoundCommand},
 };
-use proofgate_transport::{Endpoint, Peer, Router, Status};
+use proofgate_transport::{Peer, Router, Status};
 use tokio::time::sleep;
 
 use self::{pool::Pool, verification::Verification};
 use super::{Coordinator, RETRY_DELAY};
 use crate::{
     failpoint,
-    ingest::log_reports,
+    ingest::log_batches,
     node::{Tasks, to_retry},
-    rpc::{Heartbeat, HeartbeatResponse, ReportBodies},
+    rpc::{Heartbeat, HeartbeatResponse, ProposeBatches},
 };
 
 pub(super) struct Leader {
@@ -39,7 +38,7 @@ pub(super) struct Leader {
 pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .route(coordinator, handle_heartbeat)
-        .route(coordinator, handle_body_reports)
+        .route(coordinator, handle_batches)
         .route(coordinator, verification::handle_lease)
         .route(coordinator, verification::handle_verdicts)
 }
@@ -98,15 +97,6 @@ impl Coordinator {
 }
 
 impl Leader {
-    /// Orders `members` for a hedged call: this coordinator, then those that are up, in random order.
-    fn order_callees(&self, members: &[&Member]) -> Vec<Endpoint> {
-        let coordinator = &self.coordinator;
-        let mut endpoints =
-            coordinator.order_members(members, rand::random_range(0..members.len()));
-        endpoints.sort_by_key(|endpoint| endpoint.principal != coordinator.node.principal);
-        endpoints
-    }
-
     /// Commits `command` of round `number`, and retries until it has or the round has ended.
     async fn commit_persistently(&self, number: u64, command: RoundCommand) {
         let coordinator = &self.coordinator;
@@ -149,11 +139,11 @@ async fn handle_heartbeat(
     })
 }
 
-async fn handle_body_reports(
+async fn handle_batches(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    reports: ReportBodies,
+    request: ProposeBatches,
 ) -> Result<u64, Status> {
     coordinator.get_leader()?;
-    log_reports(&coordinator.replica, peer.principal, reports).await
+    log_batches(&coordinator.replica, peer.principal, request).await
 }

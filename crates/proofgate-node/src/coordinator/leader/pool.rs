@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use proofgate_core::{
     Principal, Role,
     closing::{ClusterHealth, NodeHealth},
+    state::Phase,
     timeouts::Timeouts,
 };
 use proofgate_proto::get_endpoint;
@@ -132,6 +133,7 @@ impl Leader {
             voters,
             registry: state.registry.clone(),
             announcement: state.round.as_ref().map(|round| round.announcement.clone()),
+            is_closed: (state.round.as_ref()).is_some_and(|round| round.phase != Phase::Open),
             certified_count: state.certificates.len() as u64,
             public_blobs: state.list_public_blobs().collect(),
             leader: Some(self.coordinator.node.principal),
@@ -189,6 +191,7 @@ impl Leader {
             .as_ref()
             .map_or(&state.settings, |round| &round.settings)
             .get_verdict_site_count();
+        view.verdict_site_count = quorum as u32;
         let needs_tie_breaker = self.verification.has_unsettled_dispute();
         view.needs_stand_ins =
             (site_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;

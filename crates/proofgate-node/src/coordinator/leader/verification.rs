@@ -1,36 +1,32 @@
-//! Leases pending submissions to verifiers, and collects their verdicts.
+//! Leases the stored submissions that their batches have left undecided, and collects the verdicts.
 
 use std::{cell::RefCell, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Body, Principal, Statement, SubmissionId,
-    decision::{Agreement, Evidence, LeaseQueue, LeaseRequest, VerifierId},
-    state::{AttemptStatus, ClusterState, Phase, Round},
-    timeouts::compute_lease_interval,
+    Body, Principal, SubmissionId,
+    decision::{Agreement, LeaseQueue, LeaseRequest, VerifierId},
+    state::{AttemptStatus, ClusterState, Round},
+    timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, mpsc},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use super::{Coordinator, Leader};
 use crate::{
     evidence::to_rejection,
+    failpoint,
     recent_event::RecentEvent,
     rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},
-    stage::trace_stage,
 };
 
-/// A call for a lease returns empty after this long, so that a verifier notices a dead leader.
-const LEASE_WAIT: Duration = Duration::from_millis(500);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A lease lasts this long, plus the time to process its bodies at `MIN_VERIFY_RATE` bytes per second.
 const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
-const MAX_LEASE_SUBMISSIONS: usize = 64;
-const MAX_LEASE_BODY_BYTES: usize = 64 << 20;
 /// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
 const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
 
@@ -71,6 +67,7 @@ impl Verification {
                 attempt.status == AttemptStatus::Pending && *number == round.get_number()
             })
             .for_each(|attempt| queue.push(attempt.id));
+        self.work_added.notify_waiters();
     }
 
     pub fn has_unsettled_dispute(&self) -> bool {
@@ -100,7 +97,6 @@ impl Leader {
                     LeaseQueue::new(round.settings.get_verdict_site_count()),
                 );
             }
-            trace_stage("queued", number, stored[cursor..].iter().map(|id| id.bank));
             let attempts = stored[cursor..]
                 .iter()
                 .filter_map(|&id| round.ledger.find_attempt(id));
@@ -113,26 +109,12 @@ impl Leader {
                     .for_each(|&node| queue.1.discard_verdicts(node));
             }
             (cursor, revoked_count) = (stored.len(), revoked.len());
-            self.verification.work_added.notify_waiters();
+            if queue.1.count_jobs() > 0 {
+                self.verification.work_added.notify_waiters();
+            }
             None
         };
         self.coordinator.applied.wait_for_ledger(follow_state).await
-    }
-
-    /// Returns the time for which `node` gets no lease. After the deadline, nothing is delayed.
-    fn get_lease_delay(&self, node: Principal) -> Duration {
-        let state = self.coordinator.applied.read();
-        let open = (state.round.as_ref()).filter(|round| round.phase == Phase::Open);
-        let dimension = open.and(state.model).map_or(0, |(_, dimension)| dimension);
-        let (interval, now) = (
-            compute_lease_interval(dimension as usize),
-            self.verification.started_at.elapsed(),
-        );
-        self.verification
-            .queue
-            .lock()
-            .1
-            .get_lease_delay(node, interval, now)
     }
 
     fn lease_submissions(&self, verifier: VerifierId) -> Option<Lease> {
@@ -156,7 +138,7 @@ impl Leader {
             return None;
         }
         let body_length = Body::get_length(&round.to_context().parameters);
-        let capacity = (MAX_LEASE_BODY_BYTES / body_length).clamp(1, MAX_LEASE_SUBMISSIONS);
+        let capacity = count_batch_submissions(body_length);
         let expiry = now
             + MIN_LEASE_DURATION
             + Duration::from_secs_f64((capacity * body_length) as f64 / MIN_VERIFY_RATE);
@@ -190,7 +172,6 @@ impl Leader {
         let lease = Lease {
             round: *number,
             submissions: submissions.collect(),
-            has_backlog: assignments.len() == capacity,
         };
         settled
             .into_inner()
@@ -205,47 +186,40 @@ pub(super) async fn handle_lease(
     peer: Peer,
     LeaseWork { incarnation }: LeaseWork,
 ) -> Result<Option<Lease>, Status> {
+    failpoint::wait_while_armed("grant_lease").await;
     let (leader, start) = (coordinator.get_leader()?, Instant::now());
     loop {
-        let delay = leader.get_lease_delay(peer.principal);
-        if !delay.is_zero() && start.elapsed() <= LEASE_WAIT {
-            sleep(delay.min(EXPIRY_CHECK_INTERVAL)).await;
-            continue;
-        }
         let work_added = leader.verification.work_added.notified();
         let lease = leader.lease_submissions(VerifierId {
             node: peer.principal,
             incarnation,
         });
-        if lease.is_some() || start.elapsed() > LEASE_WAIT {
+        if lease.is_some() || start.elapsed() >= VERIFIER_POLL_TIMEOUT {
             return Ok(lease);
         }
-        _ = timeout(EXPIRY_CHECK_INTERVAL, work_added).await;
+        let has_jobs = leader.verification.queue.lock().1.count_jobs() > 0;
+        let wait = if has_jobs {
+            EXPIRY_CHECK_INTERVAL
+        } else {
+            VERIFIER_POLL_TIMEOUT
+        };
+        _ = timeout(wait, work_added).await;
     }
 }
 
 pub(super) async fn handle_verdicts(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    report: ReportVerdicts,
+    ReportVerdicts(round, report): ReportVerdicts,
 ) -> Result<(), Status> {
     let (leader, node) = (coordinator.get_leader()?, peer.principal);
     let registry = coordinator.applied.read().registry.clone();
-    let Some((committee, announcement)) =
-        coordinator.applied.inspect_round(report.round, |round| {
-            (
-                round.committee.clone(),
-                round.announcement.statement.compute_digest(),
-            )
-        })
-    else {
+    let describe = |round: &Round| round.to_decision_context(&registry);
+    let Some(context) = coordinator.applied.inspect_round(round, describe) else {
         return Ok(());
     };
-    let evidence = Evidence {
-        verdicts: vec![report.verdicts.clone()],
-        claim_checks: Vec::new(),
-    };
-    if let Err(violation) = evidence.verify(&registry, &committee, announcement, |_| false) {
+    let announcement = report.verdicts.statement.announcement;
+    if let Err(violation) = context.verify_statement(&report.verdicts, announcement) {
         coordinator.node.monitor.report_violation(node, &violation);
         return Err(to_rejection(&violation));
     }
@@ -254,24 +228,13 @@ pub(super) async fn handle_verdicts(
         &mut *verification.queue.lock(),
         verification.started_at.elapsed(),
     );
-    if *number != report.round || report.verdicts.signer != node {
+    if *number != round || report.verdicts.signer != node {
         return Ok(());
     }
     (report.released.into_iter()).for_each(|id| queue.release(node, id, now));
     let recorded = queue.record(&report.verdicts, &report.claims, &registry, now);
-    if let Some(&(id, other, other_source)) = recorded.dissents.first() {
-        let mut verdicts = report.verdicts.statement.verdicts.iter();
-        let source = verdicts
-            .find(|verdict| verdict.submission == id)
-            .map_or(node, |verdict| verdict.source);
-        let message = format!(
-            "on bank {} in round {number}, {node} with the copy of {source} disagrees with {other} with the copy of {other_source}",
-            id.bank
-        );
-        coordinator
-            .node
-            .monitor
-            .raise_alarm("verdict_disagreement", message);
+    if let Some(dissent) = recorded.dissents.first() {
+        coordinator.node.monitor.report_dissent(round, dissent);
         verification.last_dispute.record_occurrence();
         verification.work_added.notify_waiters();
     }

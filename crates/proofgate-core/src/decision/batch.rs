@@ -1,0 +1,145 @@
+//! The batch: the unit in which stored bodies and their evidence enter the log.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{DecisionContext, Dissent, Evidence};
+use crate::{
+    Signed, SubmissionId,
+    encoding::count_bytes,
+    state::{BodyReports, Command},
+};
+
+/// The limit on the canonical encoding of a [`SubmissionBatch`].
+pub const MAX_BATCH_BYTES: usize = 256 << 10;
+
+/// What ingest roles report on their copies, and the evidence on those bodies. It names no outcome:
+/// each replica derives that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SubmissionBatch {
+    /// The round.
+    pub round: u64,
+    /// The holders' reports. A stored body that stays pending is leased to verifiers by the leader.
+    pub reports: Vec<Arc<Signed<BodyReports>>>,
+    /// The submissions that `evidence` accepts or refuses. Each is decided only once its body has its copies.
+    pub submissions: Vec<SubmissionId>,
+    /// The evidence.
+    pub evidence: Arc<Evidence>,
+}
+
+/// What a bank's node has gathered on one body that it has stored.
+#[derive(Clone, Debug)]
+pub struct StoredBody {
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The reports of the other holders.
+    pub reports: Vec<Arc<Signed<BodyReports>>>,
+    /// The verdicts and the claim checks that have arrived in time.
+    pub evidence: Evidence,
+}
+
+impl SubmissionBatch {
+    /// Builds the batches of `bodies`, whose statements are verified: one, unless that would be too long.
+    /// `sign_report` returns this node's own report on the given bodies. Verdicts that disagree are added
+    /// to `dissents`.
+    pub fn assemble(
+        context: &DecisionContext,
+        bodies: &[StoredBody],
+        sign_report: &impl Fn(&[SubmissionId]) -> Arc<Signed<BodyReports>>,
+        dissents: &mut Vec<Dissent>,
+    ) -> Vec<Self> {
+        let mut submissions: Vec<_> = bodies.iter().map(|body| body.submission).collect();
+        let (mut reports, mut evidence) = (vec![sign_report(&submissions)], Evidence::default());
+        for body in bodies {
+            extend_statements(&mut reports, &body.reports);
+            evidence.merge(&body.evidence);
+        }
+        match context.verify_evidence(&evidence, |_| false) {
+            Ok(verified) => {
+                dissents.extend(
+                    submissions
+                        .iter()
+                        .filter_map(|&id| verified.find_dissent(id)),
+                );
+                submissions.retain(|&id| verified.decide(id, context.site_count).is_some());
+            }
+            Err(_) => submissions.clear(),
+        }
+        let batch = Self {
+            round: context.round,
+            reports,
+            evidence: match submissions.is_empty() {
+                true => Arc::default(),
+                false => Arc::new(evidence),
+            },
+            submissions,
+        };
+        if count_bytes(&batch) <= MAX_BATCH_BYTES {
+            return vec![batch];
+        }
+        if bodies.len() == 1 {
+            return vec![Self::from_reports(batch.round, batch.reports)];
+        }
+        (bodies.chunks(bodies.len().div_ceil(2)))
+            .flat_map(|half| Self::assemble(context, half, sign_report, dissents))
+            .collect()
+    }
+
+    /// Returns the batch that only logs `reports`.
+    pub fn from_reports(round: u64, reports: Vec<Arc<Signed<BodyReports>>>) -> Self {
+        Self {
+            round,
+            reports,
+            ..Self::default()
+        }
+    }
+
+    /// Moves the batches among `commands` behind the headers that they need, and joins them. The
+    /// acceptances of an entry then share one Merkle root, and one signature per coordinator.
+    ///
+    /// More evidence never undoes a decision, so the result is valid if each batch was.
+    pub fn merge_commands(commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
+        let (mut others, mut merged) = (Vec::new(), Vec::<(Self, usize)>::new());
+        for command in commands {
+            let Command::Batch(batch) = command else {
+                others.push(command);
+                continue;
+            };
+            let length = count_bytes(&batch);
+            match merged.last_mut() {
+                Some((last, total))
+                    if last.round == batch.round && *total + length <= MAX_BATCH_BYTES =>
+                {
+                    extend_statements(&mut last.reports, &batch.reports);
+                    last.submissions.extend(batch.submissions);
+                    Arc::make_mut(&mut last.evidence).merge(&batch.evidence);
+                    *total += length;
+                }
+                _ => merged.push((batch, length)),
+            }
+        }
+        others.extend(merged.into_iter().map(|(batch, _)| Command::Batch(batch)));
+        others
+    }
+}
+
+impl Evidence {
+    /// Adds the statements of `other` that this lacks.
+    pub fn merge(&mut self, other: &Self) {
+        extend_statements(&mut self.verdicts, &other.verdicts);
+        extend_statements(&mut self.claim_checks, &other.claim_checks);
+    }
+}
+
+/// One statement covers many submissions, and arrives with each. Verified statements are equal if
+/// their signers and signatures are.
+fn extend_statements<T>(known: &mut Vec<Arc<Signed<T>>>, statements: &[Arc<Signed<T>>]) {
+    let get_key = |signed: &Arc<Signed<T>>| (signed.signer, signed.signature);
+    for statement in statements {
+        if !known.iter().map(get_key).contains(&get_key(statement)) {
+            known.push(statement.clone());
+        }
+    }
+}

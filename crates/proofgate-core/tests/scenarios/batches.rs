@@ -1,0 +1,158 @@
+//! What a holder's batch decides, and how batches are split and merged.
+
+use proofgate_core::{decision::*, encoding::count_bytes, state::*, *};
+
+use crate::support::{cluster::*, proofs::*, *};
+
+/// Submits for `bank`, and returns what ingest node 0 gathers with node 1 as its partner. Each of
+/// `verifiers` uses the copy of the node at its index.
+fn gather_body(cluster: &mut Cluster, bank: u32, verifiers: [u32; 2]) -> StoredBody {
+    let submission = cluster.prepare_valid(bank);
+    cluster.submit(&submission);
+    let (round, id) = (cluster.get_round(), get_id(&submission));
+    let proof = get_proof(&round.to_context(), id.bank, ProofKind::Valid(0));
+    let verdicts = (verifiers.into_iter().zip(0..)).map(|(verifier, holder)| {
+        let verdict = proof.create_verdict(id, get_ingest(holder));
+        sign_verdicts(round, get_verifier(verifier), vec![verdict])
+    });
+    let checked = create_decisions(&cluster.state, &[(proof, id)]).evidence;
+    StoredBody {
+        submission: id,
+        reports: vec![sign_body_reports(
+            round,
+            get_ingest(1),
+            &[id],
+            BodyReport::Stored,
+        )],
+        evidence: Evidence {
+            verdicts: verdicts.collect(),
+            claim_checks: checked.claim_checks.clone(),
+        },
+    }
+}
+
+fn assemble_batches(cluster: &Cluster, bodies: &[StoredBody]) -> (Vec<Command>, Vec<Dissent>) {
+    let (round, mut dissents) = (cluster.get_round(), Vec::new());
+    let context = round.to_decision_context(&cluster.state.registry);
+    let sign_report = |ids: &[_]| sign_body_reports(round, get_ingest(0), ids, BodyReport::Stored);
+    let batches = SubmissionBatch::assemble(&context, bodies, &sign_report, &mut dissents);
+    (batches.into_iter().map(Command::Batch).collect(), dissents)
+}
+
+/// Returns the numbers of stored and of accepted submissions after `commands` of ingest node 0.
+fn apply_batches(cluster: &mut Cluster, commands: Vec<Command>) -> (usize, u32) {
+    for command in commands {
+        assert_eq!(
+            cluster.state.check_proposal(get_ingest(0), &command),
+            Ok(())
+        );
+        cluster.apply(command);
+    }
+    let ledger = &cluster.get_round().ledger;
+    (ledger.get_stored().len(), ledger.get_accepted_count())
+}
+
+#[test]
+fn batch_accepts_only_with_independent_verdicts() {
+    let mut cluster = Cluster::start();
+    let bodies = [(0, [0, 1]), (1, [2, 2])]
+        .map(|(bank, verifiers)| gather_body(&mut cluster, bank, verifiers));
+    let (commands, dissents) = assemble_batches(&cluster, &bodies);
+    assert_eq!((commands.len(), dissents), (1, Vec::new()));
+    assert_eq!(apply_batches(&mut cluster, commands), (2, 1));
+    let ledger = &cluster.get_round().ledger;
+    assert!(ledger.find_accepted(bodies[0].submission.bank).is_some());
+}
+
+/// Such an acceptance would let one ingest node abort the round for lost data.
+#[test]
+fn batch_accepts_no_body_without_its_copies() {
+    let mut cluster = Cluster::start();
+    let mut body = gather_body(&mut cluster, 0, [0, 1]);
+    body.reports.clear();
+    let (commands, _) = assemble_batches(&cluster, &[body]);
+    assert_eq!(apply_batches(&mut cluster, commands), (0, 0));
+}
+
+#[test]
+fn verdicts_that_differ_decide_nothing_and_name_their_nodes() {
+    let mut cluster = Cluster::start();
+    let mut body = gather_body(&mut cluster, 0, [0, 1]);
+    let verdict = Verdict {
+        submission: body.submission,
+        source: get_ingest(1),
+        finding: Finding::Refused(Refusal::from_malformed("false")),
+    };
+    body.evidence.verdicts[1] = sign_verdicts(cluster.get_round(), get_verifier(1), vec![verdict]);
+    let (commands, mut dissents) = assemble_batches(&cluster, &[body]);
+    dissents[0].1.sort();
+    assert_eq!(
+        dissents[0].1,
+        [0, 1].map(|id| (get_verifier(id), get_ingest(id)))
+    );
+    assert_eq!(apply_batches(&mut cluster, commands), (1, 0));
+}
+
+#[test]
+fn merged_batches_share_one_root_and_follow_their_headers() {
+    let mut cluster = Cluster::start();
+    let before = cluster.state.clone();
+    let mut commands = Vec::new();
+    for bank in 0..3 {
+        let body = gather_body(&mut cluster, bank, [0, 1]);
+        commands.extend(assemble_batches(&cluster, &[body]).0);
+        let Submission {
+            header, commitment, ..
+        } = cluster.prepare_valid(bank);
+        let commitment = Some(commitment);
+        commands.push(Command::Submit { header, commitment });
+    }
+    cluster.state = before;
+    let merged = SubmissionBatch::merge_commands(commands);
+    assert_eq!(merged.len(), 4);
+    merged
+        .into_iter()
+        .for_each(|command| _ = cluster.apply(command));
+    let (_, leaves) = cluster.get_round().ledger.get_batch(0).unwrap();
+    assert_eq!(leaves.len(), 3);
+}
+
+#[test]
+fn padded_statements_split_a_batch_and_cannot_exceed_its_limit() {
+    let mut cluster = Cluster::start();
+    let bodies = [(0, 5), (1, 5), (2, 10)].map(|(bank, padding_count)| {
+        let mut body = gather_body(&mut cluster, bank, [0, 1]);
+        body.evidence
+            .verdicts
+            .extend((0..padding_count).map(|index| {
+                let detail = "x".repeat(30_000 + index);
+                let verdict = Verdict {
+                    submission: body.submission,
+                    source: get_verifier(2),
+                    finding: Finding::Refused(Refusal::InvalidProof { detail }),
+                };
+                sign_verdicts(cluster.get_round(), get_verifier(2), vec![verdict])
+            }));
+        body
+    });
+    let merged = SubmissionBatch::merge_commands(assemble_batches(&cluster, &bodies).0);
+    assert!(
+        merged
+            .iter()
+            .all(|command| count_bytes(command) <= MAX_BATCH_BYTES)
+    );
+    assert_eq!(apply_batches(&mut cluster, merged), (3, 2));
+}
+
+#[test]
+fn ingest_node_proposes_nothing_but_batches() {
+    let cluster = Cluster::start();
+    let Submission {
+        header, commitment, ..
+    } = cluster.prepare_valid(0);
+    let commitment = Some(commitment);
+    let command = Command::Submit { header, commitment };
+    let check = |sender| cluster.state.check_proposal(sender, &command);
+    assert_eq!(check(CoordinatorId(1).into()), Ok(()));
+    assert_eq!(check(get_ingest(0)), Err(Violation::ReservedCommand));
+}

@@ -1,0 +1,223 @@
+//! Hands the proofs of newly stored bodies to the verifiers of this node's site, which poll for them.
+//!
+//! Nothing here is repeated. A body without a verdict in time is logged as stored, and the leader leases it.
+
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    BankSigned, Header, Signed, SubmissionId,
+    decision::Verdicts,
+    state::BodyReport,
+    timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
+};
+use proofgate_dataplane::body::RoundBodies;
+use proofgate_proof::MaskClaim;
+use proofgate_transport::{Peer, Status};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, timeout},
+};
+
+use super::{Ingest, SignedReports, reads::read_proof};
+use crate::{
+    evidence::to_rejection,
+    failpoint,
+    node::run_computation,
+    rpc::{OfferedProofs, ProofVerdicts, TakeProofs},
+    stage::trace_stage,
+};
+
+/// The verdict of this node's site on one body.
+pub(super) struct SiteVerdict {
+    pub statement: Arc<Signed<Verdicts>>,
+    /// The mask claims by subset; none for a refusal.
+    pub claims: Vec<MaskClaim>,
+    /// This node's report on every copy that `statement` covers, if the body is one.
+    pub report: Option<SignedReports>,
+}
+
+type TakenBodies = (Arc<RoundBodies>, Vec<Arc<BankSigned<Header>>>);
+
+struct Request {
+    header: Arc<BankSigned<Header>>,
+    /// Whether another node has sent the body.
+    is_copy: bool,
+    /// After this, a verdict would come too late, and would only add to the backlog.
+    latest_start: Instant,
+    responder: oneshot::Sender<SiteVerdict>,
+}
+
+#[derive(Default)]
+pub(super) struct ProofQueue {
+    state: Mutex<QueueState>,
+    request_added: Notify,
+    /// Each poll in progress holds a clone.
+    poll_token: Arc<()>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    bodies: Option<Arc<RoundBodies>>,
+    /// A bank can upload a body many times, but it is verified here once.
+    requested: HashSet<SubmissionId>,
+    waiting: VecDeque<(SubmissionId, Request)>,
+    taken: HashMap<SubmissionId, Request>,
+    /// When a verifier last took proofs.
+    taken_at: Option<Instant>,
+}
+
+impl ProofQueue {
+    /// Queues `request`, unless no verifier is polling or has been at work within `limit`.
+    fn add_request(&self, bodies: &Arc<RoundBodies>, request: Request, limit: Duration) {
+        let (id, mut state) = (request.header.statement.compute_id(), self.state.lock());
+        if (state.bodies.as_ref()).is_none_or(|known| known.context.round < bodies.context.round) {
+            *state = QueueState {
+                bodies: Some(bodies.clone()),
+                ..QueueState::default()
+            };
+        }
+        let has_verifier = Arc::strong_count(&self.poll_token) > 1
+            || state.taken_at.is_some_and(|time| time.elapsed() < limit);
+        let is_current = (state.bodies.as_ref()).is_some_and(|known| Arc::ptr_eq(known, bodies));
+        if has_verifier && is_current && state.requested.insert(id) {
+            state.waiting.push_back((id, request));
+            self.request_added.notify_one();
+        }
+    }
+
+    async fn take_requests(&self) -> TakenBodies {
+        loop {
+            if let Some(taken) = self.try_take_requests() {
+                return taken;
+            }
+            self.request_added.notified().await;
+        }
+    }
+
+    fn try_take_requests(&self) -> Option<TakenBodies> {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let (bodies, mut headers) = (state.bodies.clone()?, Vec::new());
+        while headers.len() < count_batch_submissions(bodies.get_body_length())
+            && let Some((id, request)) = state.waiting.pop_front()
+        {
+            if now < request.latest_start && !request.responder.is_closed() {
+                headers.push(request.header.clone());
+                state.taken.insert(id, request);
+                state.taken_at = Some(now);
+            }
+        }
+        if !state.waiting.is_empty() {
+            self.request_added.notify_one();
+        }
+        (!headers.is_empty()).then_some((bodies, headers))
+    }
+
+    /// Ends the round's requests, and releases its bodies.
+    pub fn forget_ended(&self, certified_count: u64) {
+        let mut state = self.state.lock();
+        if (state.bodies.as_ref()).is_some_and(|known| known.context.round <= certified_count) {
+            *state = QueueState::default();
+        }
+    }
+}
+
+impl Ingest {
+    /// Returns the verdict of this node's site on the stored body of `header`, if it comes in time.
+    pub(super) async fn request_verdict(
+        &self,
+        bodies: &Arc<RoundBodies>,
+        header: Arc<BankSigned<Header>>,
+        is_copy: bool,
+    ) -> Option<SiteVerdict> {
+        let timeouts = self.leader_connection.get_state().view.get_timeouts();
+        let limit = timeouts.compute_verdict_timeout(bodies.get_body_length());
+        let (responder, response) = oneshot::channel();
+        let request = Request {
+            header,
+            is_copy,
+            latest_start: Instant::now() + limit / 2,
+            responder,
+        };
+        self.proofs.add_request(bodies, request, limit);
+        timeout(limit, response).await.ok()?.ok()
+    }
+
+    fn record_verdicts(&self, peer: &Peer, result: ProofVerdicts) -> Result<(), Status> {
+        let (
+            ProofVerdicts {
+                verdicts,
+                claims,
+                released,
+            },
+            received,
+        ) = (result, self.leader_connection.get_state());
+        let announcement = verdicts.statement.announcement;
+        let bodies = self.proofs.state.lock().bodies.clone();
+        let Some((bodies, context)) =
+            bodies
+                .zip(received.decisions.as_ref())
+                .filter(|(bodies, context)| {
+                    [bodies.announcement, context.announcement] == [announcement; 2]
+                })
+        else {
+            return Ok(());
+        };
+        if let Err(violation) = context.verify_statement(&verdicts, announcement) {
+            (self.node.monitor).report_violation(peer.principal, &violation);
+            return Err(to_rejection(&violation));
+        }
+        let mut state = self.proofs.state.lock();
+        released.iter().for_each(|id| drop(state.taken.remove(id)));
+        let ids = verdicts.statement.verdicts.iter().map(|it| it.submission);
+        let requests = (ids.zip(claims))
+            .filter_map(|(id, claims)| Some((id, state.taken.remove(&id)?, claims)));
+        let requests: Vec<_> = requests.collect();
+        drop(state);
+        let copies = requests.iter().filter(|(_, request, _)| request.is_copy);
+        let copies: Vec<_> = copies.map(|&(id, ..)| (id, BodyReport::Stored)).collect();
+        let report = (!copies.is_empty()).then(|| self.sign_reports(&bodies, copies));
+        for (_, request, claims) in requests {
+            _ = request.responder.send(SiteVerdict {
+                statement: verdicts.clone(),
+                claims,
+                report: report.clone().filter(|_| request.is_copy),
+            });
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn handle_take(
+    ingest: Arc<Ingest>,
+    peer: Peer,
+    TakeProofs(previous): TakeProofs,
+) -> Result<Option<OfferedProofs>, Status> {
+    let (node, verifier) = (ingest.node.principal, peer.principal);
+    if !(ingest.leader_connection.get_state()).is_verifier_of(verifier, node) {
+        let message = format!("{verifier} does not verify for the site of {node}");
+        return Err(Status::failed_precondition(message));
+    }
+    let _token = ingest.proofs.poll_token.clone();
+    if let Some(result) = previous {
+        ingest.record_verdicts(&peer, result)?;
+    }
+    let taken = timeout(VERIFIER_POLL_TIMEOUT, ingest.proofs.take_requests()).await;
+    let Ok((bodies, headers)) = taken else {
+        return Ok(None);
+    };
+    failpoint::trigger("proofs_requested");
+    let round = bodies.context.round;
+    trace_stage("taken", round, headers.iter().map(|it| it.statement.bank));
+    let byte_count = headers.len() * bodies.get_body_length();
+    let read = move |header: Arc<BankSigned<Header>>| {
+        let proof = read_proof(&bodies, header.statement.compute_id());
+        (header, proof)
+    };
+    let proofs = run_computation(byte_count, || headers.into_iter().map(read).collect()).await;
+    Ok(Some(OfferedProofs { round, proofs }))
+}

@@ -1,0 +1,71 @@
+//! Verifies what the leader leases: the submissions that their batches have left undecided.
+
+use std::{convert::Infallible, sync::Arc};
+
+use proofgate_core::timeouts::VERIFIER_POLL_TIMEOUT;
+use proofgate_transport::Status;
+use tokio::time::sleep;
+
+use super::{CALL_TIMEOUT, Checked, RETRY_DELAY, Verifier, fetch::Fetcher};
+use crate::{
+    failpoint,
+    rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},
+};
+
+impl Verifier {
+    pub(super) async fn serve_leases(self: Arc<Self>) -> Infallible {
+        loop {
+            failpoint::wait_while_armed("lease").await;
+            if self.serve_lease().await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn serve_lease(&self) -> Result<(), Status> {
+        let (leader, incarnation) = (&self.leader_connection, self.incarnation);
+        let poll = leader.call_leader(
+            LeaseWork { incarnation },
+            VERIFIER_POLL_TIMEOUT + CALL_TIMEOUT,
+        );
+        let Some(Lease {
+            round: number,
+            mut submissions,
+        }) = poll.await?
+        else {
+            return Ok(());
+        };
+        let round = leader.get_round(number).await?;
+        while !submissions.is_empty() {
+            let (checked, mut results) =
+                (self.verify_leased(number, &submissions).await?, Vec::new());
+            for (mut leased, checked) in std::mem::take(&mut submissions).into_iter().zip(checked) {
+                // If the source was of no use, the verifier projects the whole body itself.
+                match checked.is_none() && leased.source.take().is_some() {
+                    true => submissions.push(leased),
+                    false => results.push((leased.header.statement.compute_id(), checked)),
+                }
+            }
+            let report = ReportVerdicts(number, self.sign_verdicts(&round, results));
+            // If the report is lost, the lease expires.
+            leader.call_leader(report, CALL_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    /// Fetches and verifies `submissions` of round `number`, and returns one result for each.
+    pub async fn verify_leased(
+        &self,
+        number: u64,
+        submissions: &[LeasedSubmission],
+    ) -> Result<Vec<Checked>, Status> {
+        let round = self.leader_connection.get_round(number).await?;
+        let fetcher = Fetcher {
+            node: &self.node,
+            view: &self.leader_connection.get_state().view,
+            context: &round.context,
+        };
+        let fetched = fetcher.fetch_proofs(submissions).await;
+        Self::verify_fetched(&self.lease_pool, &round, fetched).await
+    }
+}

@@ -1,0 +1,109 @@
+//! The threads that verify proofs. The proofs of several requests share a batch, and so its fixed cost.
+
+use std::{sync::Arc, time::Duration};
+
+use proofgate_core::timeouts::{compute_hang_timeout, compute_verification_interval};
+use proofgate_transport::Status;
+use tokio::{sync::Notify, time::sleep};
+
+use super::{
+    check::{BatchResult, Proof, ProofBatch},
+    child::ChildProcess,
+};
+use crate::{
+    batcher::Batcher,
+    leader_connection::{CurrentRound, LeaderConnection},
+    node::{Node, run_blocking},
+};
+
+/// The number of requests in one batch. Each is a lease, or what a holder has handed over at once.
+const MAX_REQUESTS: usize = 16;
+const HANG_TIMEOUT_STEP_COUNT: u32 = 20;
+
+type Request = (CurrentRound, Vec<Proof>);
+
+pub(super) struct ProofPool {
+    /// Gives the results of each request; none for a round that has ended.
+    batches: Batcher<Request, Arc<Vec<BatchResult>>>,
+}
+
+impl ProofPool {
+    /// Verifies on `thread_count` threads: of `child`, or else of this process. Notifies `hang_detected`
+    /// if a batch takes far too long.
+    pub fn start(
+        node: &Arc<Node>,
+        leader_connection: &Arc<LeaderConnection>,
+        thread_count: usize,
+        child: Option<Arc<ChildProcess>>,
+        hang_detected: Arc<Notify>,
+    ) -> Self {
+        let leader_connection = leader_connection.clone();
+        let get_interval = move || {
+            let state = leader_connection.get_state();
+            let open = state.context.as_ref().filter(|_| !state.view.is_closed);
+            compute_verification_interval(open.map_or(0, |it| it.parameters.get_dimension()))
+        };
+        let node = node.clone();
+        let verify = move |requests| {
+            verify_requests(node.clone(), child.clone(), hang_detected.clone(), requests)
+        };
+        Self {
+            batches: Batcher::start((MAX_REQUESTS, thread_count), get_interval, verify),
+        }
+    }
+
+    pub async fn check_proofs(
+        &self,
+        round: &CurrentRound,
+        proofs: Vec<Proof>,
+    ) -> Result<BatchResult, Status> {
+        let (index, results) = (self.batches.submit_indexed((round.clone(), proofs))).await?;
+        Ok(results[index].clone())
+    }
+}
+
+async fn verify_requests(
+    node: Arc<Node>,
+    child: Option<Arc<ChildProcess>>,
+    hang_detected: Arc<Notify>,
+    mut requests: Vec<Request>,
+) -> Result<Arc<Vec<BatchResult>>, Status> {
+    let rounds = requests.iter().map(|(round, _)| round);
+    let latest = rounds.max_by_key(|round| round.context.round);
+    let latest = latest.expect("a batch is not empty").clone();
+    let (mut proofs, mut lengths) = (Vec::new(), Vec::new());
+    for (round, own) in &mut requests {
+        own.retain(|_| round.digest == latest.digest);
+        lengths.push(own.len());
+        proofs.append(own);
+    }
+    let _timer = node.monitor.metrics.time_verification(proofs.len());
+    let timeout = compute_hang_timeout(latest.context.parameters.get_dimension());
+    let batch = ProofBatch {
+        announcement: latest.announcement,
+        proofs,
+    };
+    let check = async {
+        match &child {
+            Some(child) => child.check_proofs(batch).await,
+            None => run_blocking(move || batch.check_proofs()).await,
+        }
+    };
+    let mut results = tokio::select! {
+        results = check => results.into_iter(),
+        () = sleep_in_steps(timeout) => {
+            hang_detected.notify_one();
+            // An answer would release the proofs, and hide them from the leader's count of crashes.
+            return std::future::pending().await;
+        }
+    };
+    let split = |length| results.by_ref().take(length).collect();
+    Ok(Arc::new(lengths.into_iter().map(split).collect()))
+}
+
+/// Sleeps for `duration`. A pause of the process, however long, counts as one step.
+async fn sleep_in_steps(duration: Duration) {
+    for _ in 0..HANG_TIMEOUT_STEP_COUNT {
+        sleep(duration / HANG_TIMEOUT_STEP_COUNT).await;
+    }
+}

@@ -1,0 +1,195 @@
+//! Submissions that the holders' sites decide, and the faults that hand them to the leader's leases.
+
+use std::{convert::Infallible, time::Duration};
+
+use proofgate_client::SendOptions;
+use proofgate_core::{Outcome, Principal, Refusal, Role, decision::Finding};
+use proofgate_node::rpc::TakeProofs;
+use proofgate_proof::dishonest::prove_with_wrong_mask;
+use proofgate_transport::Code;
+
+use crate::{
+    lying_evidence::{create_sites, wait_for_accusation},
+    support::{ANY_NODE, Cluster, Proven, Round, Setup, choose_coordinator, wait_for},
+    verifiers::{Misbehavior, create_report},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+define_tests! {
+    coordinators_decide_without_a_lease: decide_without_leases(create_sites(4, false));
+    ingest_nodes_decide_without_a_lease: decide_without_leases(create_sites(4, true));
+    three_holders_decide_without_a_lease: decide_without_leases(create_sites(6, false));
+    verifiers_at_sites_of_their_own_decide_without_a_lease: decide_without_leases(Setup::new(3, 0));
+    verifier_of_a_holder_that_refuses_all_is_outvoted: run_with_faulty_verifier(Misbehavior::RefuseAll);
+    verifier_of_a_holder_that_accepts_all_is_outvoted: run_with_faulty_verifier(Misbehavior::AcceptAll);
+    verifier_of_a_holder_that_holds_all_cannot_stall: run_with_faulty_verifier(Misbehavior::HoldAll);
+    proof_that_panics_the_holders_verifiers_is_refused_alone: submit_crashing_proof("panic");
+    proof_that_kills_the_holders_verifiers_is_refused_alone: submit_crashing_proof("crash");
+}
+
+async fn prove_wrong_mask(cluster: &Cluster, round: &Round<'_>, bank: u32) -> Proven {
+    let announcement = cluster.get_session(1).get_announcement(round.number).await;
+    let context = announcement.unwrap().statement.to_context().unwrap();
+    let update = vec![1; context.parameters.get_dimension()];
+    let parts = prove_with_wrong_mask(&context, bank, &update);
+    round.sign_parts(bank, update, parts.into())
+}
+
+/// Uploads `proven`, and returns its outcome unless that waits for a lease.
+async fn store_body(cluster: &Cluster, round: &Round<'_>, proven: &Proven) -> Option<String> {
+    round.store_bodies(std::slice::from_ref(proven)).await;
+    let outcome = round.send_submission(proven, SendOptions::default());
+    let outcome = tokio::time::timeout(Duration::from_secs(3), outcome).await;
+    cluster.assert_no_exits();
+    Some(match outcome.ok()? {
+        Outcome::Accepted(_) => "accepted".into(),
+        Outcome::Refused(refusal) => refusal.get_reason().into(),
+    })
+}
+
+/// A loaded machine can make a verdict late, so each kind of outcome has several banks.
+async fn decide_without_leases(setup: Setup) {
+    let cluster = Cluster::start_with(setup, |cluster| {
+        cluster.arm_failpoint(ANY_NODE, "grant_lease", "fail")
+    })
+    .await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    for (expected, banks) in [("accepted", 1..=4), ("mask_mismatch", 8..=10)] {
+        let mut outcomes = Vec::new();
+        for bank in banks {
+            let proven = match expected {
+                "accepted" => honest[bank as usize - 1].clone(),
+                _ => prove_wrong_mask(&cluster, &round, bank).await,
+            };
+            outcomes.extend(store_body(&cluster, &round, &proven).await);
+        }
+        assert!(!outcomes.is_empty(), "no submission was {expected}");
+        assert!(outcomes.iter().all(|it| it == expected), "{outcomes:?}");
+    }
+    cluster.disarm_failpoint(ANY_NODE, "grant_lease");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+}
+
+/// The test takes the part of the verifier at site 1, whose coordinator gets every body.
+async fn run_with_faulty_verifier(misbehavior: Misbehavior) {
+    let verifier = Principal::new(Role::Verifier, 1);
+    let holder = Principal::new(Role::Coordinator, 1);
+    let cluster = Cluster::start_with(create_sites(4, false), |cluster| {
+        cluster.arm_failpoint(verifier, "lease", "fail")
+    })
+    .await;
+    let round = cluster.open_round().await;
+    let (mut taken_count, cheat) = (0, round.prove_over_norm());
+    let submit = async {
+        for proven in round.prove_honest() {
+            round
+                .expect_receipt(&proven, choose_coordinator(holder))
+                .await;
+        }
+        round
+            .send_submission(&cheat, choose_coordinator(holder))
+            .await;
+        round.expect_refusal(&cheat, "invalid_proof").await;
+    };
+    tokio::select! {
+        () = submit => {}
+        never = take_proofs(&cluster, [verifier, holder], misbehavior, &mut taken_count) => match never {},
+    }
+    assert!(taken_count > 0);
+    if misbehavior != Misbehavior::HoldAll {
+        wait_for_accusation(&cluster, "verdict_disagreement", &[verifier]).await;
+    }
+    round.finish().await;
+}
+
+async fn take_proofs(
+    cluster: &Cluster,
+    [verifier, holder]: [Principal; 2],
+    misbehavior: Misbehavior,
+    taken_count: &mut usize,
+) -> Infallible {
+    let (client, holder) = (
+        cluster.open_node_client(verifier),
+        cluster.get_endpoint(holder),
+    );
+    let finding = match misbehavior {
+        Misbehavior::RefuseAll => Some(Finding::Refused(Refusal::from_malformed("forged"))),
+        Misbehavior::AcceptAll => Some(Finding::from(&Ok(Vec::new()))),
+        _ => None,
+    };
+    let mut previous = None;
+    loop {
+        let poll = client.call(&holder, TakeProofs(previous.take()), CALL_TIMEOUT);
+        let Ok(Some(offered)) = poll.await else {
+            continue;
+        };
+        *taken_count += offered.proofs.len();
+        let ids = (offered.proofs.iter()).map(|(header, _)| header.statement.compute_id());
+        let findings = ids.filter_map(|id| Some((id, finding.clone()?)));
+        previous = Some(create_report(cluster, verifier, findings.collect()).await.1);
+    }
+}
+
+#[tokio::test]
+async fn verifier_of_another_site_gets_no_proofs() {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    let client = cluster.open_node_client(Principal::new(Role::Verifier, 2));
+    let holder = cluster.get_endpoint(Principal::new(Role::Coordinator, 1));
+    wait_for("a rejection", async || {
+        let answer = client.call(&holder, TakeProofs(None), CALL_TIMEOUT).await;
+        (answer.err()?.code() == Code::FailedPrecondition).then_some(())
+    })
+    .await;
+}
+
+async fn submit_crashing_proof(action: &str) {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    cluster.arm_failpoint(ANY_NODE, "verify_bank_3", action);
+    let round = cluster.open_round().await;
+    let mut honest = round.prove_honest();
+    let crashing = honest.remove(2);
+    tokio::join!(
+        round.expect_receipts(&honest),
+        round.expect_refusal(&crashing, "unverifiable")
+    );
+    round.finish().await;
+}
+
+#[tokio::test]
+async fn paused_key_holder_delays_no_decision_until_it_returns() {
+    let cluster = Cluster::start(create_sites(4, true)).await;
+    let follower = cluster.list_leader_first().await[1];
+    let round = cluster.open_round().await;
+    cluster.arm_failpoint(follower, "claims_requested", "pause");
+    let submissions: Vec<_> = (1..=10).map(|bank| round.prove_update(bank, 0)).collect();
+    round.expect_receipts(&submissions).await;
+    cluster
+        .wait_for_failpoint(follower, "claims_requested")
+        .await;
+    round.finish().await;
+}
+
+#[tokio::test]
+async fn failed_audit_names_the_signer_of_a_false_mask_match() {
+    let cluster = Cluster::start(create_sites(4, false)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let mut found = None;
+    // The wrong mask is that of the subset of coordinators 1 and 2. A node asks its own site first.
+    for (bank, id) in [(8, 1), (9, 2), (10, 1)] {
+        let liar = Principal::new(Role::Coordinator, id);
+        cluster.arm_failpoint(liar, "false_mask_match", "fail");
+        let proven = prove_wrong_mask(&cluster, &round, bank).await;
+        let outcome = round.send_submission(&proven, choose_coordinator(liar));
+        if matches!(outcome.await, Outcome::Accepted(_)) {
+            found = Some(liar);
+            break;
+        }
+        cluster.disarm_failpoint(liar, "false_mask_match");
+    }
+    cluster.release_clock();
+    wait_for_accusation(&cluster, "false_mask_match", &[found.unwrap()]).await;
+}
