@@ -348,9 +348,9 @@ pub struct Envelope {
     pub target_claim: Option<WriteClaim>,
 }
 
-/// Raft's AppendEntries.
+/// Raft's AppendEntries, and whether the call with the preceding entries may still be on its way.
 #[derive(Debug)]
-pub struct RaftAppend(pub Envelope, pub AppendEntriesRequest<RaftTypes>);
+pub struct RaftAppend(pub Envelope, pub AppendEntriesRequest<RaftTypes>, pub bool);
 
 /// The answer to [`RaftAppend`].
 #[derive(Debug)]

@@ -13,6 +13,8 @@ pub(super) fn create_config(election_timeout: Duration) -> Config {
     Config {
         cluster_name: "proofgate".into(),
         heartbeat_interval: election_timeout_ms / 9,
+        // Entries show that the leader is up, so a busy follower gets no heartbeat.
+        heartbeat_min_interval: Some(election_timeout_ms / 9),
         election_timeout_min: election_timeout_ms * 2 / 3,
         election_timeout_max: election_timeout_ms,
         enable_pre_vote: Some(true),

@@ -17,10 +17,10 @@ use openraft::{
 };
 use parking_lot::RwLock;
 use proofgate_core::{Digest, protobuf::Message};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{
-    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, log_v2,
+    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, count_commands, log_v2,
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
@@ -74,6 +74,7 @@ struct Write {
 pub(crate) struct LogStore {
     log: Arc<RwLock<Log>>,
     writes: mpsc::Sender<Write>,
+    appended: Arc<Notify>,
 }
 
 /// The intact records of a log file that is not open for writing.
@@ -131,6 +132,7 @@ impl StoredLog {
         Ok(LogStore {
             log: Arc::new(RwLock::new(self.log)),
             writes,
+            appended: Arc::default(),
         })
     }
 }
@@ -162,6 +164,17 @@ impl LogStore {
         };
         let payload = schema::Record::encode_versioned(FORMAT_VERSION, &record);
         RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
+    }
+
+    /// Waits until the log reaches `index`, durably or not.
+    pub(super) async fn wait_for_index(&self, index: u64) {
+        loop {
+            let appended = self.appended.notified();
+            if (self.log.read().get_last_log_id()).is_some_and(|last| last.index >= index) {
+                return;
+            }
+            appended.await;
+        }
     }
 
     /// Makes the latest commit index durable, which otherwise waits for the next change.
@@ -300,9 +313,7 @@ impl RaftLogReader<RaftTypes> for LogStore {
             .map(|(_, entry)| entry)
             .take_while(|entry| {
                 let has_room = command_count < MAX_REPLICATED_COMMANDS;
-                if let EntryPayload::Normal(batch) = &entry.payload {
-                    command_count += batch.count_commands();
-                }
+                command_count += count_commands(entry);
                 has_room
             });
         Ok(within_limit.cloned().collect())
@@ -362,6 +373,7 @@ impl RaftLogStorage<RaftTypes> for LogStore {
                 .iter()
                 .map(|entry| (entry.log_id.index, entry.clone())),
         );
+        self.appended.notify_waiters();
         self.queue_change(Change::Append(entries), |result| {
             callback.io_completed(result)
         })

@@ -57,6 +57,13 @@ impl CommandBatch {
     }
 }
 
+fn count_commands(entry: &Entry) -> usize {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(batch) => batch.count_commands(),
+        _ => 0,
+    }
+}
+
 impl fmt::Display for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} commands", self.count_commands())

@@ -3,6 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{self, BoxFuture},
+    stream::BoxStream,
+};
 use openraft::{
     RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -13,16 +18,24 @@ use openraft::{
     },
 };
 use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
+use tokio::sync::Semaphore;
 
 use super::{
-    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim,
+    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, count_commands,
     message_check::{check_append_response, check_term},
     write_claims::WriteClaims,
 };
-use crate::rpc::{AppendResponse, Envelope, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote};
+use crate::{
+    batcher::PIPELINE_DEPTH,
+    rpc::{AppendResponse, Envelope, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote},
+};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds what a follower that catches up has on its link at once, and so the delay of each call.
+const MAX_COMMANDS_IN_FLIGHT: usize = 1_024;
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
+
+type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
 pub(super) struct Network {
     pub client: Client,
@@ -67,6 +80,26 @@ impl Connection {
         Ok(response)
     }
 
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<RaftTypes>,
+        is_pipelined: bool,
+    ) -> AppendOutcome {
+        let previous = request.prev_log_id;
+        let last = (request.entries.last())
+            .map(|entry| entry.log_id)
+            .or(previous);
+        let request = RaftAppend(self.create_envelope(), request, is_pipelined);
+        let response = self.call(request).await?;
+        check_append_response(&response, previous, last)
+            .map_err(|error| Unreachable::new(&error))?;
+        Ok(match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
     async fn request_vote(
         &self,
         request: VoteRequest<RaftTypes>,
@@ -103,23 +136,31 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         &mut self,
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
-    ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let previous = request.prev_log_id;
-        let last = request
-            .entries
-            .last()
-            .map(|entry| entry.log_id)
-            .or(previous);
-        let response = self
-            .call(RaftAppend(self.create_envelope(), request))
-            .await?;
-        check_append_response(&response, previous, last)
-            .map_err(|error| Unreachable::new(&error))?;
-        Ok(match response {
-            AppendResponse::Matched(log_id) => Ok(log_id),
-            AppendResponse::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
-            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        })
+    ) -> AppendOutcome {
+        self.send_append(request, false).await
+    }
+
+    /// Sends each request without waiting for the earlier ones, so that a commit takes one round trip.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, AppendOutcome>, RPCError<RaftTypes>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
+    {
+        let (connection, window) = (&*self, Arc::new(Semaphore::new(MAX_COMMANDS_IN_FLIGHT)));
+        let admit = move |(index, request): (usize, AppendEntriesRequest<RaftTypes>)| {
+            let command_count = request.entries.iter().map(count_commands).sum::<usize>();
+            let permit = (window.clone())
+                .acquire_many_owned(command_count.clamp(1, MAX_COMMANDS_IN_FLIGHT) as u32);
+            permit.map(move |permit| async move {
+                let _permit = permit;
+                connection.send_append(request, index > 0).await
+            })
+        };
+        let responses = input.enumerate().then(admit).buffered(PIPELINE_DEPTH);
+        future::ok(responses.boxed()).boxed()
     }
 
     async fn vote(

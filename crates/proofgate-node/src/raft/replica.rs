@@ -44,7 +44,7 @@ const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
-    log: LogStore,
+    pub(super) log: LogStore,
     pub(super) node: Arc<Node>,
     pub(super) claims: Arc<WriteClaims>,
     /// Changes with every AppendEntries that this replica has handled.

@@ -11,10 +11,12 @@ use openraft::{
 };
 use proofgate_core::{Principal, state::StateError, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
+use tokio::time::timeout;
 
 use super::{
     LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
+    network::CALL_TIMEOUT,
     snapshot::{StoredState, decode_snapshot},
     write_claims::ClaimVerdict,
 };
@@ -55,11 +57,15 @@ async fn handle_transfer(
 async fn handle_append(
     replica: Arc<Replica>,
     peer: Peer,
-    RaftAppend(envelope, request): RaftAppend,
+    RaftAppend(envelope, request, is_pipelined): RaftAppend,
 ) -> Result<(AppendResponse, WriteClaim), Status> {
     replica.check_sender(&peer, envelope, &request.vote)?;
     if replica.node.consortium.get_charter().is_some() {
         check_upgraded(&request).map_err(|error| replica.refuse_message(&peer, error))?;
+    }
+    // Calls on one connection can overtake each other, and Raft would take the gap for a conflict.
+    if let Some(previous) = request.prev_log_id.filter(|_| is_pipelined) {
+        _ = timeout(CALL_TIMEOUT, replica.log.wait_for_index(previous.index)).await;
     }
     let _shared = replica.snapshot_install.read().await;
     check_append(&request, replica.get_committed_for(&request.vote))

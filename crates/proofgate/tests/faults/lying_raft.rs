@@ -80,7 +80,7 @@ impl<'a> Liar<'a> {
             leader_commit: entries.last().map(|entry| entry.log_id),
             entries,
         };
-        let request = RaftAppend(self.create_envelope(victim), request);
+        let request = RaftAppend(self.create_envelope(victim), request, false);
         let endpoint = self.cluster.get_endpoint(victim);
         self.client
             .call(&endpoint, request, CALL_TIMEOUT)
