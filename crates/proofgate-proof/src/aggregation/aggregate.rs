@@ -14,7 +14,8 @@ use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::compute_inner_product;
 use crate::error::{AuditError, SumError};
 use crate::layout::parameters::Parameters;
-use crate::primitives::points::{Backend, Bases};
+use crate::primitives::backend::Backend;
+use crate::primitives::points::Bases;
 use crate::primitives::stream::draw_weights;
 use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
 

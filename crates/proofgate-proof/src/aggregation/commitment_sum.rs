@@ -3,7 +3,8 @@
 use crate::error::{SumError, VerifyError};
 use crate::layout::multiplier::Multiplier;
 use crate::layout::parameters::Parameters;
-use crate::primitives::points::{Backend, PointVector};
+use crate::primitives::backend::Backend;
+use crate::primitives::points::PointVector;
 use crate::protocol::messages::Commitment;
 
 /// The sum of the row commitments of a set of banks.

@@ -5,34 +5,16 @@ use curve25519_dalek::traits::Identity;
 
 use crate::arithmetic::field::Scalar;
 use crate::error::VerifyError;
+use crate::primitives::backend::Backend;
 use crate::primitives::generators::{
     BLINDING_LABEL, COLUMN_LABEL, Cache, decompress_point, map_generator_bytes, sum_multiples,
 };
 #[cfg(target_arch = "x86_64")]
 use crate::primitives::ifma::{self, Ifma};
 
-/// An implementation of the group. All give the same results.
-#[derive(Clone, Copy, Debug)]
-pub enum Backend {
-    /// `curve25519-dalek` and `crrl`.
-    Libraries,
-    #[cfg(target_arch = "x86_64")]
-    Ifma(Ifma),
-}
-
-impl Backend {
-    pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = Ifma::detect() {
-            return Self::Ifma(ifma);
-        }
-        Self::Libraries
-    }
-}
-
 /// The points of a multiscalar multiplication.
 pub enum Bases {
-    Libraries(Vec<RistrettoPoint>),
+    Portable(Vec<RistrettoPoint>),
     #[cfg(target_arch = "x86_64")]
     Ifma(Ifma, Vec<ifma::AffinePoints>),
 }
@@ -40,9 +22,9 @@ pub enum Bases {
 impl Bases {
     pub fn decompress(backend: Backend, encodings: &[[u8; 32]]) -> Result<Self, VerifyError> {
         match backend {
-            Backend::Libraries => (encodings.iter().map(decompress_point))
+            Backend::Portable => (encodings.iter().map(decompress_point))
                 .collect::<Result<_, _>>()
-                .map(Self::Libraries),
+                .map(Self::Portable),
             #[cfg(target_arch = "x86_64")]
             Backend::Ifma(ifma) => (ifma.decompress_affine(encodings))
                 .map(|points| Self::Ifma(ifma, points))
@@ -68,12 +50,12 @@ impl Bases {
     pub fn sum_multiples<'a>(
         terms: impl IntoIterator<Item = (&'a [Scalar], &'a Self)>,
     ) -> RistrettoPoint {
-        let mut library_terms = Vec::new();
+        let mut portable_terms = Vec::new();
         #[cfg(target_arch = "x86_64")]
         let mut ifma_terms = None;
         for (scalars, bases) in terms {
             match bases {
-                Self::Libraries(points) => library_terms.extend(scalars.iter().zip(points)),
+                Self::Portable(points) => portable_terms.extend(scalars.iter().zip(points)),
                 #[cfg(target_arch = "x86_64")]
                 Self::Ifma(ifma, points) => {
                     let (_, terms) = ifma_terms.get_or_insert((ifma, Vec::new()));
@@ -81,9 +63,9 @@ impl Bases {
                 }
             }
         }
-        let sum = match library_terms.is_empty() {
+        let sum = match portable_terms.is_empty() {
             true => RistrettoPoint::identity(),
-            false => sum_multiples(library_terms.into_iter()),
+            false => sum_multiples(portable_terms.into_iter()),
         };
         #[cfg(target_arch = "x86_64")]
         if let Some((ifma, terms)) = ifma_terms {
@@ -98,7 +80,7 @@ impl Bases {
 #[derive(Clone)]
 pub enum PointVector {
     /// Adding a commitment is mostly decompression, which is faster in `crrl` than in `curve25519-dalek`.
-    Libraries(Vec<crrl::ristretto255::Point>),
+    Portable(Vec<crrl::ristretto255::Point>),
     #[cfg(target_arch = "x86_64")]
     Ifma {
         ifma: Ifma,
@@ -110,10 +92,10 @@ pub enum PointVector {
 impl PointVector {
     pub fn decompress(backend: Backend, encodings: &[[u8; 32]]) -> Result<Self, VerifyError> {
         let vector = match backend {
-            Backend::Libraries => (encodings.iter())
+            Backend::Portable => (encodings.iter())
                 .map(|bytes| crrl::ristretto255::Point::decode(bytes))
                 .collect::<Option<_>>()
-                .map(Self::Libraries),
+                .map(Self::Portable),
             #[cfg(target_arch = "x86_64")]
             Backend::Ifma(ifma) => ifma.decompress(encodings).map(|points| Self::Ifma {
                 ifma,
@@ -126,7 +108,7 @@ impl PointVector {
 
     pub fn compress(&self) -> Vec<[u8; 32]> {
         match self {
-            Self::Libraries(points) => points.iter().map(|point| point.encode()).collect(),
+            Self::Portable(points) => points.iter().map(|point| point.encode()).collect(),
             #[cfg(target_arch = "x86_64")]
             Self::Ifma { ifma, points, len } => ifma.compress(points)[..*len].to_vec(),
         }
@@ -135,7 +117,7 @@ impl PointVector {
     /// Adds `factor` times `other`. Panics if that has another backend.
     pub fn add_multiple(&mut self, other: &Self, factor: i64) {
         match (self, other) {
-            (Self::Libraries(sums), Self::Libraries(terms)) => {
+            (Self::Portable(sums), Self::Portable(terms)) => {
                 for (sum, &term) in sums.iter_mut().zip(terms) {
                     let product = match factor.unsigned_abs() {
                         1 => term,

@@ -5,12 +5,13 @@ use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 
 use crate::arithmetic::field::Scalar;
+use crate::primitives::backend::Backend;
 use crate::primitives::generators::{Generators, decompress_point, sum_multiples};
-use crate::primitives::points::{Backend, Bases, PointVector};
+use crate::primitives::points::{Bases, PointVector};
 use crate::primitives::stream::{Stream, StreamKey};
 
 fn list_backends() -> [Backend; 2] {
-    [Backend::Libraries, Backend::detect()]
+    [Backend::Portable, Backend::detect()]
 }
 
 fn open_stream() -> Stream {

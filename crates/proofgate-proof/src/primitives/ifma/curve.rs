@@ -52,7 +52,7 @@ pub struct AffinePoints {
 }
 
 impl Points {
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn create_identity() -> Self {
         let (zero, one) = (Elements::broadcast(ZERO), Elements::broadcast(ONE));
         Self {
@@ -65,7 +65,7 @@ impl Points {
 
     /// Returns points with `z = 1`, or `None` if any of `encodings` is invalid. The lanes after
     /// them hold the identity.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn decompress(encodings: &[[u8; 32]]) -> Option<Self> {
         let mut padded = [[0; 32]; LANE_COUNT];
         padded[..encodings.len()].copy_from_slice(encodings);
@@ -89,7 +89,7 @@ impl Points {
         (invalid_lanes == 0).then_some(Self { x, y, z: one, t })
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn compress(&self) -> [[u8; 32]; LANE_COUNT] {
         let Self { x, y, z, t } = self;
         let (u1, u2) = (z.add(y).multiply(&z.subtract(y)), x.multiply(y));
@@ -109,7 +109,7 @@ impl Points {
         s.compute_absolute_value().encode()
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
         let scaled = Self {
             z: self.z.multiply(&other.z),
@@ -120,7 +120,7 @@ impl Points {
 
     /// Adds `other`, or subtracts it in `negated_lanes`.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add_affine(&self, other: &AffinePoints, negated_lanes: __mmask8) -> Self {
         let swap = |left: &Elements, right: &Elements| {
             (
@@ -145,7 +145,7 @@ impl Points {
 
     /// Drops `z`. Unless that is 1, the caller multiplies the other summand's `z` by it.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn prepare_addend(&self) -> AffinePoints {
         AffinePoints {
             y_plus_x: self.y.add(&self.x),
@@ -154,7 +154,7 @@ impl Points {
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn multiply(&self, factor: i64) -> Self {
         let Some(top_bit) = factor.unsigned_abs().checked_ilog2() else {
             return Self::create_identity();
@@ -172,7 +172,7 @@ impl Points {
         product
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn broadcast_lane(&self, lane: usize) -> Self {
         Self {
             x: self.x.broadcast_lane(lane),
@@ -185,7 +185,7 @@ impl Points {
 
 impl AffinePoints {
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn broadcast_lane(&self, lane: usize) -> Self {
         Self {
             y_plus_x: self.y_plus_x.broadcast_lane(lane),
@@ -197,7 +197,7 @@ impl AffinePoints {
 
 /// Returns the lanes in which `v` is a nonzero square, and there a root of `1 / v` of either sign.
 /// The root of zero is zero. Both encodings are the same for either sign.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn compute_inverse_square_root(v: &Elements) -> (__mmask8, Elements) {
     let v3 = v.square().multiply(v);
     let root = v3.multiply(&v3.square().multiply(v).compute_root_power());

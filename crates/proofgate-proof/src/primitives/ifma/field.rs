@@ -22,7 +22,7 @@ pub struct Elements(pub [__m512i; LIMB_COUNT]);
 
 impl Elements {
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn broadcast(limbs: Limbs) -> Self {
         let mut vectors = [_mm512_setzero_si512(); LIMB_COUNT];
         for (vector, limb) in vectors.iter_mut().zip(limbs) {
@@ -33,7 +33,7 @@ impl Elements {
 
     /// Copies the element of `lane` to all lanes.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn broadcast_lane(&self, lane: usize) -> Self {
         let words: &[[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::cast_ref(&self.0);
         Self::broadcast(std::array::from_fn(|limb| words[limb][lane]))
@@ -53,7 +53,7 @@ impl Elements {
     }
 
     /// Returns the little-endian integers below `p`.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn encode(&self) -> [[u8; 32]; LANE_COUNT] {
         let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = cast(self.reduce_fully());
         std::array::from_fn(|lane| {
@@ -64,7 +64,7 @@ impl Elements {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for (limb, term) in limbs.iter_mut().zip(other.0) {
@@ -75,7 +75,7 @@ impl Elements {
 
     /// Adds `2p`, whose limbs exceed those of `other`, so that no limb is negative.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn subtract(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..LIMB_COUNT {
@@ -86,48 +86,56 @@ impl Elements {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn negate(&self) -> Self {
         Self::broadcast(ZERO).subtract(self)
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn multiply(&self, other: &Self) -> Self {
-        let [mut single, mut double] = [[_mm512_setzero_si512(); 2 * LIMB_COUNT]; 2];
+        let mut limbs = [_mm512_setzero_si512(); 2 * LIMB_COUNT];
         for i in 0..LIMB_COUNT {
             for j in 0..LIMB_COUNT {
-                let (left, right) = (self.0[i], other.0[j]);
-                single[i + j] = _mm512_madd52lo_epu64(single[i + j], left, right);
-                // The high half has the weight 2^52, which is twice the radix.
-                double[i + j + 1] = _mm512_madd52hi_epu64(double[i + j + 1], left, right);
+                limbs[i + j + 1] = _mm512_madd52hi_epu64(limbs[i + j + 1], self.0[i], other.0[j]);
             }
         }
-        reduce_product(single, double)
+        // A high half has the weight 2^52, which is twice the radix.
+        double_limbs(&mut limbs);
+        for i in 0..LIMB_COUNT {
+            for j in 0..LIMB_COUNT {
+                limbs[i + j] = _mm512_madd52lo_epu64(limbs[i + j], self.0[i], other.0[j]);
+            }
+        }
+        reduce_product(limbs)
     }
 
+    /// Adds the terms of weight 4, then those of weight 2, and then those of weight 1.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn square(&self) -> Self {
-        let [mut single, mut double, mut quadruple] = [[_mm512_setzero_si512(); 2 * LIMB_COUNT]; 3];
+        let (mut limbs, input) = ([_mm512_setzero_si512(); 2 * LIMB_COUNT], self.0);
         for i in 0..LIMB_COUNT {
-            let left = self.0[i];
-            single[2 * i] = _mm512_madd52lo_epu64(single[2 * i], left, left);
-            double[2 * i + 1] = _mm512_madd52hi_epu64(double[2 * i + 1], left, left);
             for j in 0..i {
-                let right = self.0[j];
-                double[i + j] = _mm512_madd52lo_epu64(double[i + j], left, right);
-                quadruple[i + j + 1] = _mm512_madd52hi_epu64(quadruple[i + j + 1], left, right);
+                limbs[i + j + 1] = _mm512_madd52hi_epu64(limbs[i + j + 1], input[i], input[j]);
             }
         }
-        for (double, quadruple) in double.iter_mut().zip(quadruple) {
-            *double = _mm512_add_epi64(*double, _mm512_slli_epi64::<1>(quadruple));
+        double_limbs(&mut limbs);
+        for i in 0..LIMB_COUNT {
+            limbs[2 * i + 1] = _mm512_madd52hi_epu64(limbs[2 * i + 1], input[i], input[i]);
+            for j in 0..i {
+                limbs[i + j] = _mm512_madd52lo_epu64(limbs[i + j], input[i], input[j]);
+            }
         }
-        reduce_product(single, double)
+        double_limbs(&mut limbs);
+        for i in 0..LIMB_COUNT {
+            limbs[2 * i] = _mm512_madd52lo_epu64(limbs[2 * i], input[i], input[i]);
+        }
+        reduce_product(limbs)
     }
 
     /// Returns `self^(2^squaring_count) * factor`.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn square_and_multiply(&self, squaring_count: u32, factor: &Self) -> Self {
         let mut power = *self;
         for _ in 0..squaring_count {
@@ -137,7 +145,7 @@ impl Elements {
     }
 
     /// Returns the power `(p - 5) / 8 = 2^252 - 3`. `ones_n` is the power `2^n - 1`.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn compute_root_power(&self) -> Self {
         let ones_2 = self.square_and_multiply(1, self);
         let ones_4 = ones_2.square_and_multiply(2, &ones_2);
@@ -154,7 +162,7 @@ impl Elements {
 
     /// Takes the lanes of `mask` from `other`.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn replace_lanes(&self, mask: __mmask8, other: &Self) -> Self {
         let mut limbs = self.0;
         for (limb, replacement) in limbs.iter_mut().zip(other.0) {
@@ -163,7 +171,7 @@ impl Elements {
         Self(limbs)
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn find_zero_lanes(&self) -> __mmask8 {
         let mut mask = __mmask8::MAX;
         for limb in self.reduce_fully() {
@@ -173,19 +181,19 @@ impl Elements {
     }
 
     /// RFC 9496 calls an element negative if its representative below `p` is odd.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn find_negative_lanes(&self) -> __mmask8 {
         _mm512_test_epi64_mask(self.reduce_fully()[0], broadcast_word(1))
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn compute_absolute_value(&self) -> Self {
         self.replace_lanes(self.find_negative_lanes(), &self.negate())
     }
 
     /// Returns the limbs of the representative below `p`. The value is below `2p`, and it is at
     /// least `p` exactly if adding 19 carries into bit 255.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn reduce_fully(&self) -> [__m512i; LIMB_COUNT] {
         let mut limbs = self.0;
         let mut carry = broadcast_word(19);
@@ -203,35 +211,34 @@ impl Elements {
 }
 
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn broadcast_word(word: u64) -> __m512i {
     _mm512_set1_epi64(word.cast_signed())
 }
 
-/// Reduces the ten limbs `single + 2 * double`, with `2^255 = 19`. Each is below `15 * 2^52`.
 #[inline]
-#[target_feature(enable = "avx512ifma")]
-fn reduce_product(
-    mut single: [__m512i; 2 * LIMB_COUNT],
-    double: [__m512i; 2 * LIMB_COUNT],
-) -> Elements {
-    for (single, double) in single.iter_mut().zip(double) {
-        *single = _mm512_add_epi64(*single, _mm512_slli_epi64::<1>(double));
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn double_limbs(limbs: &mut [__m512i]) {
+    for limb in limbs {
+        *limb = _mm512_add_epi64(*limb, *limb);
     }
+}
+
+/// Reduces ten limbs below `15 * 2^52`, with `2^255 = 19`.
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn reduce_product(product: [__m512i; 2 * LIMB_COUNT]) -> Elements {
     let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
     for (index, limb) in limbs.iter_mut().enumerate() {
-        let (low, high) = (single[index], single[index + LIMB_COUNT]);
-        *limb = _mm512_add_epi64(
-            _mm512_add_epi64(low, _mm512_slli_epi64::<4>(high)),
-            _mm512_add_epi64(high, _mm512_slli_epi64::<1>(high)),
-        );
+        let high = _mm512_mullo_epi64(product[index + LIMB_COUNT], broadcast_word(19));
+        *limb = _mm512_add_epi64(product[index], high);
     }
     propagate_carries(limbs)
 }
 
 /// Takes limbs below `2^61`, whose carries are below `2^10`.
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn propagate_carries(limbs: [__m512i; LIMB_COUNT]) -> Elements {
     let mut output = limbs;
     for (index, limb) in output.iter_mut().enumerate() {
@@ -265,7 +272,7 @@ mod tests {
         })
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn check_operations(left: &Elements, right: &Elements) {
         type Operation = fn(GF25519, GF25519) -> GF25519;
         let results: [(Elements, Operation); _] = [

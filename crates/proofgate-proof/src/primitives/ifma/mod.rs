@@ -1,6 +1,8 @@
-//! ristretto255 on eight points at once, with AVX-512 IFMA. It runs in variable time, and so is only
-//! for public points and scalars. The curve libraries vectorize within one point, which leaves the
-//! square root of a decompression scalar. `journal/vector-arithmetic.md` has the measurements.
+//! The arithmetic for AVX-512 IFMA: masks, products of residues, and ristretto255 on eight points at once.
+//!
+//! The group runs in variable time, and so is only for public points and scalars. The curve libraries
+//! vectorize within one point, which leaves the square root of a decompression scalar.
+//! `journal/vector-arithmetic.md` has the measurements.
 
 #![allow(
     unsafe_code,
@@ -9,20 +11,26 @@
 
 mod curve;
 mod field;
+mod masks;
 mod multiscalar;
+mod residues;
 
 use crate::arithmetic::field::Scalar;
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TILE_HEIGHT, TileProducts};
 pub use curve::{AffinePoints, Points};
 use field::LANE_COUNT;
+pub use masks::{GROUP_LEN, RoundKeys};
 
-/// Evidence that the CPU has AVX-512 IFMA.
+/// Evidence that the CPU has AVX-512 DQ and IFMA, and AES on vectors.
 #[derive(Clone, Copy, Debug)]
 pub struct Ifma(());
 
 impl Ifma {
     pub fn detect() -> Option<Self> {
-        let is_available =
-            is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
+        let is_available = is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512ifma")
+            && is_x86_feature_detected!("aes")
+            && is_x86_feature_detected!("vaes");
         is_available.then_some(Self(()))
     }
 
@@ -53,6 +61,39 @@ impl Ifma {
             // SAFETY: `self` proves the target feature.
             *sum = unsafe { sum.add(&term.multiply(factor)) };
         }
+    }
+
+    pub fn expand_key(self, key: &[u8; 32]) -> RoundKeys {
+        // SAFETY: `self` proves the target feature.
+        unsafe { RoundKeys::expand(key) }
+    }
+
+    /// See [`RoundKeys::apply_stream`].
+    pub fn apply_stream<const IS_ADDED: bool>(
+        self,
+        keys: &RoundKeys,
+        modulus: Modulus,
+        first_counter: u64,
+        output: &mut [u32],
+    ) -> usize {
+        // SAFETY: `self` proves the target feature.
+        unsafe { keys.apply_stream::<IS_ADDED>(modulus, first_counter, output) }
+    }
+
+    /// Returns `None` if `modulus` is too large for this backend.
+    pub fn multiply_tile(
+        self,
+        modulus: Modulus,
+        chunks: &[[u32; CHUNK_LEN]; TILE_HEIGHT],
+        factors: [&[u32]; 2],
+    ) -> Option<TileProducts> {
+        let multiply = match modulus.get_bit_len() {
+            ..=residues::MAX_FUSED_BIT_LEN => residues::multiply_tile::<true>,
+            bit_len if bit_len <= residues::MAX_BIT_LEN => residues::multiply_tile::<false>,
+            _ => return None,
+        };
+        // SAFETY: `self` proves the target feature.
+        Some(unsafe { multiply(chunks, factors) })
     }
 
     /// Returns the encoding of the sum of `scalar * point` over all lists.

@@ -23,7 +23,7 @@ type Bucket = [__m512i; 3];
 type Buckets = [[Bucket; LANE_COUNT]; BUCKET_COUNT];
 
 /// Returns the sum of `scalar * point` in every lane. A list may have more points than scalars.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn sum_multiples(terms: &[(&[Scalar], &[AffinePoints])]) -> Points {
     let recode_all = |(scalars, _): &(&[Scalar], _)| Vec::from_iter(scalars.iter().map(recode));
     let digits = Vec::from_iter(terms.iter().map(recode_all));
@@ -60,7 +60,7 @@ fn recode(scalar: &Scalar) -> [[i8; LANE_COUNT]; PASS_COUNT] {
 }
 
 /// Returns the sum of `index * bucket`, per lane.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn sum_buckets(buckets: &Buckets) -> Points {
     let [mut suffix_sum, mut sum] = [Points::create_identity(); 2];
     for index in (1..BUCKET_COUNT).rev() {
@@ -72,7 +72,7 @@ fn sum_buckets(buckets: &Buckets) -> Points {
 
 /// Reads one bucket per lane. Transposing costs far less than gather instructions.
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn load_points(buckets: &Buckets, indices: [u8; LANE_COUNT]) -> Points {
     let mut limbs = [[_mm512_setzero_si512(); LANE_COUNT]; 3];
     for (part, limbs) in limbs.iter_mut().enumerate() {
@@ -87,7 +87,7 @@ fn load_points(buckets: &Buckets, indices: [u8; LANE_COUNT]) -> Points {
 }
 
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn store_points(buckets: &mut Buckets, indices: [u8; LANE_COUNT], points: &Points) {
     let mut limbs = [[_mm512_setzero_si512(); LANE_COUNT]; 3];
     let coordinates = [points.x.0, points.y.0, points.z.0, points.t.0];
@@ -101,7 +101,7 @@ fn store_points(buckets: &mut Buckets, indices: [u8; LANE_COUNT], points: &Point
 
 /// Each of three perfect shuffles rotates the six bits of a word's row and column by one.
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn transpose(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT] {
     let low_indices = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
     let high_indices = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
