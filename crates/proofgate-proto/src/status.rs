@@ -118,6 +118,17 @@ pub struct RoundStatus {
     pub bank_count: u32,
     /// When it opened, closed and ended.
     pub times: RoundTimes,
+    /// What it waited for after its deadline, longest first.
+    pub delays: Vec<RoundDelay>,
+}
+
+/// One thing that held a round up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundDelay {
+    /// A [`RoundWait`] in words.
+    pub cause: String,
+    /// For how long. The delays of one round may overlap.
+    pub duration_ms: u64,
 }
 
 impl RoundStatus {

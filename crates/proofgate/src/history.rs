@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use proofgate_core::{BankId, text::escape_text};
-use proofgate_proto::status::{BankOutcome, RoundDetail};
+use proofgate_proto::status::{BankOutcome, RoundDelay, RoundDetail};
 
 use crate::{report::format_report, status::format_round};
 
@@ -16,6 +16,12 @@ pub fn format_round_detail(RoundDetail { status, groups, .. }: &RoundDetail) -> 
     ] {
         lines.extend(unix_ms.map(|unix_ms| format!("{name:<7} {}", format_time(unix_ms))));
     }
+    lines.extend(
+        status
+            .delays
+            .iter()
+            .map(|delay| format!("waited  {}", format_delay(delay))),
+    );
     lines.extend(status.model_hash.map(|hash| format!("model   {hash}")));
     let report = status.report.as_ref();
     lines.extend(
@@ -31,6 +37,10 @@ pub fn format_round_detail(RoundDetail { status, groups, .. }: &RoundDetail) -> 
         )
     }));
     lines.join("\n")
+}
+
+pub fn format_delay(RoundDelay { cause, duration_ms }: &RoundDelay) -> String {
+    format!("{duration_ms} ms for {}", escape_text(cause))
 }
 
 pub fn format_bank_outcomes(bank: BankId, outcomes: &[BankOutcome]) -> String {

@@ -16,7 +16,7 @@ use serde_json::json;
 
 use crate::{
     client_options::ClientOptions,
-    history::{format_bank_outcomes, format_round_detail},
+    history::{format_bank_outcomes, format_delay, format_round_detail},
     output::{print_json, print_line},
     report::{format_bounds, format_certified_report, format_report},
 };
@@ -231,6 +231,9 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
     )?;
     for round in status.rounds.iter().take(MAX_PRINTED_ROUND_COUNT) {
         writeln!(text, "  {:>5}  {}", round.round, format_round(round))?;
+        if let Some(delay) = round.delays.first() {
+            writeln!(text, "         waited {}", format_delay(delay))?;
+        }
         if let Some(report) = &round.report {
             writeln!(
                 text,

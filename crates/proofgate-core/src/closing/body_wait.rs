@@ -284,6 +284,11 @@ impl BodyWait {
         self.bodies.contains_key(&id)
     }
 
+    /// Returns whether a missing body is one of several that fell silent together at one node.
+    pub fn has_shared_outage(&self) -> bool {
+        (self.bodies.keys()).any(|&id| self.shared_outages.contains(id))
+    }
+
     /// Describes the missing bodies.
     pub fn list_waits(&self, round: &Round) -> impl Iterator<Item = RoundWait> {
         let (body_bytes, min_rate) = (

@@ -30,6 +30,8 @@ pub struct RoundDriver {
     /// The phase, the pending count and the uploaded bytes: one changes when a closed round advances.
     progress: Option<(Phase, u32, u64)>,
     stall_time: Duration,
+    /// Whether the coordinators were overloaded or late during the latest tick.
+    is_service_slow: bool,
     has_reported_extension: bool,
     waits: Vec<RoundWait>,
     alarms: Vec<RoundAlarm>,
@@ -67,6 +69,7 @@ impl RoundDriver {
             are_bodies_evaluated: false,
             progress: None,
             stall_time: Duration::ZERO,
+            is_service_slow: false,
             has_reported_extension: false,
             waits: Vec::new(),
             alarms: Vec::new(),
@@ -156,6 +159,7 @@ impl RoundDriver {
         self.bodies
             .advance(round, health, interval, &mut self.alarms);
         self.are_bodies_evaluated = false;
+        self.is_service_slow = interval.is_outage || interval.is_overloaded;
         self.detect_stall(round, interval);
         let extension_cause = if is_new_term {
             Some(ExtensionCause::NewTerm)
@@ -215,6 +219,21 @@ impl RoundDriver {
             RoundWait::Upload { is_trickling, .. } => 2 - u8::from(*is_trickling),
             _ => 3,
         });
+        let is_service_failing = self.is_service_slow
+            || !health.can_store_bodies
+            || health.is_ingest_overloaded()
+            || health.are_uploads_delayed()
+            || self.bodies.has_shared_outage();
+        let is_on_bank = |wait: &RoundWait| !matches!(wait, RoundWait::LostBody { .. });
+        if let Some(index) = waits
+            .iter()
+            .position(is_on_bank)
+            .filter(|_| is_service_failing)
+        {
+            let nodes = health.list_impaired_nodes().collect();
+            waits.retain(|wait| !matches!(wait, RoundWait::SilentBank { .. }));
+            waits.insert(index, RoundWait::Service { nodes });
+        }
         let list_holders = |attempt: &Attempt| -> Vec<_> {
             attempt.holders.iter().map(|holder| holder.node).collect()
         };

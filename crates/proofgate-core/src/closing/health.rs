@@ -84,6 +84,17 @@ impl ClusterHealth {
             .filter(|health| health.silence < NODE_DOWN_TIMEOUT)
     }
 
+    /// Lists the nodes that are silent, overloaded or backlogged.
+    pub(super) fn list_impaired_nodes(&self) -> impl Iterator<Item = Principal> {
+        let is_impaired = |health: &&NodeHealth| {
+            health.is_overloaded || health.is_backlogged || self.is_suspect(health.node)
+        };
+        self.nodes
+            .iter()
+            .filter(is_impaired)
+            .map(|health| health.node)
+    }
+
     /// Returns whether banks' connections wait on most of the dedicated ingest nodes.
     pub(super) fn is_ingest_overloaded(&self) -> bool {
         let (overloaded, healthy): (Vec<_>, Vec<_>) = self

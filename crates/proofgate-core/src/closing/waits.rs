@@ -54,6 +54,13 @@ pub enum RoundWait {
         /// The coordinators that are up.
         coordinators: Vec<Principal>,
     },
+    /// Bodies are missing while the service cannot take them, so their banks may not be at fault.
+    Service {
+        /// The nodes that are silent, overloaded or backlogged.
+        nodes: Vec<Principal>,
+    },
+    /// No leader with a majority answers.
+    Leader,
 }
 
 /// A condition of a round that needs an operator's attention.
@@ -172,6 +179,18 @@ impl fmt::Display for RoundWait {
                 "the audit and the certificate of a majority of {}",
                 join_nodes(coordinators)
             ),
+            Self::Service { nodes } if nodes.is_empty() => {
+                write!(
+                    formatter,
+                    "the service, which does not take uploads in time"
+                )
+            }
+            Self::Service { nodes } => write!(
+                formatter,
+                "the service, which does not take uploads in time; down or overloaded: {}",
+                join_nodes(nodes)
+            ),
+            Self::Leader => write!(formatter, "a leader with a majority of coordinators"),
         }
     }
 }

@@ -5,12 +5,14 @@
 //! [`Observation`], and copies those of the others.
 
 mod bank_set;
+mod delays;
 mod ledger_summary;
 mod observation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use bank_set::BankSet;
+pub use delays::{Delay, DelayCounter};
 pub use ledger_summary::{BankGroup, LedgerSummary};
 pub use observation::{AdmissionRefusal, Observation, RoundTimes};
 use serde::{Deserialize, Serialize};
@@ -83,6 +85,20 @@ impl RoundRecord {
             ended_unix_ms: compute_median(|times| times.ended_unix_ms),
             closing_ms: compute_median(|times| times.closing_ms),
         }
+    }
+
+    /// Returns what held the round up, according to `own` or, if that coordinator saw nothing, to the one
+    /// that observed the longest delay.
+    pub fn select_delays(&self, own: CoordinatorId) -> &[Delay] {
+        let observed = self.observations.iter().filter_map(|(&id, observed)| {
+            Some((
+                (id == own, observed.delays.first()?.duration_ms),
+                &observed.delays,
+            ))
+        });
+        observed
+            .max_by_key(|&(rank, _)| rank)
+            .map_or(&[], |(_, delays)| delays)
     }
 
     /// Adds the refusals at admission to the `logged` ones. A bank counts once for each reason.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use super::Delay;
 use crate::{BankId, Refusal};
 
 /// When a round changed its phase. A time is `None` if no coordinator observed that change.
@@ -75,4 +76,6 @@ pub struct Observation {
     pub times: RoundTimes,
     /// This coordinator's latest refusal to each bank whose header it kept out of the log.
     pub refusals: BTreeMap<BankId, AdmissionRefusal>,
+    /// What the round waited for after its deadline, longest first.
+    pub delays: Vec<Delay>,
 }

@@ -284,7 +284,9 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
             "{waited_ms} ms; expected {limit_ms} ms"
         );
         let is_stall = |alarm: &RoundAlarm| alarm.get_kind() == "round_stalled";
-        assert!(scenario.leader.alarms.iter().any(is_stall));
+        let first_stall = scenario.leader.alarms.iter().find(|alarm| is_stall(alarm));
+        let message = first_stall.unwrap().to_string();
+        assert!(message.contains("waiting for the service"), "{message}");
     }
 }
 

@@ -105,7 +105,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         replica: replica.clone(),
         blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
         headers: HeaderQueue::default(),
-        history: History::new(node.clone(), replica.clone()),
+        history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
         ingest: ingest.clone(),
         mask_sums: MaskSums::new(node.clone(), replica.applied.clone(), signer.clone()),
         signer,

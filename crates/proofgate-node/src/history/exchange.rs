@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use futures::future::join_all;
 use proofgate_core::{
     CoordinatorId, Member, Principal,
-    history::{LedgerSummary, Observation},
+    history::{Delay, DelayCounter, LedgerSummary, Observation},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Peer, Status};
@@ -19,6 +19,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_ROUND_COUNT: u64 = 16;
 /// An observation may name this many more banks than the roster has: revoked and unknown ones.
 const MAX_UNLISTED_BANK_COUNT: usize = 1_000;
+/// The longest description of a delay in an observation, which names a few hundred nodes.
+const MAX_DELAY_BYTES: usize = 4_096;
 
 /// Asks a coordinator for what the caller lacks of these rounds.
 #[derive(Clone, Debug)]
@@ -104,6 +106,7 @@ impl History {
                     let max_bank_count = bank_count + MAX_UNLISTED_BANK_COUNT;
                     (update.observation.into_iter())
                         .filter(|observed| observed.refusals.len() <= max_bank_count)
+                        .filter(has_bounded_delays)
                         .for_each(|observed| self.store_observation(peer.id, round, observed));
                 }
             }
@@ -148,6 +151,11 @@ impl History {
         let observations = &mut store.edit(round).observations;
         observations.insert(coordinator, observation);
     }
+}
+
+fn has_bounded_delays(observed: &Observation) -> bool {
+    let is_short = |delay: &Delay| delay.wait.to_string().len() <= MAX_DELAY_BYTES;
+    observed.delays.len() <= DelayCounter::MAX_DELAY_COUNT && observed.delays.iter().all(is_short)
 }
 
 /// Lists the summaries that two coordinators have sent, since one alone may lie about a bank.

@@ -19,11 +19,12 @@ use tokio::time::Instant;
 
 pub use self::exchange::{RecordUpdate, RecordVersion, SyncHistory};
 use self::store::RecordStore;
-use crate::{node::Node, raft::Replica};
+use crate::{leader_connection::LeaderConnection, node::Node, raft::Replica};
 
 pub(crate) struct History {
     node: Arc<Node>,
     replica: Arc<Replica>,
+    leader_connection: Arc<LeaderConnection>,
     /// Lock it after the applied state, never before.
     store: Mutex<RecordStore>,
     /// When each other coordinator last answered this one.
@@ -31,10 +32,15 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(node: Arc<Node>, replica: Arc<Replica>) -> Arc<Self> {
+    pub fn new(
+        node: Arc<Node>,
+        replica: Arc<Replica>,
+        leader_connection: Arc<LeaderConnection>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             node,
             replica,
+            leader_connection,
             store: Mutex::default(),
             answered_at: Mutex::default(),
         })
@@ -45,6 +51,7 @@ impl History {
         self.load_records().await;
         tokio::select! {
             never = self.observe_rounds() => never,
+            never = self.observe_delays() => never,
             never = self.exchange_records() => never,
             never = self.save_records() => never,
         }

@@ -3,7 +3,8 @@
 use std::{convert::Infallible, time::Duration};
 
 use proofgate_core::{
-    history::{ArrivalSample, LedgerSummary},
+    closing::RoundWait,
+    history::{ArrivalSample, DelayCounter, LedgerSummary},
     state::{ClusterState, Phase, Round},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -12,6 +13,9 @@ use super::{History, get_unix_ms, store::RecordStore};
 
 const CATCH_UP_RETRY_DELAY: Duration = Duration::from_millis(50);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const DELAY_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer time between two answers of a leader counts as a wait for the leader.
+const MAX_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
 /// A sample is kept if a count has changed by the number of banks divided by this.
 const SAMPLE_RESOLUTION: u32 = 100;
 
@@ -62,6 +66,43 @@ impl History {
         let mut previous = Progress::from_state(&applied.read());
         loop {
             previous = observe(Some(previous)).await;
+        }
+    }
+
+    /// Records what each closed round waits for, as the leader reports it.
+    pub(super) async fn observe_delays(&self) -> Infallible {
+        let applied = &self.replica.applied;
+        let find_closed = |state: &ClusterState| {
+            let round = state.round.as_ref();
+            let closed = round.filter(|round| matches!(round.phase, Phase::Closed | Phase::Sealed));
+            closed.map(Round::get_number)
+        };
+        loop {
+            let (number, mut counter) =
+                (applied.wait_for(find_closed).await, DelayCounter::default());
+            let (mut answered_at, mut is_closed) = (Instant::now(), true);
+            while is_closed {
+                sleep(DELAY_SAMPLE_INTERVAL).await;
+                is_closed = find_closed(&applied.read()) == Some(number);
+                // An interval counts once a leader has answered, since the waits may be stale until then.
+                let received = self.leader_connection.get_state();
+                let received_at = received
+                    .received_at
+                    .filter(|&instant| instant > answered_at);
+                let Some(end) = received_at.or((!is_closed).then(Instant::now)) else {
+                    continue;
+                };
+                let elapsed = end - std::mem::replace(&mut answered_at, end);
+                let waits = match elapsed < MAX_ANSWER_INTERVAL {
+                    true => &received.view.waits[..],
+                    false => &[RoundWait::Leader],
+                };
+                counter.record_waits(waits, elapsed.as_millis() as u64);
+                let delays = counter.list_longest();
+                if !delays.is_empty() {
+                    self.edit_observation(&mut self.store.lock(), number).delays = delays;
+                }
+            }
         }
     }
 

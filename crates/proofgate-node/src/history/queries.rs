@@ -7,7 +7,7 @@ use proofgate_core::{
     history::{BankGroup, LedgerSummary, RoundRecord},
     state::{ClusterState, Phase},
 };
-use proofgate_proto::status::{BankOutcome, RoundDetail, RoundStatus};
+use proofgate_proto::status::{BankOutcome, RoundDelay, RoundDetail, RoundStatus};
 
 use super::History;
 
@@ -53,10 +53,16 @@ impl History {
             report: certificate.and_then(|certificate| certificate.get_report().cloned()),
             bank_count: ledger.bank_count,
             times: record.compute_times(),
+            delays: Vec::from_iter(record.select_delays(self.get_id()).iter().map(|delay| {
+                RoundDelay {
+                    cause: delay.wait.to_string(),
+                    duration_ms: delay.duration_ms,
+                }
+            })),
         })
     }
 
-    /// Describes the known rounds, newest first, without their histograms.
+    /// Describes the known rounds, newest first, without their histograms and with their longest delay.
     pub fn list_rounds(&self) -> Vec<RoundStatus> {
         let applied = &self.replica.applied;
         let latest_round = applied.read().get_next_round_number() - 1;
@@ -65,6 +71,7 @@ impl History {
         let describe = |number| {
             let mut status = self.describe_round(&applied.read(), number)?;
             (status.report.iter_mut()).for_each(|report| report.norm_histogram.clear());
+            status.delays.truncate(1);
             Some(status)
         };
         Vec::from_iter((first_round..=latest_round).rev().filter_map(describe))

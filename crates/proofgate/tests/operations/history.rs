@@ -135,6 +135,7 @@ async fn outcomes_and_times_outlast_retention_restarts_and_a_lost_disk() {
         ("--bank 38 --round 1", "not_enrolled"),
         ("--bank 1 --round 2", "void: the update was accepted"),
         ("--bank 1", "bank 1 in round 3 (20"),
+        ("--round 1", "ms for the upload of bank 3, which is silent"),
         ("--round 1", "in the round's model\n         banks 1-2\n"),
     ] {
         let script = format!("proofgate status {arguments}");

@@ -218,3 +218,83 @@ async fn the_page_shows_dead_nodes_a_stall_and_alarms() {
         .wait_for_text("#identity, #alarms", &["verifier-1 no_leader verifier-1"])
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn an_open_page_keeps_its_rounds_with_their_delays_and_reasons() {
+    const REASON: &str = "डेटा में त्रुटि ข้อมูลผิดพลาด";
+    let cluster = TestCluster::start_minimal(RoundSettings {
+        retained_rounds: 1,
+        ..create_settings()
+    })
+    .await;
+    let url = get_url(&cluster, parse_principal("coordinator-1"));
+    let mut browser = Browser::start().await;
+    browser.open_page(url.clone()).await;
+    run_mixed_round(&cluster).await;
+    let delay = "for the upload of bank 3, which is silent";
+    browser
+        .wait_for_text("#rounds", &["published 2 2", delay])
+        .await;
+
+    // The tab polls nothing while rounds end, as in the background, and then gets a history without round 1.
+    let intercept_requests = "const fetchPath = window.fetch; window.isPolling = false;
+        window.fetch = async (path, options) => {
+            if (!window.isPolling) throw new Error('offline');
+            const response = await fetchPath(path, options);
+            if (!path.startsWith('rounds.json')) return response;
+            return Response.json((await response.json()).filter((round) => round.round > 1));
+        }";
+    browser.evaluate_script(intercept_requests).await;
+    cluster.configure_rounds(&create_long_settings());
+    cluster.open_round().await;
+    let output = cluster.run_operator(&format!("abort 2 --reason '{REASON}'"));
+    for text in [
+        output,
+        cluster.run_operator("log"),
+        cluster
+            .operator_shell
+            .run_script("proofgate status --round 2"),
+    ] {
+        assert_contains(&text, REASON);
+    }
+    cluster.run_operator("rollback 1");
+    cluster.run_operator("rollback 0");
+    browser.evaluate_script("window.isPolling = true").await;
+    let expected = [
+        "rolled the model back to round 0",
+        "rolled the model back to round 1",
+        REASON,
+        "published 2 2",
+    ];
+    browser.wait_for_text("#rounds", &expected).await;
+    browser.wait_for_text("#health", &["healthy"]).await;
+    browser.save_screenshot("history").await;
+    browser.open_page(format!("{url}#round=1")).await;
+    browser.wait_for_text("#delays", &[delay]).await;
+    browser.save_screenshot("delays").await;
+
+    // Alarms last 15 minutes, so the test adds old ones to the node's real status.
+    let add_alarms = "const fetchStatus = window.fetch;
+        const createAlarm = (kind, age_s) => (_, id) => ({ kind, age_s, node: `ingest-${id}`, message: 'a message' });
+        window.fetch = async (path, options) => {
+            const response = await fetchStatus(path, options);
+            if (!path.startsWith('status.json')) return response;
+            const alarms = [['no_leader', 400], ['disk_error', 5]].flatMap((pair) => Array.from({ length: 20 }, createAlarm(...pair)));
+            return Response.json({ ...await response.json(), alarms });
+        }";
+    browser.evaluate_script(add_alarms).await;
+    browser.set_width(PHONE_WIDTH).await;
+    let expected = [
+        "disk_error ingest-0",
+        "on 19 more nodes",
+        "39 more alarms: disk_error, no_leader",
+    ];
+    browser.wait_for_text("#alarms, #folded", &expected).await;
+    let top = browser
+        .evaluate_script("document.querySelector('main').offsetTop")
+        .await;
+    assert!(top.as_u64().unwrap() < 400, "{top}");
+    check_phone_layout(&mut browser).await;
+    browser.save_screenshot("alarms").await;
+}

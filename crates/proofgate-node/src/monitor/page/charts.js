@@ -1,7 +1,7 @@
 // Draws the arrivals of one round, and the trends over many.
 
 import {
-  createElement, formatCount, formatDuration, formatNumber, formatShare, formatTime, getElement, hasEnded, setChildren, setText,
+  createElement, formatCount, formatDuration, formatNumber, formatShare, formatTime, getElement, getReplacement, hasEnded, setChildren, setText,
 } from "./elements.js";
 
 const DAY_MS = 86400000;
@@ -104,7 +104,7 @@ function createTrend(trend, rounds, width) {
 
 /** Draws the trends of `endedRounds`, which are in descending order. */
 export function renderTrends(endedRounds) {
-  const timed = endedRounds.filter((round) => round.times.ended_unix_ms !== null);
+  const timed = endedRounds.filter((round) => round.times.ended_unix_ms !== null && !getReplacement(round));
   const spanMs = Number(getElement("span").value) * DAY_MS;
   const rounds = timed.filter((round) => timed[0].times.ended_unix_ms - round.times.ended_unix_ms <= spanMs).reverse();
   setChildren("trends-note", rounds.length ? `rounds ${rounds[0].round} to ${rounds.at(-1).round}` : "");

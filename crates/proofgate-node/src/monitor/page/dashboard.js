@@ -10,12 +10,14 @@ const REQUEST_TIMEOUT_MS = 3000;
 /** The status brings the latest rounds. All others are fetched this often, and when some are missing. */
 const HISTORY_INTERVAL_MS = 300000;
 const HISTORY_TIMEOUT_MS = 60000;
+const HISTORY_RETRY_MS = 2000;
+/** Twice what a coordinator records. */
+const MAX_ROUND_COUNT = 10080;
 const PAGE_ROW_COUNT = 10;
 
-/** The ended rounds by number. */
-let endedRounds = new Map();
-let historyFetchedAt = -Infinity;
-let isFetchingHistory = false;
+/** The ended rounds that this tab has seen. `latestNumber` is the newest one that a status has listed. */
+const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, isFetching: false, fetchCount: 0 });
+let roundHistory = createHistory(null);
 let rowCount = PAGE_ROW_COUNT;
 let answeredAt = null;
 /** What the trends were last drawn from. Drawing thousands of rounds is too slow for every poll. */
@@ -37,23 +39,29 @@ function parseSelection() {
   return { bank: parseNumber("bank"), round: parseNumber("round") };
 }
 
-/** Fetches the whole history in the background, since it has megabytes. */
-async function fetchHistory() {
-  isFetchingHistory = true;
+/** Adds the node's whole history to `history` in the background, since it has megabytes. It removes no round. */
+async function fetchHistory(history) {
+  Object.assign(history, { isFetching: true, fetchAt: performance.now() + HISTORY_INTERVAL_MS });
   const { value: rounds } = await fetchJson("rounds.json", {}, HISTORY_TIMEOUT_MS).catch(() => ({}));
-  isFetchingHistory = false;
-  if (!rounds) return;
-  endedRounds = new Map(rounds.filter(hasEnded).map((round) => [round.round, round]));
-  historyFetchedAt = performance.now();
+  history.isFetching = false;
+  history.fetchCount += 1;
+  if (!rounds) history.fetchAt = performance.now() + HISTORY_RETRY_MS;
+  for (const round of rounds?.filter(hasEnded) ?? []) history.rounds.set(round.round, round);
 }
 
 /** Adds the rounds of a status to the history, and returns its rounds, newest first. */
-function updateHistory(latestRounds) {
-  const oldest = latestRounds.at(-1)?.round ?? 1;
-  if (oldest > 1 && !endedRounds.has(oldest) && !endedRounds.has(oldest - 1)) historyFetchedAt = -Infinity;
-  if (!isFetchingHistory && performance.now() - historyFetchedAt > HISTORY_INTERVAL_MS) fetchHistory();
-  for (const round of latestRounds.filter(hasEnded)) endedRounds.set(round.round, round);
-  return [...endedRounds.values()].sort((first, second) => second.round - first.round);
+function updateHistory(cluster) {
+  if (cluster.cluster_id !== roundHistory.clusterId) roundHistory = createHistory(cluster.cluster_id);
+  const ended = cluster.rounds.filter(hasEnded);
+  // A tab in the background polls rarely, and a round may leave the status in between.
+  const oldestNumber = cluster.rounds.at(-1)?.round ?? 0;
+  if (oldestNumber > roundHistory.latestNumber + 1) roundHistory.fetchAt = 0;
+  roundHistory.latestNumber = Math.max(roundHistory.latestNumber, ended[0]?.round ?? oldestNumber - 1);
+  if (!roundHistory.isFetching && performance.now() >= roundHistory.fetchAt) fetchHistory(roundHistory);
+  for (const round of ended) roundHistory.rounds.set(round.round, round);
+  const rounds = [...roundHistory.rounds.values()].sort((first, second) => second.round - first.round);
+  for (const round of rounds.splice(MAX_ROUND_COUNT)) roundHistory.rounds.delete(round.round);
+  return rounds;
 }
 
 /** Fetches the status, and what the selected view needs besides. */
@@ -86,13 +94,13 @@ function renderView({ status: { node, health, alarms, waits, weights, advice, cl
   // The chart takes its height from the refusals beside it.
   if (detail) renderArrivals(detail);
   getElement("weights-card").hidden = view !== "overview" || !(weights || advice.length);
+  const rounds = updateHistory(cluster);
   if (view !== "overview") return;
   renderWeights(weights, advice);
-  const rounds = updateHistory(cluster.rounds);
   renderCurrentRound(cluster, waits);
   renderPastRounds(rounds, rowCount);
   renderNodes(cluster);
-  const inputs = JSON.stringify([rounds.length, rounds.slice(0, 2), historyFetchedAt, getElement("span").value, getElement("trends").clientWidth]);
+  const inputs = JSON.stringify([rounds.length, rounds.slice(0, 2), roundHistory.fetchCount, getElement("span").value, getElement("trends").clientWidth]);
   if (inputs !== trendInputs) renderTrends(rounds);
   trendInputs = inputs;
 }

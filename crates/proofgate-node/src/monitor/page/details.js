@@ -1,8 +1,8 @@
 // Renders one round with its banks, and the outcomes of one bank.
 
 import {
-  createBadge, createElement, createLink, createPhaseBadge, describeAbort, formatCount, formatDuration, formatNumber, formatShare,
-  formatTime, setChildren,
+  createBadge, createElement, createLink, createPhaseBadge, describeAbort, describeDelay, formatCount, formatDuration, formatNumber, formatShare,
+  formatTime, getReplacement, setChildren,
 } from "./elements.js";
 
 /** Every other outcome is the reason of a refusal. */
@@ -34,7 +34,7 @@ function listFacts(round) {
     ["Ended", formatTime(times.ended_unix_ms)],
     ["Time to close", formatDuration(times.closing_ms)],
     ["Extended by", formatDuration(round.extension_ms || null)],
-    ["Receipts", `${formatCount(round.accepted_count)} of ${formatCount(round.bank_count)}${round.abort_reason ? ", void" : ` (${share})`}`],
+    ["Receipts", `${formatCount(round.accepted_count)} of ${formatCount(round.bank_count)}${round.abort_reason && !getReplacement(round) ? ", void" : ` (${share})`}`],
     ...(report ? [
       ["Clipped share", formatShare(report.clipped_count / round.accepted_count)],
       ["Median L2 norm", `${formatNumber(report.median_l2_norm)}, bound ${formatNumber(report.l2_bound)}`],
@@ -65,16 +65,18 @@ function createOutcomeItems(number, allGroups) {
 /** Renders round `number`. `detail` is `null` if the coordinator has no record of it. */
 export function renderRoundDetail(number, detail, latestNumber) {
   const round = detail?.status;
-  setChildren("detail-title", `Round ${number} `, round ? createPhaseBadge(round.phase) : null);
+  setChildren("detail-title", `Round ${number} `, round ? createPhaseBadge(round) : null);
   setChildren("detail-links",
     number > 1 && number <= latestNumber + 1 && createLink({ round: number - 1 }, "Previous"),
     number < latestNumber && createLink({ round: number + 1 }, "Next"),
     createLink({}, "Overview"));
+  setChildren("delays", ...(round?.delays ?? []).map((delay) => createElement("li", {}, describeDelay(delay))));
   if (!round) {
     setChildren("facts");
     return setChildren("detail-note", number > latestNumber ? "This round has not opened." : "This coordinator has no record of this round.");
   }
-  setChildren("detail-note", round.abort_reason
+  const replacement = getReplacement(round);
+  setChildren("detail-note", replacement ? `${describeAbort(round.abort_reason)}. ` : null, round.abort_reason && !replacement
     ? createElement("span", { class: "refused" }, `Nothing was applied. ${describeAbort(round.abort_reason)}`)
     : round.model_hash && createElement("span", { class: "detail" }, "Model ", createElement("code", {}, round.model_hash)));
   setChildren("facts", ...listFacts(round).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));

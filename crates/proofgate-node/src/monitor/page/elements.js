@@ -7,6 +7,8 @@ export const formatCount = (count) => count.toLocaleString("en-US");
 export const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4 });
 export const formatShare = (share) => share.toLocaleString("en-US", { style: "percent", maximumFractionDigits: 1 });
 export const countRefusals = (round) => Object.values(round.refusals).reduce((sum, count) => sum + count, 0);
+/** Returns the order for which `round` replaced the model. Such a round is certified as an abort, but is no failure. */
+export const getReplacement = (round) => round.abort_reason?.model_replaced;
 export const hasEnded = (round) => round.phase === "published" || round.phase === "aborted";
 
 export function formatDuration(ms) {
@@ -21,10 +23,14 @@ export function formatTime(unixMs, parts = { month: "short", day: "numeric", hou
   return unixMs === null ? "–" : new Date(unixMs).toLocaleString("en-GB", parts);
 }
 
-export function describeAbort({ operator, too_few_participants: tooFew, data_lost: lost }) {
+export function describeAbort({ operator, too_few_participants: tooFew, data_lost: lost, model_replaced: replaced }) {
+  if (replaced?.source_round === null) return `${replaced.operator} loaded a model with ${formatCount(replaced.dimension)} trained parameters`;
+  if (replaced) return `${replaced.operator} rolled the model back to round ${replaced.source_round}`;
   if (operator) return `${operator.operator}: ${operator.reason}`;
   return tooFew ? `${tooFew.accepted} of ${tooFew.required} required updates` : `${lost.lost_count} updates lost`;
 }
+
+export const describeDelay = (delay) => `Waited ${formatDuration(delay.duration_ms)} for ${delay.cause}`;
 
 /** Creates an element. A child that is `false` or `null` is left out. */
 export function createElement(tag, attributes, ...children) {
@@ -36,7 +42,8 @@ export function createElement(tag, attributes, ...children) {
 
 export const createBadge = (text, className) => createElement("span", { class: `badge ${className}` }, text);
 export const createLink = (parameters, text) => createElement("a", { href: `#${new URLSearchParams(parameters)}` }, text);
-export const createPhaseBadge = (phase) => createBadge(phase, { published: "accepted", aborted: "refused" }[phase] ?? "active");
+export const createPhaseBadge = (round) => (getReplacement(round) ? createBadge("replaced", "active")
+  : createBadge(round.phase, { published: "accepted", aborted: "refused" }[round.phase] ?? "active"));
 
 /** Replaces the children of `id` only if they differ, which preserves a text selection and a click. */
 export function setChildren(id, ...children) {

@@ -1,13 +1,16 @@
 // Renders the health, the current round, the nodes and the list of past rounds.
 
 import {
-  countRefusals, createElement, createLink, createPhaseBadge, describeAbort, formatCount, formatDuration, formatTime, getElement,
-  hasEnded, setChildren, setText,
+  countRefusals, createElement, createLink, createPhaseBadge, describeAbort, describeDelay, formatCount, formatDuration, formatTime,
+  getElement, getReplacement, hasEnded, setChildren, setText,
 } from "./elements.js";
 
 const PHASES = ["open", "closed", "sealed", "published"];
 const HEALTH_CLASSES = { healthy: "accepted", degraded: "pending" };
 const MAX_WAIT_COUNT = 3;
+/** This many kinds of alarms are shown open, if they have occurred within `RECENT_ALARM_S`. */
+const MAX_OPEN_ALARM_COUNT = 3;
+const RECENT_ALARM_S = 60;
 
 export function renderHealth({ level, problems }) {
   const className = HEALTH_CLASSES[level] ?? "refused";
@@ -17,11 +20,25 @@ export function renderHealth({ level, problems }) {
     createElement("li", { class: isStopped && index === 0 ? "refused" : "pending" }, createElement("span", {}, problem))));
 }
 
-export function renderAlarms(alarms) {
-  setChildren("alarms", ...alarms.map((alarm) => createElement("li", { class: "refused" },
+function createAlarmItem(alarm, otherCount = 0) {
+  const age = alarm.age_s < 60 ? "in the last minute" : `${Math.floor(alarm.age_s / 60)} min ago`;
+  return createElement("li", { class: "refused" },
     createElement("b", {}, alarm.kind),
     createElement("span", {}, `${alarm.node}: ${alarm.message}`),
-    createElement("small", {}, alarm.age_s < 60 ? "in the last minute" : `${Math.floor(alarm.age_s / 60)} min ago`))));
+    createElement("small", {}, otherCount ? `${age}, and on ${otherCount} more node${otherCount > 1 ? "s" : ""}` : age));
+}
+
+/** Shows one alarm of each recent kind, and folds all others into one line. */
+export function renderAlarms(alarms) {
+  const sorted = alarms.toSorted((first, second) => first.kind.localeCompare(second.kind) || first.node.localeCompare(second.node));
+  const isRecent = (alarm) => alarm.age_s < RECENT_ALARM_S;
+  const groups = [...Map.groupBy(sorted.filter(isRecent), (alarm) => alarm.kind).values()].slice(0, MAX_OPEN_ALARM_COUNT);
+  setChildren("alarms", ...groups.map((group) => createAlarmItem(group[0], group.length - 1)));
+  const folded = sorted.filter((alarm) => !groups.some((group) => group[0] === alarm));
+  const kinds = [...new Set(folded.map((alarm) => alarm.kind))];
+  getElement("folded").hidden = !folded.length;
+  setChildren("folded-summary", `${folded.length} ${groups.length ? "more" : "earlier"} alarm${folded.length > 1 ? "s" : ""}: ${kinds.join(", ")}`);
+  setChildren("folded-alarms", ...folded.map((alarm) => createAlarmItem(alarm)));
 }
 
 export function renderWeights(weights, advice) {
@@ -40,20 +57,22 @@ export function renderCurrentRound(cluster, waits) {
   const isStalled = cluster.leader_silence_ms !== null;
   setChildren("round-title", round.round ? createLink({ round: round.round }, `Round ${round.round}`) : "No round yet");
   setChildren("phases", ...(isAborted ? ["aborted"] : PHASES).map((phase) =>
-    createElement("li", {}, phase === round.phase ? createPhaseBadge(phase) : phase)));
+    createElement("li", {}, phase === round.phase ? createPhaseBadge(round) : phase)));
   const activity = isOpen ? formatCountdown(round.remaining_ms) : !isIdle ? "Closing" : cluster.is_paused ? "Paused" : "Opening";
   setText("remaining", isStalled ? "Stalled" : activity, isStalled ? "refused" : "");
   const notes = [
     isOpen && (isStalled ? `round time has stopped, ${formatCountdown(round.remaining_ms)} before the deadline` : "to the deadline"),
     !isIdle && round.extension_ms > 0 && `extended by ${formatDuration(round.extension_ms)}`,
+    !isIdle && cluster.ordered_model_hash && "then the model is replaced",
     !isIdle && !isStalled && cluster.is_paused && "then paused",
   ];
   setChildren("remaining-note", notes.filter(Boolean).join(", "));
   getElement("elapsed").value = isOpen ? 1 - round.remaining_ms / (round.duration_ms + round.extension_ms) : Number(!isIdle);
   getElement("elapsed").className = isStalled ? "refused" : "active";
   setChildren("waits", ...waits.slice(0, isStalled ? 0 : MAX_WAIT_COUNT).map((wait) => createElement("li", {}, `Waits for ${wait}`)));
-  setText("accepted", formatCount(round.accepted_count), isAborted ? "void" : "accepted");
-  setChildren("accepted-note", isAborted ? "void: the round was aborted" : `of ${formatCount(round.bank_count)} banks`);
+  const isReplaced = Boolean(getReplacement(round));
+  setText("accepted", formatCount(round.accepted_count), isReplaced ? "muted" : isAborted ? "void" : "accepted");
+  setChildren("accepted-note", isReplaced ? "the round replaced the model" : isAborted ? "void: the round was aborted" : `of ${formatCount(round.bank_count)} banks`);
   setText("pending", formatCount(round.pending_count), round.pending_count ? "pending" : "muted");
   setText("refused", formatCount(countRefusals(round)), countRefusals(round) ? "refused" : "muted");
   setChildren("refused-note", round.round ? `in round ${round.round}` : "");
@@ -61,16 +80,19 @@ export function renderCurrentRound(cluster, waits) {
 
 export function renderPastRounds(rounds, rowCount) {
   const createCell = (className, ...children) => createElement("td", { class: className }, ...children);
+  const createNote = (className, text) => createElement("tr", { class: "note" }, createElement("td", { class: className, colspan: 7 }, text));
+  const isVoid = (round) => round.abort_reason && !getReplacement(round);
   setChildren("rounds", ...rounds.slice(0, rowCount).flatMap((round) => [
     createElement("tr", {},
       createCell("", createLink({ round: round.round }, round.round)),
       createCell("optional", formatTime(round.times.ended_unix_ms)),
-      createCell("", createPhaseBadge(round.phase)),
-      createCell(round.abort_reason ? "number void" : "number", `${formatCount(round.accepted_count)}${round.abort_reason ? " void" : ""}`),
+      createCell("", createPhaseBadge(round)),
+      createCell(isVoid(round) ? "number void" : "number", `${formatCount(round.accepted_count)}${isVoid(round) ? " void" : ""}`),
       createCell("number", formatCount(countRefusals(round))),
       createCell("number", formatDuration(round.times.closing_ms)),
-      createCell("optional", round.abort_reason ? "unchanged" : createElement("code", { title: round.model_hash }, round.model_hash.slice(0, 16)))),
-    round.abort_reason && createElement("tr", { class: "reason" }, createElement("td", { colspan: 7 }, describeAbort(round.abort_reason))),
+      createCell("optional", isVoid(round) ? "unchanged" : createElement("code", { title: round.model_hash }, round.model_hash.slice(0, 16)))),
+    round.abort_reason && createNote(isVoid(round) ? "refused" : "active", describeAbort(round.abort_reason)),
+    round.delays.length > 0 && createNote("muted", describeDelay(round.delays[0])),
   ]));
   getElement("older").hidden = rounds.length <= rowCount;
 }

@@ -68,6 +68,21 @@ impl Browser {
         self.call_method("Page.navigate", json!({"url": url})).await;
     }
 
+    /// Saves the whole page as `NAME.png` in the directory `PROOFGATE_SCREENSHOTS`, if that is set.
+    pub async fn save_screenshot(&mut self, name: &str) {
+        let Some(directory) = std::env::var_os("PROOFGATE_SCREENSHOTS") else {
+            return;
+        };
+        let parameters = json!({"captureBeyondViewport": true});
+        let image = self.call_method("Page.captureScreenshot", parameters).await;
+        let text = format!(
+            "-----BEGIN PNG-----\n{}\n-----END PNG-----",
+            image["data"].as_str().unwrap()
+        );
+        let path = std::path::Path::new(&directory).join(format!("{name}.png"));
+        std::fs::write(path, pem::parse(text).unwrap().contents()).unwrap();
+    }
+
     /// Returns the value of a JavaScript `expression`, or `null` if it throws.
     pub async fn evaluate_script(&mut self, expression: &str) -> Value {
         let parameters = json!({"expression": expression, "returnByValue": true});
