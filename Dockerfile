@@ -1,8 +1,11 @@
-# `docker build --tag proofgate .` gives the image of a node. docs/trial.md uses the stage `trial` too.
+# `docker build --build-arg PROOFGATE_COMMIT="$(git rev-parse HEAD)" --tag proofgate .` gives the image of a
+# node. docs/trial.md uses the stage `trial` too.
 
 FROM rust:1.95.0-bookworm AS binary
 WORKDIR /source
 COPY . .
+# The commit that `proofgate --version` names. An unpacked source archive needs none.
+ARG PROOFGATE_COMMIT
 RUN cargo build --locked --release --package proofgate --no-default-features
 
 FROM binary AS wheel

@@ -5,6 +5,7 @@ for training_round in bank.iterate_rounds():
     receipt = training_round.submit(train(training_round.model))
 """
 
+from proofgate._native import __version__
 from proofgate.bank import Bank, Clipping, Receipt, Report, Round, RoundEnd
 from proofgate.errors import (
     AlreadySubmittedError,
@@ -34,5 +35,6 @@ __all__ = [
     "Round",
     "RoundEnd",
     "ServiceTimeoutError",
+    "__version__",
     "write_initial_model",
 ]

@@ -11,6 +11,7 @@ from proofgate.errors import ProofgateError
 
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m proofgate")
+    parser.add_argument("--version", action="version", version=f"proofgate {_native.__version__}")
     groups = parser.add_subparsers(required=True)
     identity = groups.add_parser("identity", help="manage this bank's key and certificate")
     commands = identity.add_subparsers(dest="command", required=True)

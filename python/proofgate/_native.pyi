@@ -2,6 +2,8 @@ from os import PathLike
 from pathlib import Path
 from typing import Literal
 
+__version__: str
+
 class Model:
     def __init__(
         self,

@@ -17,4 +17,8 @@ mod _native {
         identity::{create_signing_request, describe_identity, install_certificate},
         model::Model,
     };
+
+    #[pymodule_export]
+    #[allow(non_upper_case_globals, reason = "Python fixes the name")]
+    const __version__: &str = env!("CARGO_PKG_VERSION");
 }

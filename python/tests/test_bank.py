@@ -202,3 +202,8 @@ def test_a_bank_follows_a_rollback_and_another_architecture(create_cluster, tmp_
     replaced = cluster.open_bank(1).await_next_round()
     replaced.submit({"layer": np.full((2, 3), 1.25)})
     np.testing.assert_allclose(replaced.await_end().model["layer"], 1.25, atol=1e-3)
+
+
+def test_the_package_and_the_binary_name_one_release():
+    output = subprocess.run([BINARY, "--version"], check=True, capture_output=True, text=True)
+    assert output.stdout.startswith(f"proofgate {proofgate.__version__} (commit ")

@@ -11,12 +11,14 @@ use clap::{
     Args, Subcommand,
     builder::{PossibleValuesParser, TypedValueParser},
 };
-use proofgate_core::{Principal, Role};
+use proofgate_core::{Principal, Role, duration::parse_duration};
 use proofgate_transport::pki::{
     Authority, CA_CERTIFICATE_FILE, EXPIRY_WARNING_PERIOD, PemKind, read_pem,
 };
 
 use crate::{files::write_file, identity::expand_directory, output::print_line};
+
+const DEFAULT_VALIDITY: &str = "365d";
 
 #[derive(Subcommand)]
 pub enum AuthorityCommand {
@@ -39,7 +41,7 @@ pub struct SignOptions {
     #[arg(long, value_parser = build_role_parser())]
     role: Role,
     /// The time until the certificates expire
-    #[arg(long, default_value = "365d", value_parser = proofgate_core::duration::parse_duration)]
+    #[arg(long, default_value = DEFAULT_VALIDITY, value_parser = parse_duration)]
     validity: Duration,
     /// Receives one certificate per request, such as bank-17.crt
     #[arg(long, value_name = "DIRECTORY")]
@@ -74,7 +76,18 @@ impl AuthorityCommand {
 }
 
 impl SignOptions {
-    fn sign_requests(&self) -> anyhow::Result<()> {
+    pub fn new(authority: PathBuf, role: Role, requests: PathBuf, output: PathBuf) -> Self {
+        let validity = parse_duration(DEFAULT_VALIDITY).expect("the default is a duration");
+        Self {
+            authority,
+            role,
+            validity,
+            output,
+            requests: vec![requests],
+        }
+    }
+
+    pub fn sign_requests(&self) -> anyhow::Result<()> {
         let authority = Authority::load(&self.authority)?;
         let mut certificates = BTreeMap::new();
         let paths = self

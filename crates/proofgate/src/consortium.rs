@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Session;
-use proofgate_core::{Consortium, Digest, OperatorKey, Role};
+use proofgate_core::{Consortium, Digest, Member, OperatorKey, Role};
 use proofgate_proto::{get_endpoint, load_consortium, read_toml};
-use proofgate_transport::pki::CERTIFICATE_FILE;
+use proofgate_transport::{Peer, pki::CERTIFICATE_FILE};
 
 use crate::{
     client_options::ClientOptions,
@@ -69,17 +69,35 @@ impl CreateOptions {
         let operators = (operators.collect::<Result<_, _>>())
             .context("--operator must name the certificate of an operator")?;
         let floor = self.floor.participant_floor;
-        let mut consortium =
-            Consortium::new(Digest(rand::random()), coordinators, operators, floor);
-        consortium.class_floor = self.class_floor;
-        consortium.validate()?;
-        print_line(toml::to_string(&consortium)?.trim_end())
+        print_line(create_consortium(coordinators, operators, floor, self.class_floor)?.trim_end())
     }
+}
+
+/// Returns the contents of the `consortium.toml` of a new cluster, with a random cluster id.
+pub fn create_consortium(
+    coordinators: Vec<Member>,
+    operators: Vec<OperatorKey>,
+    participant_floor: u32,
+    class_floor: Option<u32>,
+) -> anyhow::Result<String> {
+    let mut consortium = Consortium::new(
+        Digest(rand::random()),
+        coordinators,
+        operators,
+        participant_floor,
+    );
+    consortium.class_floor = class_floor;
+    consortium.validate()?;
+    Ok(toml::to_string(&consortium)?)
 }
 
 /// Returns the id and the key in the operator's certificate at `path`.
 pub fn read_operator_key(path: &Path) -> anyhow::Result<OperatorKey> {
-    let subject = read_subject(path)?;
+    to_operator_key(path, read_subject(path)?)
+}
+
+/// Returns the id and the key of `subject`, whose certificate is at `path`.
+pub fn to_operator_key(path: &Path, subject: Peer) -> anyhow::Result<OperatorKey> {
     ensure!(
         subject.principal.role == Role::Operator,
         "{}: expected the certificate of an operator, found {}",

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_core::{CoordinatorId, Member, Principal, Role};
-use proofgate_transport::{Identity, pki};
+use proofgate_transport::{Identity, Peer, pki};
 
 pub use self::certificates::{expand_directory, read_subject, read_subjects};
 use crate::output::print_line;
@@ -79,32 +79,41 @@ impl IdentityOptions {
             }
             IdentityCommand::Show => print_line(Identity::load(directory)?.describe_certificate()),
             IdentityCommand::DescribeCoordinator { address } => {
-                describe_coordinator(directory, address)
+                let identity = Identity::load(directory)?;
+                let subject = Peer {
+                    principal: identity.get_principal(),
+                    public_key: identity.get_public_key(),
+                };
+                let member = describe_coordinator(directory, subject, address)?;
+                print_line(toml::to_string(&member)?.trim_end())
             }
         }
     }
 }
 
-fn describe_coordinator(directory: &Path, address: String) -> anyhow::Result<()> {
-    let identity = Identity::load(directory)?;
-    let principal = identity.get_principal();
+/// Generates the wrapping key in `directory`, unless one exists, and returns the description of `subject`.
+pub fn describe_coordinator(
+    directory: &Path,
+    subject: Peer,
+    address: String,
+) -> anyhow::Result<Member> {
+    let principal = subject.principal;
     ensure!(
         principal.role == Role::Coordinator,
         "expected the identity of a coordinator, found {principal}"
     );
-    let port = address
-        .rsplit_once(':')
-        .and_then(|(_, port)| port.parse::<u16>().ok());
-    ensure!(
-        port.is_some() && !address.contains('/'),
-        "--address is {address:?}; expected host:port"
-    );
-    let wrapping_key = proofgate_node::create_wrapping_key(directory)?;
-    let member = Member {
+    parse_port(&address)?;
+    Ok(Member {
         id: CoordinatorId(principal.id),
         address,
-        signing_key: identity.get_public_key(),
-        wrapping_key,
-    };
-    print_line(toml::to_string(&member)?.trim_end())
+        signing_key: subject.public_key,
+        wrapping_key: proofgate_node::create_wrapping_key(directory)?,
+    })
+}
+
+/// Returns the port of the value of `--address`.
+pub fn parse_port(address: &str) -> anyhow::Result<u16> {
+    let port = (address.rsplit_once(':')).and_then(|(_, port)| port.parse().ok());
+    (port.filter(|_| !address.contains('/')))
+        .with_context(|| format!("--address is {address:?}; expected host:port"))
 }

@@ -21,6 +21,7 @@ mod operator;
 mod output;
 mod report;
 mod runtime;
+mod setup;
 mod sizes_file;
 mod status;
 mod submit;
@@ -34,12 +35,19 @@ use crate::runtime::run_single_threaded;
 /// Distinct from 1, any other error, and from 2, invalid arguments.
 const REFUSAL_EXIT_STATUS: u8 = 3;
 
+const VERSION: &str = concat!(
+    env!("CARGO_PKG_VERSION"),
+    " (commit ",
+    env!("PROOFGATE_COMMIT"),
+    ")"
+);
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Federated training in which only updates with a valid zero-knowledge proof reach the model.
 #[derive(Parser)]
-#[command(version, max_term_width = 110)]
+#[command(version = VERSION, max_term_width = 110)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -69,6 +77,9 @@ enum Command {
     Audit(audit::AuditCommand),
     /// Change the model, the settings, the membership and the rounds
     Operator(operator::OperatorOptions),
+    /// Found a cluster, with two commands per machine
+    #[command(subcommand)]
+    Setup(setup::SetupCommand),
     /// Run the consortium's certificate authority
     #[command(subcommand)]
     Ca(authority::AuthorityCommand),
@@ -99,6 +110,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Refusal(command) => command.run(),
         Command::Audit(command) => run_single_threaded(command.run()),
         Command::Operator(options) => run_single_threaded(options.run()),
+        Command::Setup(command) => command.run(),
         Command::Ca(command) => command.run(),
         Command::Identity(options) => options.run(),
         Command::Consortium(command) => run_single_threaded(command.run()),

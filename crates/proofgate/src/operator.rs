@@ -42,6 +42,8 @@ pub struct OperatorOptions {
 
 #[derive(Subcommand)]
 enum OperatorCommand {
+    /// Begin training in a new cluster: configure, enroll, load-model and resume
+    Start(StartOptions),
     /// Set the initial model, or replace the model between two rounds. It may have other tensors
     LoadModel(models::LoadModelOptions),
     /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
@@ -92,6 +94,18 @@ enum OperatorCommand {
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },
+}
+
+#[derive(Args)]
+struct StartOptions {
+    #[command(flatten)]
+    model: models::ModelOptions,
+    /// The banks' certificates, or a directory of them; repeatable
+    #[arg(long = "banks", value_name = "PATH", required = true)]
+    certificates: Vec<PathBuf>,
+    /// A TOML file with the settings that differ from the defaults
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
 }
 
 /// The commands that map to one [`Operation`].
@@ -180,6 +194,7 @@ impl OperatorOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let operator = Operator::from_session(self.client.open_session()?)?;
         match self.command {
+            OperatorCommand::Start(options) => options.run(&operator).await,
             OperatorCommand::LoadModel(options) => options.run(&operator).await,
             OperatorCommand::Rollback(options) => options.run(&operator).await,
             OperatorCommand::Checkpoints(options) => options.run(&operator).await,
@@ -261,6 +276,33 @@ impl OperatorOptions {
     }
 }
 
+impl StartOptions {
+    /// Every step may be repeated until round 1 opens, so a failed command can be run again.
+    async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let (model, banks) = (
+            self.model.read_model()?,
+            read_bank_keys(&self.certificates)?,
+        );
+        ensure!(
+            !models::have_rounds_begun(operator).await?,
+            "training has begun; use `proofgate operator resume`, `configure`, `enroll` or `load-model`"
+        );
+        if let Some(path) = self.settings {
+            configure::ConfigureOptions::from_file(path)
+                .run(operator)
+                .await?;
+        }
+        let bank_count = banks.len();
+        operator.operate(Operation::Enroll(banks)).await?;
+        print_line(format_args!("done: enroll {bank_count} banks"))?;
+        models::load_model(operator, model, false).await?;
+        operator
+            .operate(Operation::Resume { round_limit: None })
+            .await?;
+        print_line("done: resume")
+    }
+}
+
 impl Action {
     async fn into_operation(
         self,
@@ -268,11 +310,7 @@ impl Action {
         client: &ClientOptions,
     ) -> anyhow::Result<Operation> {
         Ok(match self {
-            Self::Enroll { certificates } => {
-                let subjects = read_subjects(&certificates)?.into_iter();
-                let keys = subjects.map(|(path, subject)| get_bank_key(&path, subject));
-                Operation::Enroll(keys.collect::<Result<_, _>>()?)
-            }
+            Self::Enroll { certificates } => Operation::Enroll(read_bank_keys(&certificates)?),
             Self::SetSizes { file } => Operation::SetSizes(Some(BankSizes {
                 sizes: read_sizes(&file)?,
                 class_floor: load_consortium(&client.load_config()?.consortium)?.get_class_floor(),
@@ -307,6 +345,13 @@ impl Action {
             Self::Abort { round, reason } => Operation::Abort { round, reason },
         })
     }
+}
+
+fn read_bank_keys(certificates: &[PathBuf]) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
+    let subjects = read_subjects(certificates)?.into_iter();
+    subjects
+        .map(|(path, subject)| get_bank_key(&path, subject))
+        .collect()
 }
 
 fn get_bank_key(certificate: &Path, subject: Peer) -> anyhow::Result<(BankId, PublicKey)> {

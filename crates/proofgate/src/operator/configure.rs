@@ -28,6 +28,14 @@ pub struct ConfigureOptions {
 }
 
 impl ConfigureOptions {
+    pub fn from_file(path: PathBuf) -> Self {
+        Self {
+            settings: Some(path),
+            unset_keys: Vec::new(),
+            dry_run: false,
+        }
+    }
+
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let changes = self.read_changes()?;
         let old = operator.get_administration().await?.settings;

@@ -8,8 +8,9 @@ use proofgate_client::{Error, Operator, ReplacementProgress};
 use proofgate_core::{
     Digest, Refusal,
     state::{CheckpointPolicy, Operation},
+    text::quote_text,
 };
-use proofgate_model::{OptimizerState, TensorRole};
+use proofgate_model::{Model, OptimizerState, TensorRole};
 
 use crate::{
     export::read_exported_model,
@@ -20,7 +21,7 @@ use crate::{
 };
 
 #[derive(Args)]
-pub struct LoadModelOptions {
+pub struct ModelOptions {
     /// A safetensors file
     model: PathBuf,
     /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
@@ -29,6 +30,12 @@ pub struct LoadModelOptions {
     /// The optimizer state to continue from, as `export` writes it
     #[arg(long, value_name = "FILE")]
     optimizer_state: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct LoadModelOptions {
+    #[command(flatten)]
+    model: ModelOptions,
     /// Replace the model although rounds are running, as soon as the current one has ended
     #[arg(long)]
     after_current_round: bool,
@@ -53,43 +60,63 @@ pub struct CheckpointOptions {
     interval: Option<Duration>,
 }
 
-impl LoadModelOptions {
-    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+impl ModelOptions {
+    pub fn read_model(&self) -> anyhow::Result<(Model, OptimizerState)> {
         let model = import_model(&self.model, &self.excluded_patterns)?;
         let optimizer_state = match &self.optimizer_state {
             Some(path) => OptimizerState::decode(read_bytes(path)?.into())
                 .with_context(|| path.display().to_string())?,
             None => OptimizerState::default(),
         };
-        let description = format!(
-            "load model {} with {} trained parameters",
-            Digest(model.get_hash()),
-            model.get_dimension()
-        );
-        let info = operator.get_session().get_round().await?;
-        if info.current.is_none() && info.latest_certificate.is_none() {
-            operator.load_model(&model, &optimizer_state).await?;
-            print_line(format_args!("done: {description}"))?;
-        } else {
-            // A setup script that runs a second time must not discard the trained model.
-            ensure!(
-                self.after_current_round
-                    || (info.current.is_none() && operator.get_status().await?.is_paused),
-                "rounds are running, and a model is loaded only before round 1 or between two rounds. To replace the trained model, add --after-current-round"
-            );
-            let progress = operator.replace_model(&model, &optimizer_state).await?;
-            print_progress(&description, progress)?;
-        }
-        for tensor in model.get_tensors() {
-            let description = match model.get_role(&tensor.name)? {
-                TensorRole::Trained => continue,
-                TensorRole::Statistic => "averaged as a running statistic",
-                TensorRole::Frozen | TensorRole::Local => "excluded from training",
-            };
-            print_line(format_args!("{description}: {:?}", tensor.name))?;
-        }
-        Ok(())
+        Ok((model, optimizer_state))
     }
+}
+
+impl LoadModelOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        load_model(operator, self.model.read_model()?, self.after_current_round).await
+    }
+}
+
+/// Returns whether round 1 has been announced.
+pub async fn have_rounds_begun(operator: &Operator) -> anyhow::Result<bool> {
+    let info = operator.get_session().get_round().await?;
+    Ok(info.current.is_some() || info.latest_certificate.is_some())
+}
+
+pub async fn load_model(
+    operator: &Operator,
+    (model, optimizer_state): (Model, OptimizerState),
+    after_current_round: bool,
+) -> anyhow::Result<()> {
+    let description = format!(
+        "load model {} with {} trained parameters",
+        Digest(model.get_hash()),
+        model.get_dimension()
+    );
+    if have_rounds_begun(operator).await? {
+        // A setup script that runs a second time must not discard the trained model.
+        let is_idle = operator.get_status().await?.is_paused
+            && operator.get_session().get_round().await?.current.is_none();
+        ensure!(
+            is_idle || after_current_round,
+            "rounds are running, and a model is loaded only before round 1 or between two rounds. To replace the trained model, add --after-current-round"
+        );
+        let progress = operator.replace_model(&model, &optimizer_state).await?;
+        print_progress(&description, progress)?;
+    } else {
+        operator.load_model(&model, &optimizer_state).await?;
+        print_line(format_args!("done: {description}"))?;
+    }
+    for tensor in model.get_tensors() {
+        let description = match model.get_role(&tensor.name)? {
+            TensorRole::Trained => continue,
+            TensorRole::Statistic => "averaged as a running statistic",
+            TensorRole::Frozen | TensorRole::Local => "excluded from training",
+        };
+        print_line(format_args!("{description}: {}", quote_text(&tensor.name)))?;
+    }
+    Ok(())
 }
 
 impl RollbackOptions {

@@ -58,6 +58,66 @@ impl Deployment {
         ([127, 0, 0, 1], self.reservations.last().unwrap().get_port()).into()
     }
 
+    /// The commands of `proofgate setup`. Returns the addresses of the monitors.
+    fn set_up_machines(&mut self) -> Vec<SocketAddr> {
+        let authority = self.get_machine("authority").with_variable("FLOOR", 2);
+        let names = || NODES.into_iter().chain(BANKS).chain(["operator-1"]);
+        let mut monitor_addresses = Vec::new();
+        for name in names() {
+            let (mut machine, role) = (self.get_machine(name), parse_principal(name).role);
+            if matches!(role, Role::Coordinator | Role::Ingest) {
+                machine.expect_error("proofgate setup request $PRINCIPAL", "needs --address");
+                machine = machine.with_variable("ADDRESS", self.reserve_address());
+            }
+            run_guide_block(&machine, "setup-request");
+            let role = role.as_str();
+            if NODES.contains(&name) {
+                monitor_addresses.push(self.reserve_address());
+                let config = (machine.read_text(&format!("{role}.toml")))
+                    .replace("/var/lib/proofgate", "data")
+                    .replace("0.0.0.0", "127.0.0.1")
+                    .replace(
+                        "127.0.0.1:7480",
+                        &monitor_addresses.last().unwrap().to_string(),
+                    );
+                machine.write_file(&format!("{role}.toml"), config);
+            }
+            authority.run_script(&format!(
+                "mkdir -p requests/{role}; cp ../{name}/{name}.* requests/{role}"
+            ));
+        }
+        for (damage, expected) in [
+            (
+                "mv wrong/bank/bank-1.csr wrong",
+                "is not the directory of a role",
+            ),
+            (
+                "cp wrong/operator/* wrong/bank",
+                "the file name states operator-1",
+            ),
+            (
+                "cd wrong/coordinator; cp coordinator-1.toml coordinator-2.toml",
+                "does not describe",
+            ),
+        ] {
+            let issue = "proofgate setup issue wrong --output unused";
+            authority.expect_error(
+                &format!("rm -rf wrong; cp -r requests wrong; ({damage}); {issue}"),
+                expected,
+            );
+        }
+        let issued = run_guide_block(&authority, "setup-issue");
+        let hash = authority.run_script("sha256sum certificates/consortium.toml");
+        assert_contains(&issued, &hash[..64]);
+        authority.expect_error("proofgate setup issue requests", "another cluster");
+        for machine in names().map(|name| self.get_machine(name)) {
+            machine.run_script("cp -r ../authority/certificates .");
+            assert_contains(&run_guide_block(&machine, "setup-install"), &hash[..64]);
+            assert!(!run_guide_block(&machine, "setup-install").contains("formatted"));
+        }
+        monitor_addresses
+    }
+
     /// Steps 1 and 2. Only requests and certificates pass between the machines.
     fn issue_certificates(&self) {
         let authority = self.get_machine("authority");
@@ -85,8 +145,8 @@ impl Deployment {
         authority.run_script("cp -r certificates ../operator-1");
     }
 
-    /// Steps 3 to 5, with the command of the systemd unit.
-    async fn start_nodes(&mut self) {
+    /// Step 3, and the formatting in step 4. Returns the addresses of the monitors.
+    fn assemble_consortium(&mut self) -> Vec<SocketAddr> {
         let mut monitor_addresses = Vec::new();
         for name in NODES {
             let (machine, role) = (self.get_machine(name), parse_principal(name).role.as_str());
@@ -113,6 +173,18 @@ impl Deployment {
             self.get_machine(name)
                 .run_script("cp ../operator-1/consortium.toml .");
         }
+        for name in NODES
+            .into_iter()
+            .filter(|name| name.starts_with("coordinator"))
+        {
+            run_guide_block(&self.get_machine(name), "format-coordinator");
+        }
+        monitor_addresses
+    }
+
+    /// Steps 4 and 5, with the command of the systemd unit.
+    async fn start_nodes(&mut self, monitor_addresses: Vec<SocketAddr>) {
+        let operator = self.get_machine("operator-1");
         let unit = read_sample("proofgate@.service");
         let start_command = unit
             .lines()
@@ -120,9 +192,6 @@ impl Deployment {
             .unwrap();
         for (name, node) in NODES.map(|name| (name, parse_principal(name))) {
             let machine = self.get_machine(name);
-            if node.role == Role::Coordinator {
-                run_guide_block(&machine, "format-coordinator");
-            }
             let command = start_command
                 .replace("/usr/local/bin/proofgate", BINARY)
                 .replace("/etc/proofgate/", "");
@@ -217,14 +286,18 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         &operator.directory.join("initial.safetensors"),
         &[0.0; DIMENSION],
     );
-    deployment.issue_certificates();
-    deployment.start_nodes().await;
+    let monitor_addresses = deployment.set_up_machines();
+    deployment.start_nodes(monitor_addresses).await;
     run_guide_block(&operator, "start-training");
     operator.expect_error(
         "echo min_participants = 1 > low.toml; proofgate operator configure low.toml",
         "participant_floor in consortium.toml requires at least 2",
     );
     assert_eq!(deployment.run_first_round().await, [4.0 * STEP; DIMENSION]);
+    operator.expect_error(
+        "proofgate operator start initial.safetensors --banks certificates/bank",
+        "training has begun",
+    );
     run_guide_block(&operator, "export");
     for line in deployment
         .get_machine("coordinator-1")
@@ -248,7 +321,8 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         .unwrap();
     }
     deployment.issue_certificates();
-    deployment.start_nodes().await;
+    let monitor_addresses = deployment.assemble_consortium();
+    deployment.start_nodes(monitor_addresses).await;
     let certificate =
         operator.read_json("cat export/certificates.json")["certificates"][0]["statement"].take();
     assert_contains(
