@@ -61,6 +61,8 @@ their time; [docs/](../docs) has the current ones.
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |
 | [promise-check-wide-area.md](promise-check-wide-area.md) | What an independent check on slow links and with lost sites found |
 | [diagnostics.md](diagnostics.md) | How every refusal gets signatures, which file systems a bank accepts, and how `doctor` measures |
+| [retention.md](retention.md) | How aborted rounds stopped expiring models, and how checkpoints are chosen without a clock |
+| [model-replacement.md](model-replacement.md) | How a rollback becomes a certified link of the chain |
 | [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
 | [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |

@@ -26,3 +26,9 @@ This compiles and links the C and the assembly of aws-lc too. It shows nothing a
 
 `proofgate init` could have laid out the trial in one command, but its directory holds every key, and each container would have mounted all of them. The scripts use the operator guide's commands instead, with one
 volume per node. No Docker engine was available; [trial.md](../docs/trial.md#how-far-this-is-tested) says what was tested in its place.
+
+## Fewer commands
+
+For four coordinators, one operator and two banks, the guide's steps took 35 commands from the authority to the first round, and four edited configuration files. `proofgate setup` and
+`operator start` take 20: two on each of the seven machines, one at the authority, four to start the nodes and one to begin. Requests still go into a directory per role, because a file
+name alone would let a bank's request become an operator's certificate. `setup install` formats a coordinator only when it installs `consortium.toml`, so running it again formats nothing.

@@ -71,6 +71,11 @@ async fn get_round(
             announcement.statement.round
         )));
     }
+    if request.protocol_version == 0 && state.has_replacement_order() {
+        return Err(Status::unimplemented(
+            "an operator has replaced the model, which this release of proofgate cannot follow; upgrade proofgate to take part",
+        ));
+    }
     Ok(RoundInfo {
         committee_changes: state
             .committees

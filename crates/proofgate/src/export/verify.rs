@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle};
 use proofgate_core::{
     BlobRef, Certificate, CommitteeChain, Consortium, RoundSettings, Signed, encoding,
-    state::{Mandate, Order, Roster},
+    state::{ClusterState, Mandate, Order, Roster},
 };
 use proofgate_proto::read_toml;
 
@@ -139,8 +139,14 @@ fn verify_orders(
         .with_context(|| format!("the operators' chain in {} is invalid", path.display()))?;
     audit::verify_replacements(&orders, &index.certificates)?;
     let path = directory.get_settings_path();
+    let mut state = ClusterState::new(consortium);
+    (state.settings, state.operator_chain) = (ordered.settings, ordered.chain.clone());
+    let mut expected = state.get_operator_settings();
+    // A file without a version means the latest rules, whereas an order of release 0.2 has none.
+    let found: RoundSettings = read_toml(&path)?;
+    expected.training.version = expected.training.version.or(found.training.version);
     ensure!(
-        read_toml::<RoundSettings>(&path)? == ordered.settings,
+        found == expected,
         "{} does not follow from the operators' chain",
         path.display()
     );
