@@ -116,9 +116,15 @@ class Round:
     def training_seconds(self) -> float:
         """The time until training should stop, or 0.
 
-        It leaves the time that this bank has recently needed to prove and upload an update.
+        It leaves the time that this bank needs to prove and upload an update, and a margin for one
+        outage: 15 s, or a quarter of the round if that is less.
         """
         return self._native.get_training_seconds()
+
+    @property
+    def silence_timeout_seconds(self) -> float:
+        """The least time after the deadline for which the round awaits a silent upload."""
+        return self._native.get_silence_timeout_seconds()
 
     def submit(self, weights: Weights, metrics: Mapping[str, float] | None = None) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.

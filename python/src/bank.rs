@@ -94,6 +94,10 @@ impl Round {
             .as_secs_f64()
     }
 
+    fn get_silence_timeout_seconds(&self) -> f64 {
+        self.round.silence_timeout.as_secs_f64()
+    }
+
     fn get_training_seconds(&self) -> f64 {
         self.training_deadline
             .saturating_duration_since(Instant::now())

@@ -8,12 +8,15 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Role, Statement,
+    Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
     Submission, state::Phase,
 };
 use proofgate_model::{ClipReport, Model};
 use proofgate_proof::{prepare_prover, prove};
-use proofgate_proto::bank::{CurrentRound, RoundInfo};
+use proofgate_proto::{
+    bank::{CurrentRound, RoundInfo},
+    upload::EAGER_BYTES,
+};
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
@@ -23,7 +26,7 @@ use crate::{
     read_receipt, run_blocking, run_computation,
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
-    timing::{Sample, Timings},
+    upload_record::UploadRecord,
 };
 
 /// A larger body stays on disk until a node asks for it.
@@ -104,14 +107,15 @@ impl Bank {
     /// The submissions of earlier rounds are completed first, including those of a process that
     /// crashed: they are sent, uploaded again on request, and removed once their round has ended.
     pub async fn await_round(&self, min_round: u64) -> Result<Round, Error> {
-        let (announcement, deadline, info) = self.find_round(min_round).await?;
+        let (current, deadline, info) = self.find_round(min_round).await?;
+        let announcement = &current.announcement;
         let (base, models) = (announcement.statement.base, &self.0.models);
         let certificate = (info.latest_certificate.as_ref()).map(|latest| &latest.statement);
         let model = models
             .obtain_model(base, certificate, None, &info.sources)
             .await?;
-        models.begin_round(&announcement, &info.sources);
-        Ok(self.join_round(announcement, model, deadline))
+        models.begin_round(announcement, &info.sources);
+        Ok(self.join_round(current, model, deadline))
     }
 
     /// Waits for the round in progress or the next one, for a caller that has trained `model`, and
@@ -122,8 +126,8 @@ impl Bank {
             return Err(self.explain_failure(error).await);
         }
         let min_round = self.0.session.get_ended_round() + 1;
-        let (announcement, deadline, _) = self.find_round(min_round).await?;
-        let Announcement { round, base, .. } = announcement.statement;
+        let (current, deadline, _) = self.find_round(min_round).await?;
+        let Announcement { round, base, .. } = current.announcement.statement;
         let (expected, actual) = (base.model.hash, Digest(model.get_hash()));
         if expected != actual {
             return Err(Error::StaleModel {
@@ -132,15 +136,12 @@ impl Bank {
                 actual,
             });
         }
-        Ok(self.join_round(announcement, model, deadline))
+        Ok(self.join_round(current, model, deadline))
     }
 
-    fn join_round(
-        &self,
-        announcement: Arc<Endorsed<Announcement>>,
-        model: Arc<Model>,
-        deadline: Instant,
-    ) -> Round {
+    fn join_round(&self, current: CurrentRound, model: Arc<Model>, deadline: Instant) -> Round {
+        let (announcement, min_upload_rate) = (current.announcement, current.min_upload_rate);
+        self.0.session.check_congestion_control(min_upload_rate);
         // The prover's tables are built while the caller trains. Later calls find them cached.
         if let Ok(context) = announcement.statement.to_context() {
             tokio::spawn(run_computation(move || prepare_prover(&context.parameters)));
@@ -152,6 +153,8 @@ impl Bank {
             announcement,
             model,
             deadline,
+            min_upload_rate,
+            silence_timeout: Duration::from_millis(current.silence_timeout_ms),
         }
     }
 
@@ -163,39 +166,33 @@ impl Bank {
         }
     }
 
-    /// Returns the announcement and the deadline of the round that [`Self::await_round`] selects.
+    /// Returns the round that [`Self::await_round`] selects, and its deadline.
     async fn find_round(
         &self,
         mut min_round: u64,
-    ) -> Result<(Arc<Endorsed<Announcement>>, Instant, RoundInfo), Error> {
+    ) -> Result<(CurrentRound, Instant, RoundInfo), Error> {
         loop {
             self.complete_submissions(min_round).await?;
             let mut info = match self.0.session.await_round(min_round).await {
                 Ok(info) => info,
                 Err(error) => return Err(Box::pin(self.explain_failure(error)).await),
             };
-            let Some(CurrentRound {
-                announcement,
-                phase,
-                remaining_ms,
-                is_on_roster,
-                ..
-            }) = info.current.take()
-            else {
+            let Some(current) = info.current.take() else {
                 continue;
             };
+            let announcement = &current.announcement;
             let round = announcement.statement.round;
             // The time is not signed, so it is limited to what the announcement permits.
             let max_remaining_ms = announcement.statement.duration_ms.saturating_mul(2);
             let deadline =
-                Instant::now() + Duration::from_millis(remaining_ms.min(max_remaining_ms));
+                Instant::now() + Duration::from_millis(current.remaining_ms.min(max_remaining_ms));
             let has_submission = self.complete_submissions(round).await?.contains(&round);
-            if has_submission || (phase == Phase::Open && is_on_roster) {
-                return Ok((announcement, deadline, info));
+            if has_submission || (current.phase == Phase::Open && current.is_on_roster) {
+                return Ok((current, deadline, info));
             }
             // A bank that was enrolled during a round is on the roster of the next. The answer is not
             // signed, so another coordinator gives that one.
-            if !is_on_roster {
+            if !current.is_on_roster {
                 self.0.session.skip_preferred_coordinator();
             }
             min_round = round + 1;
@@ -203,15 +200,9 @@ impl Bank {
     }
 
     /// Returns when training for `round` should stop, which may be in the past. It leaves the time that
-    /// this bank has recently needed to prove and upload an update.
+    /// this bank needs to prove and upload an update, and a margin for one outage.
     pub fn get_training_deadline(&self, round: &Round) -> Instant {
-        let announcement = &round.announcement.statement;
-        let body_length =
-            (announcement.to_context()).map_or(0, |it| Body::get_length(&it.parameters));
-        let duration = Duration::from_millis(announcement.duration_ms);
-        let lead_time =
-            Timings::load(&self.0.store.directory).compute_lead_time(body_length, duration);
-        (round.deadline.checked_sub(lead_time)).unwrap_or_else(Instant::now)
+        self.0.session.compute_training_deadline(round)
     }
 
     /// Prepares and sends `update`. A round has one submission per bank, so a repeated call returns
@@ -288,13 +279,8 @@ impl Bank {
         };
         let saved = self.access_store(save).await?;
         let is_resumed = saved.submission.header != header;
-        let timing = Some(Sample {
-            body_length: saved.submission.body.len(),
-            preparation: start.elapsed(),
-            upload: None,
-        });
         Ok(PreparedSubmission {
-            timing,
+            preparation_time: Some(start.elapsed()),
             ..self.to_prepared(saved, is_resumed)
         })
     }
@@ -323,19 +309,26 @@ impl Bank {
         prepared: &PreparedSubmission,
         options: SendOptions,
     ) -> Result<Accepted, Error> {
-        let (session, start) = (&self.0.session, Instant::now());
-        let outcome = match session.send_outgoing(&prepared.outgoing, options).await {
+        let session = &self.0.session;
+        let sent = session.send_outgoing(&prepared.outgoing, options).await;
+        let is_repeated = (self.0.history.lock().decided.as_ref())
+            .is_some_and(|decided| decided.get_header() == prepared.get_header());
+        if !is_repeated {
+            session.record_timing(prepared);
+        }
+        let outcome = match sent {
             Ok(outcome) => outcome,
             Err(error) => {
                 Box::pin(session.recover_outcome(&prepared.outgoing.header, error)).await?
             }
         };
-        let is_repeated = (self.0.history.lock().decided.as_ref())
-            .is_some_and(|decided| decided.get_header() == prepared.get_header());
-        if let Some(mut sample) = prepared.timing.filter(|_| !is_repeated) {
-            sample.upload = matches!(outcome, Outcome::Accepted(_)).then(|| start.elapsed());
-            let directory = self.0.store.directory.clone();
-            tokio::task::spawn_blocking(move || Timings::record_sample(&directory, sample));
+        if !is_repeated && matches!(outcome, Outcome::Refused(Refusal::BodyMissing { .. })) {
+            tracing::warn!(
+                "round {} closed without this bank's body of {} bytes: {}",
+                prepared.get_header().round,
+                prepared.body_length,
+                prepared.outgoing.record.lock()
+            );
         }
         let result = match outcome {
             Outcome::Accepted(receipt) => {
@@ -461,7 +454,16 @@ impl Bank {
     fn to_prepared(&self, saved: SavedSubmission, is_resumed: bool) -> PreparedSubmission {
         let mut outgoing = Outgoing::from(&saved.submission);
         outgoing.sign_after_rotation(self.0.session.get_identity());
-        if saved.submission.body.len() > MAX_RESIDENT_BODY_BYTES {
+        let body_length = saved.submission.body.len();
+        if body_length > EAGER_BYTES {
+            let submission = outgoing.header.statement.compute_digest();
+            let mut record = UploadRecord::new(&self.0.store.directory, submission);
+            if is_resumed {
+                record.load_holders();
+            }
+            outgoing.record = Arc::new(record.into());
+        }
+        if body_length > MAX_RESIDENT_BODY_BYTES {
             outgoing.body = BodySource::File(
                 self.0
                     .store
@@ -473,7 +475,8 @@ impl Bank {
             clipping: saved.clipping,
             is_resumed,
             holds_other_update: false,
-            timing: None,
+            body_length,
+            preparation_time: None,
         }
     }
 

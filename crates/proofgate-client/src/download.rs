@@ -19,6 +19,8 @@ const NOT_FOUND_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Any earlier model of the cluster. Its contents are never trusted, only compared.
 const FROZEN_MODEL_FILE: &str = "frozen-model.safetensors";
+/// A shorter download shows the round trip of the link, not its rate.
+const MIN_MEASURED_BYTES: u64 = 200_000;
 const MIN_FROZEN_BYTES: usize = 1 << 20;
 
 /// Returns whether enough of `model` is not trained for a copy to be worth keeping.
@@ -89,10 +91,17 @@ impl Session {
         blob: BlobRef,
         opening: Option<OpeningStream>,
     ) -> Result<Bytes, Error> {
+        let count_received_bytes = || self.0.client.get_byte_counts().1;
+        let (start, initial_bytes) = (Instant::now(), count_received_bytes());
         tokio::select! {
             biased;
             result = Box::pin(self.fetch_chunks(&download, sources.to_vec(), blob, opening)) => result?,
             () = self.wait_for_stall(&download) => return Err(self.describe_timeout("request", self.0.timeouts.request)),
+        }
+        let received_bytes = count_received_bytes() - initial_bytes;
+        if received_bytes >= MIN_MEASURED_BYTES {
+            let rate = received_bytes as f64 / start.elapsed().as_secs_f64();
+            *self.0.download_rate.lock() = Some(rate);
         }
         Ok(download.into_blob().as_bytes().clone())
     }

@@ -17,6 +17,7 @@
 //! [`Bank`] and [`Operator`] are built on [`Session`], which verifies answers and fails over
 //! between coordinators, but sends whatever it is given.
 
+mod advice;
 mod answer_error;
 pub mod audit;
 mod bank;
@@ -43,6 +44,7 @@ mod subscription;
 mod timing;
 mod update;
 mod upload;
+mod upload_record;
 mod upload_targets;
 
 pub use bank::Bank;

@@ -1,13 +1,16 @@
 //! What a bank holds at each step of a round.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use proofgate_core::{
     AbortReason, Announcement, Certificate, Endorsed, Header, Receipt, RoundResult, Submission,
 };
 use proofgate_model::{ClipReport, Model, RoundReport};
 
-use crate::{Error, submission::Outgoing, timing::Sample};
+use crate::{Error, submission::Outgoing};
 
 /// A verified round that the bank can take part in.
 #[derive(Clone, Debug)]
@@ -18,6 +21,10 @@ pub struct Round {
     pub model: Arc<Model>,
     /// The deadline, as last reported. It can move later, never earlier.
     pub deadline: Instant,
+    /// After the deadline, the round waits for an upload at this many bytes per second.
+    pub min_upload_rate: u32,
+    /// After the deadline, it waits this long, and four round trips, for a bank that is silent.
+    pub silence_timeout: Duration,
 }
 
 impl Round {
@@ -37,8 +44,9 @@ pub struct PreparedSubmission {
     pub is_resumed: bool,
     /// Whether it holds another update than the given one, so that its acceptance is an error.
     pub(crate) holds_other_update: bool,
+    pub(crate) body_length: usize,
     /// How long this process took to prepare it.
-    pub(crate) timing: Option<Sample>,
+    pub(crate) preparation_time: Option<Duration>,
 }
 
 impl PreparedSubmission {
@@ -53,6 +61,7 @@ impl PreparedSubmission {
             commitment,
             header,
             body,
+            ..
         } = self.outgoing.clone();
         Ok(Submission {
             commitment,

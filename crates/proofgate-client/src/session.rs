@@ -41,6 +41,8 @@ pub(crate) struct SessionState {
     pub live_sources: tokio::sync::watch::Sender<Vec<Endpoint>>,
     /// What the latest response time of a coordinator adds to the next hedge delay.
     pub hedge_extension: Mutex<Duration>,
+    /// The rate of the latest large download, in bytes per second.
+    pub download_rate: Mutex<Option<f64>>,
     pub cross_check: Mutex<CrossCheck>,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
@@ -96,6 +98,7 @@ impl Session {
             upload_targets: Mutex::default(),
             live_sources: Default::default(),
             hedge_extension: Mutex::default(),
+            download_rate: Mutex::default(),
             cross_check: Mutex::new(CrossCheck::new(0)),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
@@ -160,6 +163,12 @@ impl Session {
             chosen_index.unwrap_or(self.0.preferred_index.load(Relaxed) % members.len()),
         );
         coordinators
+    }
+
+    /// Returns the round-trip time to the preferred coordinator, or else to the next one that is connected.
+    pub(crate) fn find_round_trip(&self) -> Option<Duration> {
+        let mut coordinators = self.list_coordinators(None).into_iter();
+        coordinators.find_map(|(_, endpoint)| self.0.client.find_min_round_trip(&endpoint))
     }
 
     /// Saves the committees and the head, unless they are unchanged.

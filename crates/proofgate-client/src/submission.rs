@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
+use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Role, Statement,
     Submission,
@@ -20,6 +21,7 @@ use crate::{
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_blocking, storage,
     upload::UploadHistory,
+    upload_record::UploadRecord,
 };
 
 /// The header of a small body waits this long for the outcome, which delays its hedge by as much.
@@ -44,6 +46,7 @@ pub(crate) struct Outgoing {
     pub commitment: Arc<BankSigned<Commitment>>,
     pub header: Arc<BankSigned<Header>>,
     pub body: BodySource,
+    pub record: Arc<Mutex<UploadRecord>>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,17 +80,6 @@ impl Outgoing {
     fn has_small_body(&self) -> bool {
         matches!(&self.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES)
     }
-
-    /// Returns the request that asks for the progress of a header in the log.
-    fn to_poll(&self, min_log_index: u64, is_uploading: bool, schedule: Schedule<'_>) -> Submit {
-        Submit {
-            header: self.header.clone(),
-            commitment: None,
-            min_log_index,
-            wait_ms: schedule.get_wait_ms(),
-            is_uploading,
-        }
-    }
 }
 
 impl From<&Submission> for Outgoing {
@@ -101,6 +93,7 @@ impl From<&Submission> for Outgoing {
             commitment,
             header,
             body: BodySource::Memory(body),
+            record: Arc::default(),
         }
     }
 }
@@ -230,7 +223,7 @@ impl Session {
                     _ = may_poll.wait_for(is_due).await;
                 }
                 let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
-                let request = outgoing.to_poll(min_log_index, is_uploading, schedule);
+                let request = self.create_poll(outgoing, min_log_index, is_uploading, schedule);
                 let check = |progress: &Progress| self.check_progress(outgoing, progress);
                 self.call_coordinators(request, schedule, check).await
             }
@@ -244,8 +237,10 @@ impl Session {
         };
         let get_callee = |first| self.list_coordinators(first)[0].0;
         let mut followed = follows_calls(&targets).then(|| get_callee(options.first_coordinator));
-        let mut upload = (idle_history.take_if(|_| !targets.is_empty()))
-            .map(|history| start_upload(targets, history));
+        // A restarted process knows only the saved holders.
+        let knows_node = !targets.is_empty() || !outgoing.record.lock().get_holders().is_empty();
+        let mut upload =
+            (idle_history.take_if(|_| knows_node)).map(|history| start_upload(targets, history));
         let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
         let (mut is_header_logged, mut log_index, mut pending_count) = (false, 0, 0);
         loop {
@@ -301,7 +296,13 @@ impl Session {
         let coordinators = self.list_coordinators(None).into_iter();
         let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
         let nodes = (targets, &fallbacks[..]);
-        let upload = self.continue_upload(&outgoing.header, body, nodes, duration, history);
+        let upload = self.continue_upload(
+            (&outgoing.header, &outgoing.record),
+            body,
+            nodes,
+            duration,
+            history.may_poll.clone(),
+        );
         let status = match Box::pin(upload).await {
             Ok(log_index) => {
                 history.log_index = log_index;
@@ -332,10 +333,28 @@ impl Session {
         };
         let request = Submit {
             commitment: (!options.omit_commitment).then(|| outgoing.commitment.clone()),
-            ..outgoing.to_poll(0, is_uploading, schedule)
+            ..self.create_poll(outgoing, 0, is_uploading, schedule)
         };
         let check = |progress: &Progress| self.check_progress(outgoing, progress);
         self.call_coordinators(request, schedule, check).await
+    }
+
+    /// Returns the request that asks for the progress of a header in the log.
+    fn create_poll(
+        &self,
+        outgoing: &Outgoing,
+        min_log_index: u64,
+        is_uploading: bool,
+        schedule: Schedule<'_>,
+    ) -> Submit {
+        Submit {
+            header: outgoing.header.clone(),
+            commitment: None,
+            min_log_index,
+            wait_ms: schedule.get_wait_ms(),
+            is_uploading,
+            round_trip_ms: self.find_round_trip().map(|time| time.as_millis() as u32),
+        }
     }
 
     fn check_progress(&self, outgoing: &Outgoing, progress: &Progress) -> Result<(), AnswerError> {

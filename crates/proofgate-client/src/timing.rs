@@ -1,7 +1,8 @@
-//! How long this bank's recent submissions took, and so how early its training must stop.
+//! How long this bank's recent transfers took, and so how early its training must stop.
 
 use std::{fs, path::Path, time::Duration};
 
+use proofgate_core::timeouts::{RECONNECT_ROUND_TRIP_COUNT, STALL_TIMEOUT, compute_outage_margin};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "timings.json";
@@ -9,20 +10,38 @@ const FILE_NAME: &str = "timings.json";
 const SAMPLE_COUNT: usize = 3;
 /// Before its first submission, a bank is assumed to prove at a fifth of the speed of one current core.
 const DEFAULT_PREPARATION_BYTES_PER_SECOND: f64 = 2e6;
-/// It is assumed to have 25 Mbit/s, too.
-const DEFAULT_UPLOAD_BYTES_PER_SECOND: f64 = 3e6;
 const PREPARATION_HEADROOM: f64 = 1.5;
-/// The time for a header to get past a coordinator that does not answer.
-const FAILOVER_MARGIN: Duration = Duration::from_secs(1);
+const UPLOAD_HEADROOM: f64 = 1.25;
+/// Without BBR, TCP sends about this much per round trip at 1% loss: 1.22 segments over the root of the loss.
+const LOSSY_WINDOW_BYTES: f64 = 17_600.0;
 
 /// The times of one submission.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sample {
     pub body_length: usize,
-    /// Quantizing, proving and saving.
-    pub preparation: Duration,
-    /// From the send to the receipt, or `None` after a refusal.
+    /// Quantizing, proving and saving, unless an earlier process did that.
+    pub preparation: Option<Duration>,
+    /// The time for the whole body at the measured rate, whether or not the upload was completed.
     pub upload: Option<Duration>,
+}
+
+/// What is known of a bank's link besides its earlier uploads.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    pub round_trip: Duration,
+    pub has_bbr: bool,
+    /// The rate of the latest large download, in bytes per second.
+    pub download_rate: Option<f64>,
+    /// The slowest upload for which the round waits, in bytes per second.
+    pub min_upload_rate: u32,
+}
+
+impl Link {
+    /// Returns the rate in bytes per second to which 1% loss limits uploads, if that is below `min_upload_rate`.
+    pub fn find_loss_limit(&self) -> Option<f64> {
+        let rate = LOSSY_WINDOW_BYTES / self.round_trip.as_secs_f64();
+        (!self.has_bbr && rate < f64::from(self.min_upload_rate)).then_some(rate)
+    }
 }
 
 /// The latest samples, oldest first. They are advice, so a missing or corrupt file counts as empty.
@@ -37,8 +56,14 @@ impl Timings {
     pub fn record_sample(directory: &Path, sample: Sample) {
         let Self(mut samples) = Self::load(directory);
         samples.push(sample);
-        let latest = &samples[samples.len().saturating_sub(SAMPLE_COUNT)..];
-        let json = serde_json::to_vec(latest).expect("a sample has only numbers");
+        // A submission that sent nothing must not displace the latest measured upload.
+        while samples.len() > SAMPLE_COUNT {
+            let has_later_upload = samples[1..].iter().any(|it| it.upload.is_some());
+            samples.remove(usize::from(
+                samples[0].upload.is_some() && !has_later_upload,
+            ));
+        }
+        let json = serde_json::to_vec(&samples).expect("a sample has only numbers");
         if let Err(error) = fs::write(directory.join(FILE_NAME), json) {
             tracing::warn!(%error, "cannot save {FILE_NAME}");
         }
@@ -46,23 +71,38 @@ impl Timings {
 
     /// Returns how long before the deadline a bank should start to submit a body of `body_length`.
     ///
-    /// Only the header must precede the deadline. A body that follows it delays the round for every bank,
-    /// so its upload gets time too, but a quarter of `round_duration` at most.
-    pub fn compute_lead_time(&self, body_length: usize, round_duration: Duration) -> Duration {
-        let estimate = |get_time: fn(&Sample) -> Option<Duration>, default_rate: f64| {
-            let samples = (self.0.iter()).filter(|sample| sample.body_length == body_length);
-            let default = Duration::from_secs_f64(body_length as f64 / default_rate);
-            // A file with absurd times must not overflow the sum.
-            (samples.filter_map(get_time).max().unwrap_or(default)).min(round_duration)
+    /// The upload then ends an outage margin before the deadline, so an outage of that length that
+    /// interrupts it ends by the deadline, and the round waits for the remainder.
+    pub fn compute_lead_time(
+        &self,
+        body_length: usize,
+        round_duration: Duration,
+        link: Link,
+    ) -> Duration {
+        let (length, round_s) = (body_length as f64, round_duration.as_secs_f64());
+        let find_slowest = |get_time: fn(&Sample) -> Option<Duration>| {
+            let scale = |it: &Sample| {
+                Some(get_time(it)?.as_secs_f64() * length / it.body_length.max(1) as f64)
+            };
+            self.0.iter().filter_map(scale).reduce(f64::max)
         };
-        let preparation = estimate(
-            |it| Some(it.preparation),
-            DEFAULT_PREPARATION_BYTES_PER_SECOND,
-        );
-        let upload = estimate(|it| it.upload, DEFAULT_UPLOAD_BYTES_PER_SECOND);
-        preparation.mul_f64(PREPARATION_HEADROOM)
-            + upload.min(round_duration / 4)
-            + FAILOVER_MARGIN.min(round_duration / 4)
+        let preparation_s = find_slowest(|it| it.preparation)
+            .unwrap_or(length / DEFAULT_PREPARATION_BYTES_PER_SECOND);
+        // What is not a measured upload must leave time to train.
+        let estimate = |rate: Option<f64>, max_share: f64| {
+            rate.map_or(0.0, |rate| (length / rate).min(round_s * max_share))
+        };
+        let upload_s = find_slowest(|it| it.upload).unwrap_or_else(|| {
+            estimate(Some(link.min_upload_rate.into()), 0.25)
+                .max(estimate(link.find_loss_limit(), 0.5))
+        });
+        let upload_s = upload_s.max(estimate(link.download_rate, 0.5));
+        let work_s = preparation_s * PREPARATION_HEADROOM + upload_s * UPLOAD_HEADROOM;
+        let reconnection = STALL_TIMEOUT + link.round_trip * RECONNECT_ROUND_TRIP_COUNT;
+        // A file with absurd times must not overflow the sum.
+        Duration::from_secs_f64(work_s.min(round_s))
+            + reconnection.min(round_duration / 4)
+            + compute_outage_margin(round_duration)
     }
 }
 
@@ -71,26 +111,65 @@ mod tests {
     use super::*;
 
     const BODY_LENGTH: usize = 6_000_000;
+    const LINK: Link = Link {
+        round_trip: Duration::ZERO,
+        has_bbr: true,
+        download_rate: None,
+        min_upload_rate: 500_000,
+    };
+
+    fn compute_lead_s(timings: &Timings, round_s: u64, link: Link) -> f64 {
+        (timings.compute_lead_time(BODY_LENGTH, Duration::from_secs(round_s), link)).as_secs_f64()
+    }
 
     #[test]
-    fn lead_time_follows_the_slowest_recent_submission_of_the_same_size() {
+    fn lead_time_follows_the_slowest_recent_submission_at_any_length() {
         let directory = tempfile::tempdir().unwrap();
         let record = |body_length, preparation_s, upload_s: Option<u64>| {
             let sample = Sample {
                 body_length,
-                preparation: Duration::from_secs(preparation_s),
+                preparation: Some(Duration::from_secs(preparation_s)),
                 upload: upload_s.map(Duration::from_secs),
             };
             Timings::record_sample(directory.path(), sample);
-            let timings = Timings::load(directory.path());
-            (timings.compute_lead_time(BODY_LENGTH, Duration::from_secs(100))).as_secs_f64()
+            compute_lead_s(&Timings::load(directory.path()), 600, LINK) - 16.0
         };
         fs::write(directory.path().join(FILE_NAME), "{").unwrap();
-        assert_eq!(record(1_000, 50, Some(50)), 4.5 + 2.0 + 1.0);
-        assert_eq!(record(BODY_LENGTH, 10, None), 15.0 + 2.0 + 1.0);
-        assert_eq!(record(BODY_LENGTH, 2, Some(60)), 15.0 + 25.0 + 1.0);
-        assert_eq!(record(BODY_LENGTH, 2, Some(1)), 15.0 + 25.0 + 1.0);
-        assert_eq!(record(BODY_LENGTH, 2, Some(1)), 3.0 + 25.0 + 1.0);
-        assert_eq!(record(BODY_LENGTH, 2, Some(1)), 3.0 + 1.0 + 1.0);
+        assert_eq!(record(BODY_LENGTH, 10, None), 15.0 + 15.0);
+        assert_eq!(record(BODY_LENGTH / 4, 1, Some(50)), 15.0 + 250.0);
+        for _ in 0..SAMPLE_COUNT {
+            record(BODY_LENGTH, 2, None);
+        }
+        assert_eq!(record(BODY_LENGTH, 2, None), 6.0 + 250.0);
+        assert_eq!(record(BODY_LENGTH, 2, Some(4)), 3.0 + 5.0);
+    }
+
+    #[test]
+    fn first_lead_time_assumes_the_slowest_link_that_the_evidence_permits() {
+        let none = Timings(Vec::new());
+        assert_eq!(compute_lead_s(&none, 600, LINK), 4.5 + 15.0 + 1.0 + 15.0);
+        assert_eq!(compute_lead_s(&none, 16, LINK), 4.5 + 5.0 + 1.0 + 4.0);
+        let slow_download = Link {
+            download_rate: Some(125_000.0),
+            ..LINK
+        };
+        assert_eq!(compute_lead_s(&none, 600, slow_download), 4.5 + 60.0 + 16.0);
+        let distant = Link {
+            round_trip: Duration::from_millis(250),
+            ..LINK
+        };
+        assert_eq!(compute_lead_s(&none, 600, distant), 4.5 + 15.0 + 17.0);
+        let has_bbr = false;
+        let lead_s = compute_lead_s(&none, 600, Link { has_bbr, ..distant });
+        assert_eq!(lead_s.round(), 128.0);
+        assert_eq!(Link { has_bbr, ..LINK }.find_loss_limit(), None);
+    }
+
+    #[test]
+    fn file_of_release_0_2_is_read_and_absurd_times_are_limited() {
+        let time = r#"{"secs":18446744073709551615,"nanos":0}"#;
+        let json = format!(r#"[{{"body_length":0,"preparation":{time},"upload":null}}]"#);
+        let timings = Timings(serde_json::from_str(&json).unwrap());
+        assert_eq!(compute_lead_s(&timings, 600, LINK), 616.0);
     }
 }

@@ -5,7 +5,10 @@ use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use proofgate_core::{BankSigned, CoordinatorId, Header, Principal, Role, timeouts::STALL_TIMEOUT};
+use proofgate_core::{
+    BankSigned, CoordinatorId, Header, Principal, Role,
+    timeouts::{DIAL_INTERVAL, STALL_TIMEOUT},
+};
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
 use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
@@ -17,7 +20,8 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
-    upload_targets::{Holder, NextStep, UploadTargets},
+    upload_record::UploadRecord,
+    upload_targets::{NextStep, UploadTargets},
 };
 
 const MIN_PACED_CHUNK_COUNT: usize = 20;
@@ -32,8 +36,6 @@ pub(crate) struct UploadHistory {
     pub attempt_count: u32,
     /// The log index of the latest successful upload, or 0.
     pub log_index: u64,
-    /// The nodes that have the start of the body. The next upload resumes at one of them.
-    holders: Vec<Holder>,
     /// Becomes true when the last byte has been handed to a connection, or when the upload stalls.
     pub may_poll: watch::Sender<bool>,
 }
@@ -57,6 +59,7 @@ struct BankUpload<'a> {
     start: Instant,
     duration: Duration,
     may_poll: watch::Sender<bool>,
+    record: &'a Mutex<UploadRecord>,
     state: Mutex<UploadState>,
     /// Wakes the loop that starts and stops calls.
     changed: Notify,
@@ -91,8 +94,10 @@ impl CallProgress {
 struct CallReader<'a> {
     upload: &'a BankUpload<'a>,
     progress: &'a watch::Sender<CallProgress>,
+    node: Principal,
+    round_trip: Duration,
     /// Whether to send before the node has answered. Several calls at once would fill a slow link.
-    is_eager: bool,
+    may_send: bool,
 }
 
 impl Session {
@@ -105,30 +110,37 @@ impl Session {
         targets: &[Endpoint],
         duration: Duration,
     ) -> Result<u64, Status> {
-        let mut history = UploadHistory::default();
-        (self.continue_upload(header, body, (targets, &[]), duration, &mut history)).await
+        let (record, may_poll) = (&Mutex::default(), watch::Sender::default());
+        (self.continue_upload((header, record), body, (targets, &[]), duration, may_poll)).await
     }
 
-    /// Does the same as [`Self::upload_body`], resumes the earlier uploads in `history`, and calls
+    /// Does the same as [`Self::upload_body`], resumes the earlier uploads in `record`, and calls
     /// `fallbacks` too if `targets` are unreachable.
     pub(crate) async fn continue_upload(
         &self,
-        header: &Arc<BankSigned<Header>>,
+        (header, record): (&Arc<BankSigned<Header>>, &Mutex<UploadRecord>),
         body: Bytes,
         (targets, fallbacks): (&[Endpoint], &[Endpoint]),
         duration: Duration,
-        history: &mut UploadHistory,
+        may_poll: watch::Sender<bool>,
     ) -> Result<u64, Status> {
         let is_small_body = body.len() <= EAGER_BYTES;
+        let targets = UploadTargets::new(
+            record.lock().get_holders(),
+            targets,
+            fallbacks,
+            is_small_body,
+        );
         let upload = BankUpload {
             session: self,
             header,
             body,
             start: Instant::now(),
             duration,
-            may_poll: history.may_poll.clone(),
+            may_poll,
+            record,
             state: Mutex::new(UploadState {
-                targets: UploadTargets::new(&history.holders, targets, fallbacks, is_small_body),
+                targets,
                 call_count: 0,
                 mismatch_count: 0,
                 denial_count: 0,
@@ -136,12 +148,10 @@ impl Session {
             }),
             changed: Notify::new(),
         };
-        let result = upload.run_calls().await;
-        history.holders = match result {
-            Ok(_) => Vec::new(),
-            Err(_) => upload.state.lock().targets.list_holders(),
-        };
-        result
+        record.lock().begin_upload();
+        let log_index = upload.run_calls().await?;
+        record.lock().set_holders(Vec::new());
+        Ok(log_index)
     }
 
     /// Lists the nodes for an upload that starts together with its header, best first. While coordinators take
@@ -187,7 +197,9 @@ impl BankUpload<'_> {
             let step = {
                 let targets = &mut self.state.lock().targets;
                 calls.retain(|&node, _| targets.is_running(node));
-                targets.choose_next_step(coordinator.principal, Instant::now())
+                let step = targets.choose_next_step(coordinator.principal, Instant::now());
+                self.record.lock().set_holders(targets.list_holders());
+                step
             };
             let delay = match step {
                 NextStep::Call(target) => {
@@ -266,7 +278,6 @@ impl BankUpload<'_> {
             Upload {
                 // A node confirms a mismatch only in bytes that all came from the bank.
                 is_restart: state.mismatch_count > 0,
-                round_trip_ms: Some(connection.get_round_trip().as_millis() as u32),
                 unreachable_nodes: state.targets.list_unreachable(node, Instant::now()),
                 ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
@@ -274,9 +285,21 @@ impl BankUpload<'_> {
         let reader = CallReader {
             upload: self,
             progress,
-            is_eager: is_first || self.body.len() <= EAGER_BYTES,
+            node,
+            round_trip: connection.get_round_trip(),
+            may_send: is_first || self.body.len() <= EAGER_BYTES,
         };
+        let mut confirmed_offset = 0;
         let observe = |status: &UploadStatus| {
+            let (start_offset, end_offset) = match status {
+                UploadStatus::InProgress { credit, .. } => {
+                    credit.map_or((0, 0), |it| (it.start_offset, it.received_bytes))
+                }
+                _ => (0, self.body.len() as u64),
+            };
+            let byte_count = end_offset.saturating_sub(start_offset.max(confirmed_offset));
+            confirmed_offset = confirmed_offset.max(end_offset);
+            self.record.lock().record_status(byte_count);
             let UploadStatus::InProgress { credit, partners } = status else {
                 return;
             };
@@ -323,9 +346,14 @@ impl BankUpload<'_> {
 impl BodyReader for CallReader<'_> {
     async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
         let (upload, length) = (self.upload, self.upload.body.len());
-        if !self.is_eager {
+        if !self.may_send {
             let mut progress = self.progress.subscribe();
             progress.wait_for(|it| it.has_status).await.ok()?;
+            // After an outage of the bank's own link, the node that has more answers its next dial.
+            if upload.state.lock().targets.is_far_behind(self.node) {
+                sleep(2 * (DIAL_INTERVAL + self.round_trip)).await;
+            }
+            self.may_send = true;
         }
         let mut end = length.min(offset + BLOCK_BYTES);
         if !upload.duration.is_zero() {

@@ -10,6 +10,7 @@ use proofgate_core::{
     Principal, Role,
     timeouts::{SMALL_BODY_STATUS_TIMEOUT, STALL_TIMEOUT, UPLOAD_HEDGE_INTERVAL},
 };
+use proofgate_dataplane::body::BLOCK_BYTES;
 use proofgate_proto::upload::Credit;
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
@@ -194,6 +195,13 @@ impl UploadTargets {
         self.find_running(node).is_some()
     }
 
+    /// Returns whether a node that is still being called has over a block more of the body than `node`.
+    pub fn is_far_behind(&self, node: Principal) -> bool {
+        let own_bytes = (self.find_running(node)).map_or(0, |index| self.targets[index].held_bytes);
+        let mut running = (self.targets.iter()).filter(|it| it.get_stall_time().is_some());
+        running.any(|it| it.held_bytes.saturating_sub(own_bytes) > BLOCK_BYTES as u64)
+    }
+
     /// Lists the nodes that the bank prefers to `callee` and whose calls have stalled.
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
         let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
@@ -201,9 +209,10 @@ impl UploadTargets {
         stalled.map(|target| target.endpoint.principal).collect()
     }
 
-    /// Lists the nodes at which a later upload can resume, best first.
+    /// Lists the nodes at which a later upload can resume, or that this one is calling, best first.
     pub fn list_holders(&self) -> Vec<Holder> {
-        let holders = self.targets.iter().filter(|it| it.held_bytes > 0);
+        let is_called = |it: &Target| it.get_stall_time().is_some() && !it.is_fallback;
+        let holders = (self.targets.iter()).filter(|it| it.held_bytes > 0 || is_called(it));
         holders
             .map(|it| (it.endpoint.clone(), it.held_bytes))
             .collect()
@@ -253,5 +262,93 @@ impl Target {
 
     fn is_answering(&self, now: Instant) -> bool {
         matches!(self.state, CallState::Running { stalls_at, has_status: true } if now < stalls_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn create_endpoint(role: Role, id: u32) -> Endpoint {
+        Endpoint {
+            principal: Principal::new(role, id),
+            address: String::new(),
+        }
+    }
+
+    /// Returns four ingest nodes and two coordinators, and the targets of a large body among them.
+    fn create_targets() -> (Vec<Endpoint>, UploadTargets) {
+        let ingest = (0..4).map(|id| create_endpoint(Role::Ingest, id));
+        let coordinators = (0..2).map(|id| create_endpoint(Role::Coordinator, id));
+        let nodes: Vec<_> = ingest.chain(coordinators).collect();
+        let targets = UploadTargets::new(&[], &nodes[..4], &nodes[4..], false);
+        (nodes, targets)
+    }
+
+    /// Lists the index and the millisecond of each call while no node answers. The last node answered last.
+    fn list_calls(
+        nodes: &[Endpoint],
+        targets: &mut UploadTargets,
+        start: Instant,
+    ) -> Vec<(usize, u128)> {
+        let (mut calls, mut now) = (Vec::new(), start);
+        loop {
+            match targets.choose_next_step(nodes[5].principal, now) {
+                NextStep::Call(node) => {
+                    let index = nodes.iter().position(|it| *it == node).unwrap();
+                    calls.push((index, (now - start).as_millis()));
+                }
+                NextStep::WaitUntil(time) => now = time,
+                NextStep::WaitForStatus | NextStep::Fail => return calls,
+            }
+        }
+    }
+
+    fn create_credit(byte_count: u64) -> Option<Credit> {
+        Some(Credit {
+            written_bytes: byte_count,
+            received_bytes: byte_count,
+            ..Credit::default()
+        })
+    }
+
+    #[test]
+    fn third_call_goes_to_the_coordinator_that_answers_and_names_the_others() {
+        let ((nodes, mut targets), start) = (create_targets(), Instant::now());
+        let calls = list_calls(&nodes, &mut targets, start);
+        assert_eq!(calls[..4], [(0, 0), (1, 1_000), (5, 1_750), (2, 2_500)]);
+        let unreachable = targets.list_unreachable(nodes[5].principal, start + 1_750 * MILLISECOND);
+        assert_eq!(unreachable, [nodes[0].principal, nodes[1].principal]);
+    }
+
+    #[test]
+    fn node_with_most_of_the_body_wins_although_another_answers_first() {
+        let ((nodes, mut targets), start) = (create_targets(), Instant::now());
+        let [holder, other] = [0, 5].map(|index| nodes[index].principal);
+        targets.choose_next_step(other, start);
+        targets.record_status(holder, create_credit(900_000), &nodes[3..4], start);
+        assert_eq!(list_calls(&nodes, &mut targets, start)[0], (3, 1_000));
+        let end = start + 15_000 * MILLISECOND;
+        targets.record_status(other, create_credit(100), &[], end);
+        assert!(targets.is_running(holder) && !targets.is_running(nodes[1].principal));
+        assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
+        targets.record_status(holder, create_credit(800_000), &[], end);
+        assert!(targets.is_running(holder) && !targets.is_running(other));
+    }
+
+    #[test]
+    fn errors_of_the_assigned_nodes_end_the_upload_without_a_fallback() {
+        let ((nodes, mut targets), now) = (create_targets(), Instant::now());
+        for node in &nodes[..4] {
+            let step = targets.choose_next_step(nodes[5].principal, now);
+            assert_eq!(step, NextStep::Call(node.clone()));
+            targets.record_failure(node.principal);
+        }
+        assert_eq!(
+            targets.choose_next_step(nodes[5].principal, now),
+            NextStep::Fail
+        );
     }
 }

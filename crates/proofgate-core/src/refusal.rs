@@ -68,6 +68,7 @@ pub enum Refusal {
     #[error("mask mismatch: the masks of subset {subset} do not follow from the committed seed")]
     MaskMismatch { subset: u32 },
     #[error("body missing: no valid upload completed within {window_ms} ms after the deadline")]
+    /// `window_ms` is the time for which the round has waited, not the longest possible wait.
     BodyMissing { window_ms: u64 },
     #[error("malformed: {detail}")]
     Malformed { detail: String },

@@ -3,7 +3,9 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use proofgate_model::{PlanInputs, SettingsError, TrainingPlan, TrainingSettings};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::timeouts::MIN_SILENCE_TIMEOUT;
 
 use crate::ModelState;
 
@@ -11,6 +13,7 @@ use crate::ModelState;
 pub const MAX_BANK_COUNT: u32 = 1_000_000;
 /// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
 pub const MIN_VERDICT_SITES: usize = 2;
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 /// The setting `name` is outside its range.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +21,10 @@ pub const MIN_VERDICT_SITES: usize = 2;
 pub enum RangeError {
     #[error("{name} is {value:?}; expected 100ms to 7 days")]
     Duration { name: &'static str, value: Duration },
+    #[error(
+        "silence_timeout is {0:?}; expected {MIN_SILENCE_TIMEOUT:?} to {MAX_SILENCE_TIMEOUT:?}"
+    )]
+    SilenceTimeout(Duration),
     #[error("{name} is {value}; expected {} to {}", range.start(), range.end())]
     Number {
         name: &'static str,
@@ -28,7 +35,7 @@ pub enum RangeError {
 
 /// Settings that apply from the next round on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct RoundSettings {
     /// The time from a round's opening to its scheduled deadline.
     #[serde(with = "crate::duration")]
@@ -39,6 +46,10 @@ pub struct RoundSettings {
     /// The slowest upload, in bytes per second, for which the body window is long enough: after the
     /// deadline, a body gets 4 s plus its length at this rate.
     pub min_upload_rate: u32,
+    /// How long a silent bank is awaited after the deadline, beside four of its round trips, and at
+    /// most for the body window. The default and the minimum is 1 s.
+    #[serde(with = "crate::duration::optional")]
+    pub silence_timeout: Option<Duration>,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
     /// of the roster, and at least the consortium's floor.
     pub min_participants: Option<u32>,
@@ -53,12 +64,82 @@ pub struct RoundSettings {
     pub training: TrainingSettings,
 }
 
+/// The canonical encoding of [`RoundSettings`], which operators sign.
+#[derive(Serialize, Deserialize)]
+struct CanonicalSettings {
+    duration: Duration,
+    recovery_window: Duration,
+    min_upload_rate: u32,
+    min_participants: Option<u32>,
+    verdict_quorum: u32,
+    retained_rounds: u32,
+    options: CanonicalOptions,
+    training: TrainingSettings,
+}
+
+/// The first two variants have the bytes of `retain_proofs` in release 0.2, so its orders keep their digests.
+#[derive(Serialize, Deserialize)]
+enum CanonicalOptions {
+    DeleteProofs,
+    RetainProofs,
+    WithSilenceTimeout(bool, Duration),
+}
+
+impl Serialize for RoundSettings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let settings = CanonicalSettings {
+            duration: self.duration,
+            recovery_window: self.recovery_window,
+            min_upload_rate: self.min_upload_rate,
+            min_participants: self.min_participants,
+            verdict_quorum: self.verdict_quorum,
+            retained_rounds: self.retained_rounds,
+            options: match (self.retain_proofs, self.silence_timeout) {
+                (false, None) => CanonicalOptions::DeleteProofs,
+                (true, None) => CanonicalOptions::RetainProofs,
+                (retains, Some(timeout)) => CanonicalOptions::WithSilenceTimeout(retains, timeout),
+            },
+            training: self.training.clone(),
+        };
+        settings.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RoundSettings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let settings = CanonicalSettings::deserialize(deserializer)?;
+        let (retain_proofs, silence_timeout) = match settings.options {
+            CanonicalOptions::DeleteProofs => (false, None),
+            CanonicalOptions::RetainProofs => (true, None),
+            CanonicalOptions::WithSilenceTimeout(retains, timeout) => (retains, Some(timeout)),
+        };
+        Ok(Self {
+            duration: settings.duration,
+            recovery_window: settings.recovery_window,
+            min_upload_rate: settings.min_upload_rate,
+            silence_timeout,
+            min_participants: settings.min_participants,
+            verdict_quorum: settings.verdict_quorum,
+            retained_rounds: settings.retained_rounds,
+            retain_proofs,
+            training: settings.training,
+        })
+    }
+}
+
 impl Default for RoundSettings {
     fn default() -> Self {
         Self {
             duration: Duration::from_secs(600),
             recovery_window: Duration::from_secs(2),
             min_upload_rate: 500_000,
+            silence_timeout: None,
             min_participants: None,
             verdict_quorum: 2,
             retained_rounds: 12,
@@ -100,6 +181,11 @@ impl RoundSettings {
         self.min_participants.unwrap_or(half).max(floor)
     }
 
+    /// Returns the value of `silence_timeout`, or its default.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.silence_timeout.unwrap_or(MIN_SILENCE_TIMEOUT)
+    }
+
     /// Returns the number of sites that must agree on a verdict.
     pub fn get_verdict_site_count(&self) -> usize {
         MIN_VERDICT_SITES.max(self.verdict_quorum as usize)
@@ -109,6 +195,10 @@ impl RoundSettings {
     pub fn validate(&self) -> Result<(), RangeError> {
         check_duration("duration", self.duration)?;
         check_duration("recovery_window", self.recovery_window)?;
+        let silence_timeout = self.get_silence_timeout();
+        if !(MIN_SILENCE_TIMEOUT..=MAX_SILENCE_TIMEOUT).contains(&silence_timeout) {
+            return Err(RangeError::SilenceTimeout(silence_timeout));
+        }
         for (name, value, range) in [
             (
                 "min_upload_rate",

@@ -25,10 +25,13 @@ pub const DIAL_INTERVAL: Duration = Duration::from_millis(400);
 pub const UPLOAD_HEDGE_INTERVAL: Duration = Duration::from_millis(750);
 /// A client's longer round trip counts as this one: a busy machine or a lost packet has delayed the handshake.
 pub const MAX_CLIENT_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// The least time for which a silent bank is awaited after the deadline, beside its round trips.
+/// The default and the minimum of the setting `silence_timeout`.
 pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new connection takes this many round trips until the first bytes of an upload arrive.
 pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
+/// The body window of an upload that has resumed after a stall is longer by this time. It covers the
+/// reconnection, and sending the unfinished block and the first bytes again at 1 Mbit/s.
+pub const RESUMPTION_ALLOWANCE: Duration = Duration::from_secs(4);
 /// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval at which each coordinator compares round time with its own clock.
@@ -55,6 +58,7 @@ const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
 const MIN_CHECK_RATE: f64 = 200e6;
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
+const MAX_OUTAGE_MARGIN: Duration = Duration::from_secs(15);
 const MIN_MODEL_STORE_RATE: u64 = 100_000_000;
 const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
@@ -229,6 +233,11 @@ pub fn compute_blob_store_timeout(length: u64) -> Duration {
 pub fn compute_body_window(settings: &RoundSettings, body_length: usize) -> Duration {
     BASE_BODY_WINDOW
         + Duration::from_millis(body_length as u64 * 1_000 / u64::from(settings.min_upload_rate))
+}
+
+/// Returns the longest outage that a bank survives if it stops training when its library says so.
+pub fn compute_outage_margin(round_duration: Duration) -> Duration {
+    MAX_OUTAGE_MARGIN.min(round_duration / 4)
 }
 
 /// Returns the wait for an accepted body that no reachable node holds, after which the round is aborted.

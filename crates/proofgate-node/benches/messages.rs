@@ -93,6 +93,7 @@ fn main() {
         min_log_index: 100_000,
         wait_ms: 30_000,
         is_uploading: true,
+        round_trip_ms: None,
     };
     let fields = (
         header.clone(),

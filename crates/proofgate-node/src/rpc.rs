@@ -116,6 +116,8 @@ pub struct IngestLoad {
     pub uploads: Vec<UploadProgress>,
     /// The number of bodies that banks have sent to this process in full.
     pub completed_upload_count: u64,
+    /// The round trips, in milliseconds, of the banks whose bodies are missing.
+    pub bank_round_trips: Vec<(SubmissionId, u32)>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
     /// The milliseconds by which each node that it copies to has recently been behind it.

@@ -94,6 +94,10 @@ pub struct CurrentRound {
     pub extension_ms: u64,
     /// Whether the calling bank is on the round's roster. A bank enrolled during a round joins the next.
     pub is_on_roster: bool,
+    /// The round's setting of that name, in bytes per second.
+    pub min_upload_rate: u32,
+    /// The round's setting `silence_timeout`.
+    pub silence_timeout_ms: u64,
 }
 
 /// Logs a commitment ahead of its header.
@@ -113,6 +117,9 @@ pub struct Submit {
     pub wait_ms: u32,
     /// Whether an [`Upload`] is in progress, so that the answer should not be [`Progress::NeedsBody`].
     pub is_uploading: bool,
+    /// The bank's round-trip time, which lengthens the wait for it after the deadline. Without one,
+    /// it counts as distant.
+    pub round_trip_ms: Option<u32>,
 }
 
 /// The progress of a submission. Unless it is refused, its header is in the log and on time.

@@ -27,8 +27,6 @@ pub struct Upload {
     pub length: u64,
     /// Whether to discard the part of the body that the node has.
     pub is_restart: bool,
-    /// A bank's round-trip time to this node, which lengthens the wait for it after the deadline.
-    pub round_trip_ms: Option<u32>,
     /// The nodes that a bank prefers to this one, and has called without an answer. If there are any, every node that is not
     /// drained takes the body, whatever the placement says.
     pub unreachable_nodes: Vec<Principal>,
@@ -43,7 +41,6 @@ impl Upload {
             header,
             length,
             is_restart: false,
-            round_trip_ms: None,
             unreachable_nodes: Vec::new(),
             needs_verdict: false,
         }

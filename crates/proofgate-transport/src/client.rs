@@ -104,8 +104,12 @@ impl Client {
         timeout: Duration,
     ) -> Result<R::Response, Status> {
         let exchange = |connection: Arc<Connection>| async move {
+            let start = Instant::now();
             let (response, _) = send_request(&connection, endpoint, request, true)?;
-            read_response::<R>(endpoint, response.await, |_| {}).await
+            let response = read_response::<R>(endpoint, response.await, |_| {}).await?;
+            let mut min_round_trip = connection.min_round_trip.lock();
+            *min_round_trip = start.elapsed().min(*min_round_trip);
+            Ok(response)
         };
         self.run_call(endpoint, R::PATH, timeout, exchange).await
     }
@@ -181,6 +185,13 @@ impl Client {
         (connections.get(endpoint).and_then(get_time))
             .or_else(|| connections.values().filter_map(get_time).min())
             .unwrap_or_else(|| *self.dial_options.round_trip.lock())
+    }
+
+    /// Returns the shortest round trip that the connection to `endpoint` has shown, if there is one.
+    pub fn find_min_round_trip(&self, endpoint: &Endpoint) -> Option<Duration> {
+        let connections = self.connections.lock();
+        let connection = connections.get(endpoint)?.peek()?.as_ref().ok()?;
+        Some(*connection.min_round_trip.lock())
     }
 
     /// Opens the connection to `endpoint` before the first call needs it.

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use http::uri::Authority;
+use parking_lot::Mutex;
 use proofgate_core::timeouts::MAX_CLIENT_ROUND_TRIP;
 use tokio::{
     io::AsyncBufReadExt,
@@ -33,6 +34,8 @@ pub(crate) struct Connection {
     /// One permit for each unread upload that may send data.
     pub prefetch_permits: Semaphore,
     pub round_trip: Duration,
+    /// The least of `round_trip` and the durations of the calls, which a busy moment does not inflate.
+    pub min_round_trip: Mutex<Duration>,
     pub task: AbortHandle,
 }
 
@@ -102,6 +105,7 @@ pub(crate) async fn open_connection(
         activity,
         prefetch_permits: Semaphore::new(profile.prefetch_upload_count),
         round_trip,
+        min_round_trip: Mutex::new(round_trip),
         task: task.abort_handle(),
     })
 }

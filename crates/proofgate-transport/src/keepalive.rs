@@ -324,6 +324,19 @@ mod tests {
         assert!(start.elapsed().abs_diff(expected) <= policy.interval);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_bank_pings_an_idle_connection_within_the_shortest_timeout_of_a_nat() {
+        let (activity, mut ping_times) = (Activity::default(), vec![Instant::now()]);
+        let answer_ping = || {
+            ping_times.push(Instant::now());
+            activity.record_response();
+        };
+        let policy = get_profile(Role::Bank).client_keepalive;
+        let monitor = activity.count_silent_intervals(answer_ping, &policy);
+        _ = timeout(Duration::from_secs(30), monitor).await;
+        assert!(ping_times.len() > 1);
+    }
+
     #[tokio::test]
     async fn only_a_write_that_needed_an_acknowledgement_counts_as_a_response() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -321,6 +321,8 @@ impl Service {
                 .get_changes_after(committee_version)
                 .to_vec(),
             current: current.map(|announcement| CurrentRound {
+                min_upload_rate: 500_000,
+                silence_timeout_ms: 1_000,
                 announcement,
                 phase: Phase::Open,
                 remaining_ms: 0,

@@ -16,10 +16,11 @@ use super::{
 };
 use crate::{
     Body, Principal, SubmissionId,
-    state::{AttemptStatus, Holder, Phase, Round},
+    state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
     timeouts::{
-        MAX_BACKLOG_PAUSE, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT, RECONNECT_ROUND_TRIP_COUNT,
-        Timeouts, compute_lost_body_timeout, compute_storage_outage_timeout,
+        MAX_BACKLOG_PAUSE, MAX_CLIENT_ROUND_TRIP, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT,
+        RECONNECT_ROUND_TRIP_COUNT, RESUMPTION_ALLOWANCE, Timeouts, compute_lost_body_timeout,
+        compute_storage_outage_timeout,
     },
 };
 
@@ -77,23 +78,26 @@ struct MissingBody {
     silence: Duration,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,
+    /// The longest round trip that its bank has reported.
+    round_trip: Option<Duration>,
     rate: UploadRate,
 }
 
 impl MissingBody {
     /// Returns how much longer the bank may be silent, counting from its latest byte.
-    fn get_remaining_silence(&self, timeouts: &Timeouts) -> Duration {
+    fn get_remaining_silence(&self, round: &Round, timeouts: &Timeouts) -> Duration {
         let failover = match self.may_be_failing_over {
             true => timeouts.repeated_bank_failover,
             false => timeouts.bank_failover,
         };
-        (failover + MIN_SILENCE_TIMEOUT).saturating_sub(self.silence)
+        (failover + round.settings.get_silence_timeout()).saturating_sub(self.silence)
     }
 
     /// Returns the time after the deadline by which the bank is seen, if its outage ends at the deadline.
-    fn get_reconnect_timeout(&self, timeouts: &Timeouts) -> Duration {
-        MIN_SILENCE_TIMEOUT
-            + self.rate.get_round_trip() * RECONNECT_ROUND_TRIP_COUNT
+    fn get_reconnect_timeout(&self, round: &Round, timeouts: &Timeouts) -> Duration {
+        let round_trip = self.round_trip.unwrap_or(Duration::MAX);
+        round.settings.get_silence_timeout()
+            + round_trip.min(MAX_CLIENT_ROUND_TRIP) * RECONNECT_ROUND_TRIP_COUNT
             + timeouts.round_trip
     }
 }
@@ -126,7 +130,9 @@ impl BodyWait {
         } else {
             Duration::ZERO
         };
-        self.time_since_deadline += window_elapsed;
+        if round.phase != Phase::Open {
+            self.time_since_deadline += elapsed;
+        }
         if !health.can_store_bodies {
             self.storage_outage_time += window_elapsed;
         }
@@ -155,6 +161,12 @@ impl BodyWait {
         }
         let known_ids: BTreeSet<_> = self.bodies.keys().copied().collect();
         self.update_bodies(round, health, alarms);
+        for (id, round_trip_ms) in health.nodes.iter().flat_map(|node| &node.bank_round_trips) {
+            if let Some(body) = self.bodies.get_mut(id) {
+                let reported = Duration::from_millis((*round_trip_ms).into());
+                body.round_trip = body.round_trip.max(Some(reported));
+            }
+        }
         for (id, body) in &mut self.bodies {
             // A header may have been logged at the very end of the tick.
             let (elapsed, window_elapsed) = match known_ids.contains(id) {
@@ -165,7 +177,9 @@ impl BodyWait {
                 .rate
                 .observe(streams.remove(id).unwrap_or_default(), elapsed);
             // A bank that had long been silent was not silenced by this failure.
-            let is_recent = !body.get_remaining_silence(&health.timeouts).is_zero();
+            let is_recent = !body
+                .get_remaining_silence(round, &health.timeouts)
+                .is_zero();
             let is_excused = has_node_failed && is_recent;
             body.may_be_failing_over |= is_service_failing && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
@@ -212,10 +226,14 @@ impl BodyWait {
     }
 
     /// Returns the time from the latest tick until the last silent bank has had its time to reconnect.
-    pub fn get_remaining_reconnect_time(&self, timeouts: &Timeouts) -> Option<Duration> {
+    pub fn get_remaining_reconnect_time(
+        &self,
+        round: &Round,
+        timeouts: &Timeouts,
+    ) -> Option<Duration> {
         let times = self.bodies.values();
         let longest = times
-            .map(|body| body.get_reconnect_timeout(timeouts))
+            .map(|body| body.get_reconnect_timeout(round, timeouts))
             .max()?;
         Some(longest.saturating_sub(self.reconnect_time)).filter(|time| !time.is_zero())
     }
@@ -253,11 +271,7 @@ impl BodyWait {
     }
 
     /// Returns the missing bodies, with their holders, if the round is closed and none is awaited.
-    pub fn find_expired(
-        &self,
-        round: &Round,
-        health: &ClusterHealth,
-    ) -> Option<Vec<(SubmissionId, Vec<Holder>)>> {
+    pub fn find_expired(&self, round: &Round, health: &ClusterHealth) -> Option<ExpiredBodies> {
         if round.phase != Phase::Closed || self.bodies.is_empty() {
             return None;
         }
@@ -274,9 +288,12 @@ impl BodyWait {
             || slow_count > (submission_count / SHARED_BOTTLENECK_RATIO).max(1);
         (slow_count == 0 || !may_speed_up).then(|| {
             let bodies = self.bodies.iter();
-            bodies
-                .map(|(&id, body)| (id, body.holders.clone()))
-                .collect()
+            ExpiredBodies {
+                bodies: bodies
+                    .map(|(&id, body)| (id, body.holders.clone()))
+                    .collect(),
+                waited_ms: self.time_since_deadline.as_millis() as u64,
+            }
         })
     }
 
@@ -332,16 +349,16 @@ impl BodyWait {
             let limit = if body.is_accepted {
                 lost_body_timeout
             } else {
-                window
+                window + RESUMPTION_ALLOWANCE * u32::from(body.rate.has_resumed())
             };
             let remaining = until_deadline + limit.saturating_sub(body.waited);
-            let is_silent = body.get_remaining_silence(&timeouts).is_zero();
+            let is_silent = body.get_remaining_silence(round, &timeouts).is_zero();
             let is_excused = body.is_lost || self.shared_outages.contains(id);
             if remaining.is_zero() {
                 BodyState::Expired
             } else if is_excused || (!is_silent && body.rate.can_finish(body_length, remaining)) {
                 BodyState::Awaited
-            } else if self.reconnect_time < body.get_reconnect_timeout(&timeouts) {
+            } else if self.reconnect_time < body.get_reconnect_timeout(round, &timeouts) {
                 BodyState::MayReconnect
             } else if is_silent {
                 BodyState::Expired

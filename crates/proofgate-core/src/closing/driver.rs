@@ -110,8 +110,10 @@ impl RoundDriver {
             }
         }
         let remaining = is_open.then(|| Duration::from_millis(round.clock.get_remaining_ms()));
-        let next_event =
-            remaining.or_else(|| self.bodies.get_remaining_reconnect_time(&health.timeouts));
+        let next_event = remaining.or_else(|| {
+            self.bodies
+                .get_remaining_reconnect_time(round, &health.timeouts)
+        });
         let tick_at = self.last_tick_at + next_event.unwrap_or(TICK_INTERVAL).min(TICK_INTERVAL);
         if now < tick_at && !self.is_new_term {
             return DriverAction::SleepUntil(tick_at);

@@ -39,6 +39,8 @@ pub struct NodeHealth {
     pub uploads: Vec<UploadProgress>,
     /// The number of bodies that banks have sent to this incarnation in full.
     pub completed_upload_count: u64,
+    /// The round trips, in milliseconds, that banks with missing bodies have reported to this coordinator.
+    pub bank_round_trips: Vec<(SubmissionId, u32)>,
 }
 
 /// One upload from a bank, from its first message until the body is logged as stored.
@@ -50,8 +52,6 @@ pub struct UploadProgress {
     pub received_bytes: u64,
     /// Whether the node, not the bank, is the slow side.
     pub is_blocked: bool,
-    /// The round-trip time that the bank has measured, unless its library is of release 0.2.
-    pub round_trip_ms: Option<u32>,
     /// For how long the node has been waiting for the bank's next byte.
     pub idle_ms: u32,
 }

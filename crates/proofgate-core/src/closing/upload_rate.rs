@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use super::{UploadProgress, shared_outage::Silence};
-use crate::{
-    Principal,
-    timeouts::{MAX_CLIENT_ROUND_TRIP, STALL_TIMEOUT},
-};
+use crate::{Principal, timeouts::STALL_TIMEOUT};
 
 /// The length of one sample of the rate, without the time in which the node was the slow side.
 pub(super) const SAMPLE_DURATION: Duration = Duration::from_secs(1);
@@ -24,8 +21,8 @@ pub(super) struct UploadRate {
     sample_count: u32,
     latest_rate: f64,
     peak_rate: f64,
-    round_trip_ms: Option<u32>,
     silence: Option<Silence>,
+    has_resumed: bool,
 }
 
 impl UploadRate {
@@ -41,7 +38,6 @@ impl UploadRate {
             let before = previous.iter().find(|(other, _)| other == node);
             let before = before.map(|(_, progress)| progress.received_bytes);
             is_active |= before != Some(progress.received_bytes) || progress.is_blocked;
-            self.round_trip_ms = self.round_trip_ms.max(progress.round_trip_ms);
             let added = before.map_or(0, |before| progress.received_bytes.saturating_sub(before));
             self.sample_bytes = self.sample_bytes.saturating_add(added);
         }
@@ -53,6 +49,7 @@ impl UploadRate {
             duration: silence.duration + elapsed,
             ..silence
         });
+        let was_stalled = self.is_stalled();
         self.silence = open.min_by_key(|it| it.duration).or(earlier);
         if !previous.is_empty() && self.is_open() && !self.is_blocked() {
             self.sample_time += elapsed;
@@ -63,24 +60,26 @@ impl UploadRate {
             self.peak_rate = self.peak_rate.max(self.latest_rate);
             self.sample_count += 1;
         }
+        self.has_resumed |= was_stalled && !self.is_stalled();
         // A stall is no evidence of a slow link.
-        if self.silence.is_some_and(|it| it.duration >= STALL_TIMEOUT) {
+        if self.is_stalled() {
             self.sample_count = 0;
         }
         is_active
     }
 
+    fn is_stalled(&self) -> bool {
+        self.silence.is_some_and(|it| it.duration >= STALL_TIMEOUT)
+    }
+
+    /// Returns whether bytes have arrived after a stall.
+    pub fn has_resumed(&self) -> bool {
+        self.has_resumed
+    }
+
     /// Returns the time since the latest byte, if an upload has been seen.
     pub fn get_silence(&self) -> Option<Silence> {
         self.silence
-    }
-
-    /// Returns the longest round trip that the bank has reported, or the cap if it has reported none.
-    pub fn get_round_trip(&self) -> Duration {
-        let reported = self
-            .round_trip_ms
-            .map(|ms| Duration::from_millis(ms.into()));
-        reported.map_or(MAX_CLIENT_ROUND_TRIP, |it| it.min(MAX_CLIENT_ROUND_TRIP))
     }
 
     pub fn is_open(&self) -> bool {

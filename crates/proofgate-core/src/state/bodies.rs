@@ -14,6 +14,16 @@ pub struct Fold {
     pub masked_sum: BlobRef,
 }
 
+/// The missing bodies for which a closed round no longer waits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExpiredBodies {
+    /// Each body, with the holders that the leader saw.
+    pub bodies: Vec<(SubmissionId, Vec<Holder>)>,
+    /// The time for which the leader has waited since the deadline. It is 0 in a log of release 0.2,
+    /// whose refusals state the body window.
+    pub waited_ms: u64,
+}
+
 impl Round {
     /// Returns the number of acceptances in the latest fold.
     pub fn get_folded_count(&self) -> u32 {
@@ -57,10 +67,13 @@ impl Round {
     /// that was stored or folded after the leader's decision is kept.
     pub(super) fn expire_bodies(
         &mut self,
-        bodies: Vec<(SubmissionId, Vec<Holder>)>,
+        ExpiredBodies { bodies, waited_ms }: ExpiredBodies,
         changes: &mut Changes,
     ) {
-        let window_ms = self.clock.get_body_window_ms();
+        let window_ms = match waited_ms {
+            0 => self.clock.get_body_window_ms(),
+            waited_ms => waited_ms,
+        };
         let mut lost_count = 0;
         for (id, holders) in bodies {
             let attempt = self.ledger.find_attempt(id);

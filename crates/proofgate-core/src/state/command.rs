@@ -5,10 +5,9 @@ use std::sync::Arc;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReports, Fold, Holder, Order, Subject, Tick};
+use super::{BodyReports, ExpiredBodies, Fold, Order, Subject, Tick};
 use crate::{
     BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Signed,
-    SubmissionId,
     decision::{Decisions, SubmissionBatch},
     signer::SubsetKey,
 };
@@ -54,8 +53,8 @@ pub enum RoundCommand {
     Tick(Tick),
     /// Closes the round if its time has run out. Headers after this entry are late.
     Deadline,
-    /// Ends the wait for these bodies of a closed round, each with the holders that the leader saw.
-    ExpireBodies(Vec<(SubmissionId, Vec<Holder>)>),
+    /// Ends the wait for these bodies of a closed round.
+    ExpireBodies(ExpiredBodies),
     /// The leader's decisions on submissions that it has leased. The acceptances among them are signed together.
     Decide(Decisions),
     /// Records a durable sum of the first acceptances, unless a later one is recorded.

@@ -38,7 +38,7 @@ use std::{
 };
 
 pub use admission::MAX_ATTEMPTS;
-pub use bodies::Fold;
+pub use bodies::{ExpiredBodies, Fold};
 use bytes::Bytes;
 pub use certification::{AbortRequest, Vote};
 pub use clock::{ExtensionCause, RoundClock, Tick};

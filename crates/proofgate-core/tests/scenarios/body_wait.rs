@@ -6,7 +6,7 @@ use proofgate_core::{closing::*, state::*, timeouts::*, *};
 
 use crate::{
     assert_matches,
-    closing::start_cluster,
+    closing::{start_cluster, start_cluster_with},
     support::{cluster::*, driver::*, *},
 };
 
@@ -20,20 +20,26 @@ struct Scenario {
     leader: TestLeader,
     submission: Submission,
     window_ms: u64,
-    /// The round trip that bank 2 reports with its upload.
-    round_trip_ms: u32,
+}
+
+fn report_round_trip(leader: &mut TestLeader, submission: &Submission, round_trip_ms: u32) {
+    let id = submission.header.statement.compute_id();
+    (leader.health.nodes[0].bank_round_trips).push((id, round_trip_ms));
 }
 
 impl Scenario {
     fn start(header_at_ms: u64) -> Self {
-        let mut cluster = start_cluster(DEADLINE_MS);
+        Self::start_in(start_cluster(DEADLINE_MS), header_at_ms)
+    }
+
+    fn start_in(mut cluster: Cluster, header_at_ms: u64) -> Self {
         let mut leader = TestLeader::new(&cluster);
         leader.run_for(&mut cluster, header_at_ms);
         let submission = cluster.prepare_valid(2);
         cluster.submit(&submission);
+        report_round_trip(&mut leader, &submission, 0);
         Self {
             window_ms: cluster.get_round().clock.get_body_window_ms(),
-            round_trip_ms: 0,
             cluster,
             leader,
             submission,
@@ -58,7 +64,6 @@ impl Scenario {
                 submission: id,
                 received_bytes,
                 is_blocked,
-                round_trip_ms: Some(self.round_trip_ms),
                 idle_ms: (now_ms - latest_change.1) as u32,
             });
             leader.get_node(get_ingest(1)).uploads = Vec::from_iter(upload);
@@ -89,14 +94,35 @@ fn silent_bank_is_awaited_for_one_second_and_four_round_trips_after_the_deadline
         // The upload stays open, or closes long before the deadline.
         for closed_at_ms in [u64::MAX, 2_000] {
             let mut scenario = Scenario::start(1_000);
-            scenario.round_trip_ms = round_trip_ms;
+            report_round_trip(&mut scenario.leader, &scenario.submission, round_trip_ms);
             let waited_ms = scenario
                 .wait_for_refusal(|_, now_ms| (now_ms < closed_at_ms).then_some((100, false)));
             assert_eq!(waited_ms, expected_ms);
         }
     }
-    let waited_ms = Scenario::start(1_000).wait_for_refusal(|_, _| None);
-    assert_eq!(waited_ms, MAX_RECONNECT_MS);
+    let mut scenario = Scenario::start(1_000);
+    scenario.leader.health.nodes[0].bank_round_trips.clear();
+    assert_eq!(scenario.wait_for_refusal(|_, _| None), MAX_RECONNECT_MS);
+}
+
+#[test]
+fn silence_timeout_lengthens_the_wait_up_to_the_body_window() {
+    let wait_with_timeout = |seconds| {
+        let settings = RoundSettings {
+            duration: Duration::from_millis(DEADLINE_MS),
+            silence_timeout: Some(Duration::from_secs(seconds)),
+            ..create_settings()
+        };
+        let decoded: RoundSettings = encoding::decode(&encoding::encode(&settings)).unwrap();
+        assert_eq!(decoded, settings);
+        Scenario::start_in(start_cluster_with(settings), 1_000)
+            .wait_for_refusal(|_, _| Some((100, false)))
+    };
+    assert_eq!(wait_with_timeout(3), 3_000);
+    Scenario::start(0).assert_whole_window(wait_with_timeout(60));
+    let settings: RoundSettings = toml::from_str("silence_timeout = '900ms'").unwrap();
+    let message = settings.validate().unwrap_err().to_string();
+    assert_eq!(message, "silence_timeout is 900ms; expected 1s to 3600s");
 }
 
 #[test]
@@ -112,7 +138,7 @@ fn bank_gets_two_seconds_to_fail_over_before_its_silence_counts() {
 
 /// The samples of the outage, and the few bytes before it, must not count as the rate of the link.
 #[test]
-fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window() {
+fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window_and_time_to_resume() {
     for is_open_during_outage in [false, true] {
         let mut scenario = Scenario::start(1_000);
         let approach_end = scenario.approach_end();
@@ -122,7 +148,7 @@ fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window() {
             20_900..22_500 => Some((now_ms / 200, false)),
             _ => approach_end(now_ms),
         });
-        scenario.assert_whole_window(waited_ms);
+        scenario.assert_whole_window(waited_ms - RESUMPTION_ALLOWANCE.as_millis() as u64);
     }
 }
 
@@ -135,7 +161,10 @@ fn run_shared_outage(
 ) -> (u64, Vec<RoundAlarm>) {
     let mut scenario = Scenario::start(1_000);
     let others = [3, 4].map(|bank| scenario.cluster.prepare_valid(bank));
-    others.iter().for_each(|it| _ = scenario.cluster.submit(it));
+    for other in &others {
+        scenario.cluster.submit(other);
+        report_round_trip(&mut scenario.leader, other, 0);
+    }
     assert_eq!(scenario.cluster.get_round().ledger.get_pending_count(), 3);
     let submissions = [&scenario.submission, &others[0], &others[1]];
     let refused_at_ms = (scenario.leader).run_until(&mut scenario.cluster, |leader, cluster| {
@@ -149,7 +178,6 @@ fn run_shared_outage(
                 submission: submission.header.statement.compute_id(),
                 received_bytes: last_byte_at_ms,
                 is_blocked: false,
-                round_trip_ms: Some(0),
                 idle_ms: (now_ms - last_byte_at_ms) as u32,
             }
         };
@@ -230,7 +258,6 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
             received_bytes: now_ms / 200,
             is_blocked: false,
             idle_ms: 0,
-            round_trip_ms: Some(0),
         }];
         Some((now_ms / 200, false))
     });
@@ -299,7 +326,7 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, MAX_RECONNECT_MS)] {
+    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, 1_000)] {
         let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
             let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
@@ -335,7 +362,7 @@ fn node_that_was_lost_long_before_the_deadline_does_not_excuse_a_silent_bank() {
         leader.get_node(get_ingest(2)).silence = NODE_LOST_TIMEOUT;
         None
     });
-    assert_eq!(waited_ms, MAX_RECONNECT_MS);
+    assert_eq!(waited_ms, 1_000);
 }
 
 #[test]
@@ -346,7 +373,7 @@ fn late_heartbeats_and_the_backlog_of_other_banks_do_not_excuse_a_silent_bank() 
         node.is_backlogged = true;
         None
     });
-    assert_eq!(waited_ms, MAX_RECONNECT_MS);
+    assert_eq!(waited_ms, 1_000);
 }
 
 #[test]
@@ -395,11 +422,10 @@ fn failure_of_the_service_restarts_the_window_of_an_upload_in_progress() {
 }
 
 #[test]
-fn body_that_is_stored_after_its_refusal_stays_refused() {
+fn refusal_states_the_measured_wait_and_outlasts_a_later_upload() {
     let mut scenario = Scenario::start(1_000);
-    scenario.wait_for_refusal(|_, _| None);
+    let window_ms = scenario.wait_for_refusal(|_, _| None);
     scenario.cluster.store(&scenario.submission);
-    let window_ms = scenario.window_ms;
     assert_eq!(
         scenario.cluster.get_refusal(&scenario.submission),
         Some(Refusal::BodyMissing { window_ms })
@@ -414,7 +440,10 @@ fn body_that_is_stored_after_the_decision_to_expire_it_is_kept() {
     cluster.close();
     cluster.store(submission);
     let id = submission.header.statement.compute_id();
-    cluster.apply_to_round(RoundCommand::ExpireBodies(vec![(id, Vec::new())]));
+    cluster.apply_to_round(RoundCommand::ExpireBodies(ExpiredBodies {
+        bodies: vec![(id, Vec::new())],
+        waited_ms: 1,
+    }));
     assert_eq!(cluster.get_outcome(submission), None);
 }
 

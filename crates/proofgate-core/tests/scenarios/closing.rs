@@ -10,10 +10,13 @@ const DURATION_MS: u64 = 20_000;
 
 /// Returns a cluster in which round 1 is announced, and lasts `duration_ms`.
 pub fn start_cluster(duration_ms: u64) -> Cluster {
-    let settings = RoundSettings {
+    start_cluster_with(RoundSettings {
         duration: Duration::from_millis(duration_ms),
         ..create_settings()
-    };
+    })
+}
+
+pub fn start_cluster_with(settings: RoundSettings) -> Cluster {
     let mut cluster = Cluster::create_empty();
     for operation in list_setup_operations(settings, BANK_COUNT + 1) {
         cluster.operate(operation).unwrap();

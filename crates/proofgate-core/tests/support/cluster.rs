@@ -98,7 +98,10 @@ impl Cluster {
     pub fn lose_bodies(&mut self) {
         let accepted = self.get_round().ledger.list_accepted(0);
         let bodies = accepted.map(|attempt| (attempt.id, attempt.holders.clone()));
-        self.apply_to_round(RoundCommand::ExpireBodies(bodies.collect()));
+        self.apply_to_round(RoundCommand::ExpireBodies(ExpiredBodies {
+            bodies: bodies.collect(),
+            ..ExpiredBodies::default()
+        }));
     }
 
     /// Logs signatures and subset keys until none is missing.

@@ -59,6 +59,8 @@ async fn get_round(
             phase: round.phase,
             remaining_ms: coordinator.applied.get_remaining_ms(round),
             extension_ms: round.clock.get_extension_ms(),
+            min_upload_rate: round.settings.min_upload_rate,
+            silence_timeout_ms: round.settings.get_silence_timeout().as_millis() as u64,
             is_on_roster: enrollment
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });

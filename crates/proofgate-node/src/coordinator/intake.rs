@@ -84,11 +84,13 @@ pub(super) async fn handle_submit(
         coordinator.replica.catch_up().await?;
     }
     let (is_known, is_uploading) = (find_header(), submit.is_uploading);
+    let round_trip_ms = submit.round_trip_ms;
     if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
         coordinator.node.monitor.metrics.record_refusal(&refusal);
         coordinator.history.record_refusal(round, &peer, &refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
+    (coordinator.ingest.bank_round_trips).record_report(id, round_trip_ms);
     let progress = timeout_at(
         wait_end,
         coordinator.wait_for_progress(round, id, is_uploading),

@@ -9,6 +9,7 @@ mod proof_queue;
 mod reads;
 mod replication;
 mod reports;
+mod round_trips;
 mod unreachable;
 mod upload;
 
@@ -32,7 +33,8 @@ pub(crate) use self::{
 };
 use self::{
     batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue, replication::Partners,
-    reports::SignedReports, unreachable::UnreachableNodes, upload::Transfers,
+    reports::SignedReports, round_trips::BankRoundTrips, unreachable::UnreachableNodes,
+    upload::Transfers,
 };
 use crate::{
     claim_client::ClaimClient,
@@ -88,6 +90,7 @@ pub(crate) struct Ingest {
     batches: Batches,
     headers: WaitingHeaders,
     transfers: Transfers,
+    pub bank_round_trips: BankRoundTrips,
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
     readers: Arc<Semaphore>,
@@ -117,6 +120,7 @@ impl Ingest {
             batches: Batches::start(ingest),
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
+            bank_round_trips: BankRoundTrips::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
@@ -150,6 +154,9 @@ impl Ingest {
             upload_count: self.transfers.count_open(),
             uploads,
             completed_upload_count: self.transfers.count_completed(),
+            bank_round_trips: (self.replica.get()).map_or_else(Vec::new, |replica| {
+                self.bank_round_trips.list_reports(&replica.applied.read())
+            }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),
             is_disk_failing: self.store.is_disk_failing(),

@@ -45,7 +45,6 @@ pub(super) struct Transfers {
 struct ListedTransfer {
     submission: SubmissionId,
     origin: Origin,
-    round_trip_ms: Option<u32>,
     transfer: Arc<Transfer>,
 }
 
@@ -74,7 +73,6 @@ impl Transfers {
                 submission: listed.submission,
                 received_bytes: sample.received_bytes,
                 is_blocked: sample.is_blocked,
-                round_trip_ms: listed.round_trip_ms,
                 idle_ms: sample.idle_ms,
             });
         }
@@ -137,7 +135,6 @@ impl OpenUpload {
         let entry = ListedTransfer {
             submission: id,
             origin,
-            round_trip_ms: upload.round_trip_ms,
             transfer: transfer.clone(),
         };
         ingest.transfers.open.lock().insert(key, entry);

@@ -125,6 +125,8 @@ impl SimulatedBank {
                 announcement: opened.announcement.clone(),
                 model,
                 deadline: opened.deadline,
+                min_upload_rate: 0,
+                silence_timeout: Duration::ZERO,
             });
             model = self.bank.await_round_end(&round).await?.model;
             let read = history::ModelRead {
@@ -336,6 +338,7 @@ impl SimulatedBank {
             min_log_index: 0,
             wait_ms: 0,
             is_uploading: false,
+            round_trip_ms: None,
         };
         let floods = committees
             .get_latest()

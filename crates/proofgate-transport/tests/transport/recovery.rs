@@ -109,6 +109,30 @@ async fn bank_recovers_from_a_partition_without_a_failed_call() {
 }
 
 #[tokio::test]
+async fn monitored_call_replaces_a_dropped_connection_and_keeps_a_working_one() {
+    let (_consortium, server, proxy, client) = connect_through_proxy(BANK).await;
+    server.state.is_gate_closed.send_replace(true);
+    // Keepalives alone would close the connection after 16 s.
+    let call_with_monitor = async |timeout| {
+        tokio::select! {
+            result = client.call(&server.endpoint, Store(0), timeout) => result.unwrap_err(),
+            never = client.monitor_call(&server.endpoint, SHORT_TIMEOUT) => match never {},
+        }
+    };
+    let status = call_with_monitor(Duration::from_secs(4)).await;
+    assert_eq!(status.code(), Code::DeadlineExceeded);
+    assert!(!is_connection_failure(&status));
+    let drop_connection = async {
+        proxy.is_partitioned.send_replace(true);
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+        proxy.is_partitioned.send_replace(false);
+    };
+    let ((), status) = tokio::join!(drop_connection, call_with_monitor(Duration::from_secs(10)));
+    assert!(is_connection_failure(&status), "{status}");
+    server.call(&client, GetPeer()).await.unwrap();
+}
+
+#[tokio::test]
 async fn invalid_addresses_are_named() {
     let (consortium, mut server) = start_default_server();
     server.endpoint.address = "127.0.0.1".to_owned();

@@ -202,6 +202,7 @@ async fn isolated_leader_neither_accepts_nor_refuses() {
             min_log_index: 0,
             wait_ms: 0,
             is_uploading: false,
+            round_trip_ms: None,
         };
         let answer = cluster
             .get_session(1)

@@ -65,7 +65,12 @@ async fn follower_can_neither_close_a_round_nor_refuse_a_bank() {
     let (participant_count, masked_sum) = (3, BlobRef::compute(b"sum"));
     for commands in [
         list_closing_commands(),
-        vec![RoundCommand::ExpireBodies(vec![(id, Vec::new())])],
+        vec![RoundCommand::ExpireBodies(
+            proofgate_core::state::ExpiredBodies {
+                bodies: vec![(id, Vec::new())],
+                waited_ms: 1,
+            },
+        )],
         vec![RoundCommand::Fold(Fold {
             participant_count,
             masked_sum,

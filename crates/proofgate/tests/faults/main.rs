@@ -13,6 +13,7 @@ macro_rules! define_tests {
     )*};
 }
 
+mod bank_networks;
 mod banks;
 mod batches;
 mod clocks;

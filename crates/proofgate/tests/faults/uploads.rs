@@ -119,6 +119,7 @@ async fn received_body_is_logged_after_its_bank_disconnects() {
         min_log_index: 0,
         wait_ms: MAX_WAIT_MS,
         is_uploading: true,
+        round_trip_ms: None,
     };
     let (client, endpoint) = (
         cluster.get_session(1).get_client(),

@@ -251,6 +251,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                         min_log_index,
                         wait_ms,
                         is_uploading: false,
+                        round_trip_ms: None,
                     })
                     .await,
                 connection

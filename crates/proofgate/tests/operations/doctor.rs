@@ -293,3 +293,19 @@ async fn doctor_names_the_problems_of_a_route_and_of_a_link() {
         "12 test transfers",
     );
 }
+
+/// The loopback's round trip limits an upload to less than the highest `min_upload_rate`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_without_bbr_is_warned_if_loss_can_make_it_too_slow() {
+    let mut settings = create_long_settings();
+    settings.min_upload_rate = 1_000_000_000;
+    let cluster = TestCluster::start_minimal(settings).await;
+    cluster.open_round().await;
+    let shell = preload_host_faults(cluster.get_bank_shell(1));
+    shell.run_script(GET_MODEL);
+    train_model(&shell.directory, 1.0);
+    let faulty = shell.with_variable("HOST_FAULTS", "no_bbr");
+    let output = faulty.run_script(&format!("{SUBMIT} 2>&1"));
+    assert_contains(&output, "does not permit BBR");
+    assert_contains(&output, "tcp_allowed_congestion_control");
+}

@@ -14,6 +14,7 @@ impl Upgrade for RoundSettings {
             duration: self.duration,
             recovery_window: self.recovery_window,
             min_upload_rate: 500_000,
+            silence_timeout: None,
             min_participants: Some(self.min_participants),
             verdict_quorum: self.verdict_quorum,
             retained_rounds: self.retained_rounds,

@@ -112,6 +112,7 @@ impl Pool {
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
                 completed_upload_count: load.completed_upload_count,
+                bank_round_trips: load.bank_round_trips.clone(),
             })
         })
     }

@@ -83,9 +83,10 @@ impl Leader {
     async fn commit_once(&self, number: u64, commands: Vec<RoundCommand>) {
         match commands.last() {
             Some(RoundCommand::Deadline) => _ = failpoint::trigger("deadline"),
-            Some(RoundCommand::ExpireBodies(bodies)) => tracing::info!(
+            Some(RoundCommand::ExpireBodies(expired)) => tracing::info!(
                 round = number,
-                body_count = bodies.len(),
+                body_count = expired.bodies.len(),
+                waited_ms = expired.waited_ms,
                 waits = ?self.waits.lock(),
                 "the missing bodies are no longer awaited"
             ),

@@ -1,11 +1,13 @@
 //! A cluster with failpoints, and rounds whose results are checked exactly.
 
+mod bank_link;
 mod cluster;
 mod failpoints;
 mod round;
 
 use std::time::Duration;
 
+pub use bank_link::BankLink;
 pub use cluster::{Cluster, Setup};
 pub use failpoints::ANY_NODE;
 pub use round::{CHEATER, HONEST_BANKS, Proven, Round, choose_coordinator};

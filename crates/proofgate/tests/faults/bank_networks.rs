@@ -1,0 +1,216 @@
+//! The promises to a bank: outages of its link, dropped connections, and nodes that only banks cannot reach.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use proofgate_client::{Bank, Error, PreparedSubmission, Round, SendOptions};
+use proofgate_core::{Refusal, Role, state::Phase};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
+
+/// A bank with a proven submission.
+struct LinkedBank {
+    link: BankLink,
+    bank: Bank,
+    round: Round,
+    prepared: PreparedSubmission,
+    body_length: usize,
+}
+
+impl LinkedBank {
+    async fn prepare(cluster: &Cluster, id: u32) -> Self {
+        let link = BankLink::start().await;
+        let bank = link.open_bank(cluster, id);
+        let round = bank.await_next_round().await.unwrap();
+        let update = vec![1_i16; round.model.get_dimension()];
+        let prepared = bank.prepare(&round, update).await.unwrap();
+        Self {
+            body_length: prepared.load_submission().await.unwrap().body.len(),
+            link,
+            bank,
+            round,
+            prepared,
+        }
+    }
+
+    /// Logs the header, and schedules an outage after `percent` of the body.
+    async fn schedule_outage(&self, percent: usize) {
+        let submission = self.prepared.load_submission().await.unwrap();
+        let session = self.bank.get_session();
+        (session
+            .send_header(&submission, SendOptions::default())
+            .await)
+            .unwrap();
+        self.link.schedule_outage(self.body_length * percent / 100);
+    }
+
+    async fn expect_receipt(&self) {
+        let send = run_with_timeout("a receipt", self.bank.send(&self.prepared));
+        send.await.unwrap();
+    }
+}
+
+fn create_setup(dimension: usize, duration_s: u64) -> Setup {
+    let mut setup = Setup::new(3, 3);
+    (setup.dimension, setup.settings.duration) = (dimension, Duration::from_secs(duration_s));
+    setup
+}
+
+/// Runs the clock, and returns the deadline.
+async fn start_clock(cluster: &Cluster) -> Instant {
+    let get_remaining_ms = async || {
+        let info = cluster.operator.get_session().get_round().await.unwrap();
+        info.current.unwrap().remaining_ms
+    };
+    let initial_ms = get_remaining_ms().await;
+    cluster.release_clock();
+    wait_until("a tick", async || get_remaining_ms().await < initial_ms).await;
+    Instant::now() + Duration::from_millis(get_remaining_ms().await)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outage {
+    PacketLoss,
+    /// The node's statuses still arrive, as while only the bank's side of TCP backs off.
+    UpstreamLoss,
+    Restart,
+}
+
+define_tests! {
+    upload_resumes_after_packet_loss_until_the_deadline: resume_at_the_deadline(Outage::PacketLoss);
+    upload_resumes_after_upstream_loss_until_the_deadline: resume_at_the_deadline(Outage::UpstreamLoss);
+    upload_resumes_after_a_restart_at_the_deadline: resume_at_the_deadline(Outage::Restart);
+}
+
+/// The outage begins after 85% of the body, so starting again would send 185%.
+async fn resume_at_the_deadline(outage: Outage) {
+    const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+    let mut setup = create_setup(500_000, 8);
+    setup.settings.silence_timeout = Some(SILENCE_TIMEOUT);
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare(&cluster, 1).await;
+    assert_eq!(bank.round.silence_timeout, SILENCE_TIMEOUT);
+    bank.link.state.lock().is_upstream_only = outage == Outage::UpstreamLoss;
+    bank.schedule_outage(85).await;
+    let deadline = start_clock(&cluster).await;
+    let end_outage = async {
+        bank.link.wait_for_outage().await;
+        sleep_until(deadline).await;
+        bank.link.end_outage();
+    };
+    if outage == Outage::Restart {
+        tokio::select! {
+            biased;
+            () = end_outage => bank.bank.get_session().disconnect(),
+            () = bank.expect_receipt() => panic!("the upload passed the outage"),
+        }
+        let restarted = bank.link.open_bank(&cluster, 1);
+        let has_receipt = async || restarted.find_receipt(1).await.is_some();
+        tokio::select! {
+            _ = restarted.await_next_round() => panic!("no further round opens"),
+            () = wait_until("a receipt", has_receipt) => {}
+        }
+    } else {
+        tokio::join!(bank.expect_receipt(), end_outage);
+    }
+    let sent_percent = bank.link.state.lock().sent_bytes * 100 / bank.body_length;
+    assert!(sent_percent < 165, "{sent_percent}% of the body was sent");
+    cluster.assert_no_exits();
+}
+
+/// A call on a dropped connection times out after 4 s, by when the header would be late.
+#[tokio::test]
+async fn header_is_on_time_although_a_nat_has_dropped_every_connection() {
+    let cluster = Cluster::start(create_setup(100_000, 5)).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare(&cluster, 1).await;
+    for node in cluster.list_coordinators() {
+        let (client, endpoint) = (
+            bank.bank.get_session().get_client(),
+            cluster.get_endpoint(node),
+        );
+        client.get_connection(&endpoint).await.unwrap();
+    }
+    sleep_until(start_clock(&cluster).await - Duration::from_millis(3_500)).await;
+    bank.link.state.lock().drop_connections();
+    bank.expect_receipt().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn refused_upload_makes_training_stop_earlier() {
+    let cluster = Cluster::start(create_setup(100_000, 2)).await;
+    cluster.open_round().await;
+    let mut bank = LinkedBank::prepare(&cluster, 1).await;
+    bank.schedule_outage(100).await;
+    cluster.release_clock();
+    let options = SendOptions {
+        upload_duration: Duration::from_secs(20),
+        ..SendOptions::default()
+    };
+    let result = bank.bank.send_with_options(&bank.prepared, options).await;
+    let is_missing = matches!(result, Err(Error::Refused(Refusal::BodyMissing { .. })));
+    assert!(is_missing, "{result:?}");
+    let announcement = std::sync::Arc::make_mut(&mut bank.round.announcement);
+    announcement.statement.duration_ms = 600_000;
+    bank.round.deadline += Duration::from_secs(600);
+    let get_lead_time = || bank.round.deadline - bank.bank.get_training_deadline(&bank.round);
+    let leaves_upload_and_outage = async || get_lead_time() > Duration::from_secs(20 + 15);
+    wait_until("the saved sample", leaves_upload_and_outage).await;
+}
+
+/// Of ten banks, at least four share a coordinator, and at least three of those name the same node.
+#[tokio::test]
+async fn coordinators_take_the_bodies_of_banks_that_reach_no_ingest_node() {
+    let cluster = Cluster::start(create_setup(60_000, 1)).await;
+    cluster.open_round().await;
+    let banks = join_all((1..=10).map(|id| LinkedBank::prepare(&cluster, id))).await;
+    for bank in &banks {
+        let targets = bank
+            .bank
+            .get_session()
+            .get_round()
+            .await
+            .unwrap()
+            .upload_targets;
+        assert!(targets.iter().all(|it| it.principal.role == Role::Ingest));
+        let addresses = targets.into_iter().map(|target| target.address);
+        bank.link.state.lock().blocked_addresses.extend(addresses);
+    }
+    join_all(banks.iter().map(LinkedBank::expect_receipt)).await;
+    cluster.wait_for_alarm("unreachable_from_banks", None).await;
+    cluster.release_clock();
+    let certificate = banks[0]
+        .bank
+        .await_round_result(&banks[0].round)
+        .await
+        .unwrap();
+    let publication = certificate.statement.get_publication().unwrap();
+    assert_eq!(publication.participant_count, 10);
+    cluster.assert_no_exits();
+}
+
+/// Of seven banks, at least three share a node.
+#[tokio::test]
+async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout() {
+    let mut setup = create_setup(60_000, 4);
+    setup.settings.min_upload_rate = 10_000;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let banks = join_all((1..=7).map(|id| LinkedBank::prepare(&cluster, id))).await;
+    join_all(banks.iter().map(|bank| bank.schedule_outage(50))).await;
+    start_clock(&cluster).await;
+    let end_outage = async {
+        cluster.wait_for_alarm("uploads_silent", None).await;
+        round.wait_for_phase(Phase::Closed).await;
+        sleep(Duration::from_secs(3)).await;
+        banks.iter().for_each(|bank| bank.link.end_outage());
+    };
+    tokio::join!(
+        join_all(banks.iter().map(LinkedBank::expect_receipt)),
+        end_outage
+    );
+    cluster.assert_no_exits();
+}

@@ -1,0 +1,158 @@
+//! The link of one bank: an HTTP CONNECT proxy that drops packets and closes nothing.
+
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use proofgate_client::{Bank, ClientConfig};
+use proofgate_core::BankId;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::sleep,
+};
+
+use super::{Cluster, wait_until};
+
+/// Each connection sends at 4 Mbit/s, the default of `min_upload_rate`.
+const UPSTREAM_TIME_PER_BYTE: Duration = Duration::from_micros(2);
+
+/// What the link drops. A connection that has lost a packet never resumes, as after a long backoff of TCP.
+#[derive(Default)]
+pub struct LinkState {
+    /// An outage begins once the bank has sent this many bytes in all.
+    pub outage_offset: Option<usize>,
+    /// Whether that outage spares what open connections receive.
+    pub is_upstream_only: bool,
+    pub blocked_addresses: BTreeSet<String>,
+    pub sent_bytes: usize,
+    /// The connections with a smaller index have been dropped.
+    first_live_index: usize,
+    connection_count: usize,
+}
+
+impl LinkState {
+    fn is_down(&self) -> bool {
+        (self.outage_offset).is_some_and(|offset| self.sent_bytes >= offset)
+    }
+
+    /// Drops the open connections, as a NAT does.
+    pub fn drop_connections(&mut self) {
+        self.first_live_index = self.connection_count;
+    }
+}
+
+pub struct BankLink {
+    pub state: Arc<Mutex<LinkState>>,
+    address: SocketAddr,
+    _listener: JoinSet<()>,
+}
+
+impl BankLink {
+    pub async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, state) = (listener.local_addr().unwrap(), Arc::<Mutex<_>>::default());
+        let (mut task, shared) = (JoinSet::new(), state.clone());
+        task.spawn(async move {
+            let mut tunnels = JoinSet::new();
+            while let Ok((client, _)) = listener.accept().await {
+                tunnels.spawn(run_tunnel(client, shared.clone()));
+            }
+        });
+        Self {
+            state,
+            address,
+            _listener: task,
+        }
+    }
+
+    /// Opens bank `id` behind this link.
+    pub fn open_bank(&self, cluster: &Cluster, id: u32) -> Bank {
+        let path = (cluster.nodes.get_directory()).get_bank_config_path(BankId(id));
+        let mut config = ClientConfig::load(&path).unwrap();
+        config.proxy = Some(self.address.into());
+        Bank::open(&config).unwrap()
+    }
+
+    /// Begins an outage once the bank has sent `byte_count` further bytes.
+    pub fn schedule_outage(&self, byte_count: usize) {
+        let mut state = self.state.lock();
+        state.outage_offset = Some(state.sent_bytes + byte_count);
+    }
+
+    pub async fn wait_for_outage(&self) {
+        wait_until("the outage", async || self.state.lock().is_down()).await;
+    }
+
+    pub fn end_outage(&self) {
+        self.state.lock().outage_offset = None;
+    }
+}
+
+async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io::Result<()> {
+    let (mut client, mut request) = (BufReader::new(client), String::new());
+    while !request.ends_with("\r\n\r\n") && client.read_line(&mut request).await? > 0 {}
+    let address = request.split(' ').nth(1).unwrap_or_default();
+    let index = {
+        let mut state = state.lock();
+        state.connection_count += 1;
+        let is_dropped = state.is_down() || state.blocked_addresses.contains(address);
+        (!is_dropped).then_some(state.connection_count - 1)
+    };
+    let Some(index) = index else {
+        return client.read_to_end(&mut Vec::new()).await.map(drop);
+    };
+    let mut server = TcpStream::connect(address).await?;
+    server.set_nodelay(true)?;
+    client.get_ref().set_nodelay(true)?;
+    client.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+    let is_dropped = |state: &LinkState| {
+        index < state.first_live_index || state.blocked_addresses.contains(address)
+    };
+    let passes_upstream = |byte_count| {
+        let mut state = state.lock();
+        let passes = !is_dropped(&state) && !state.is_down();
+        state.sent_bytes += byte_count * usize::from(passes);
+        passes
+    };
+    let passes_downstream = |_| {
+        let state = state.lock();
+        !is_dropped(&state) && (!state.is_down() || state.is_upstream_only)
+    };
+    let ((client_reader, client_writer), (server_reader, server_writer)) =
+        (tokio::io::split(client), server.split());
+    tokio::try_join!(
+        forward_bytes(
+            client_reader,
+            server_writer,
+            passes_upstream,
+            UPSTREAM_TIME_PER_BYTE
+        ),
+        forward_bytes(
+            server_reader,
+            client_writer,
+            passes_downstream,
+            Duration::ZERO
+        )
+    )
+    .map(drop)
+}
+
+async fn forward_bytes(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    passes: impl Fn(usize) -> bool,
+    time_per_byte: Duration,
+) -> std::io::Result<()> {
+    let mut buffer = vec![0; 16 * 1_024];
+    loop {
+        match reader.read(&mut buffer).await? {
+            length if !passes(length) => return std::future::pending().await,
+            0 => return writer.shutdown().await,
+            length => {
+                writer.write_all(&buffer[..length]).await?;
+                sleep(time_per_byte * length as u32).await;
+            }
+        }
+    }
+}
