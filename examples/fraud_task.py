@@ -23,6 +23,8 @@ Array = NDArray[np.float32]
 class Architecture:
     merchant_count: int
     hidden_widths: tuple[int, ...]
+    adapter_rank: int = 0
+    """If positive, the network is frozen, and banks train a LoRA adapter for each layer."""
 
 
 ARCHITECTURES = {
@@ -30,6 +32,7 @@ ARCHITECTURES = {
     # Both have 2,000,000 parameters, to within 0.1%. A bank changes few rows of the first one.
     "sparse": Architecture(124_750, (64, 32)),
     "dense": Architecture(3_000, (1_382, 1_382)),
+    "lora": Architecture(3_000, (256, 256), adapter_rank=8),
 }
 
 
@@ -77,6 +80,33 @@ def create_weights(architecture: Architecture, seed: int) -> Weights:
     return {name: array.astype("f4") for name, array in weights.items()}
 
 
+def add_adapters(base: Weights, rank: int, seed: int) -> Weights:
+    """Return `base` with an adapter for each layer. Their products start at zero."""
+    rng, adapters = np.random.default_rng((seed, 3)), {}
+    for name in (name for name in base if name.endswith(".weight")):
+        input_count, output_count = base[name].shape
+        adapters[f"{name}.lora_a"] = rng.uniform(-1, 1, (input_count, rank)) / input_count**0.5
+        adapters[f"{name}.lora_b"] = np.zeros((rank, output_count))
+    return base | {name: array.astype("f4") for name, array in adapters.items()}
+
+
+def list_frozen_names(weights: Weights) -> list[str]:
+    """Return the names of the base of a network with adapters, and no name for any other."""
+    names = [name for name in weights if ".lora_" not in name]
+    return names if len(names) < len(weights) else []
+
+
+def _list_adapted_names(weights: Weights) -> list[str]:
+    return [name for name in weights if f"{name}.lora_a" in weights]
+
+
+def _merge_adapters(weights: Weights) -> Weights:
+    merged = dict(weights)
+    for name in _list_adapted_names(weights):
+        merged[name] = weights[name] + merged.pop(f"{name}.lora_a") @ merged.pop(f"{name}.lora_b")
+    return merged
+
+
 def _compute_activations(
     weights: Weights, merchants: NDArray[np.int64], features: Array
 ) -> list[Array]:
@@ -91,6 +121,12 @@ def _compute_activations(
 def _compute_gradients(
     weights: Weights, merchants: NDArray[np.int64], features: Array, labels: Array
 ) -> Weights:
+    if names := _list_adapted_names(weights):
+        full = _compute_gradients(_merge_adapters(weights), merchants, features, labels)
+        first = {f"{name}.lora_a": full[name] @ weights[f"{name}.lora_b"].T for name in names}
+        return first | {
+            f"{name}.lora_b": weights[f"{name}.lora_a"].T @ full[name] for name in names
+        }
     *inputs, logits = _compute_activations(weights, merchants, features)
     gradient = ((1 + np.tanh(logits / 2)) / 2 - labels[:, None]) / len(labels)
     gradients = {"merchants": np.zeros_like(weights["merchants"])}
@@ -132,7 +168,7 @@ def train_epoch(
 
 def compute_roc_auc(model: Weights, rows: Transactions) -> float:
     """Return the ROC-AUC, which is 0.5 for a model that has overflowed."""
-    batches = np.array_split(np.arange(len(rows.labels)), 20)
+    model, batches = _merge_adapters(model), np.array_split(np.arange(len(rows.labels)), 20)
     logits = [_compute_activations(model, rows.merchants[i], rows.features[i])[-1] for i in batches]
     scores = np.nan_to_num(np.concatenate(logits)[:, 0], posinf=0, neginf=0)
     return float(roc_auc_score(rows.labels, scores))

@@ -3,7 +3,7 @@
 import json
 import os
 import subprocess
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,6 +28,12 @@ class LocalCluster:
         config = self.directory / "operator" / "operator.toml"
         command = [BINARY, "operator", "--config", config, *arguments]
         subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True)
+
+    def set_sizes(self, sizes: Sequence[int]) -> None:
+        """Sign the sizes of the banks 1 to `len(sizes)`."""
+        path = self.directory / "sizes.csv"
+        path.write_text("".join(f"{index + 1},{size}\n" for index, size in enumerate(sizes)))
+        self.operate("set-sizes", path)
 
     def open_rounds(self, round_count: int) -> None:
         self.operate("resume", "--rounds", str(round_count))

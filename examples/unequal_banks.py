@@ -27,9 +27,11 @@ from federation import parse_count
 from fraud_task import (
     ARCHITECTURES,
     LEARNING_RATES,
+    add_adapters,
     compute_roc_auc,
     create_weights,
     generate_banks,
+    list_frozen_names,
     train_epoch,
 )
 from local_cluster import start_cluster, write_settings
@@ -83,9 +85,11 @@ def train_on_cluster(
     settings |= dict(options.setting)
     with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(THREAD_COUNT) as pool:
         path = Path(name, "initial.safetensors")
-        proofgate.write_initial_model(path, model)
+        proofgate.write_initial_model(path, model, exclude=list_frozen_names(model))
         roster_size = max(options.roster or 0, len(sizes))
         with start_cluster(Path(name), path, roster_size, settings) as cluster:
+            if options.sign_sizes:
+                cluster.set_sizes(sizes + sizes[-1:] * (roster_size - len(sizes)))
             banks = [cluster.open_bank(index + 1) for index in range(len(sizes))]
             missed_count = 0
             for round_index in range(options.rounds):
@@ -120,17 +124,24 @@ def run_seed(seed: int, options: argparse.Namespace) -> tuple[float, int]:
         ]
         if options.attacker:
             # Attackers know the honest mean, and oppose it with all that the bound allows.
+            shares = sizes if options.sign_sizes else None
             steps = {
-                name: np.mean([weights[name] for weights in trained], 0) - model[name]
+                name: np.average([weights[name] for weights in trained], 0, shares).astype("f4")
+                - model[name]
                 for name in model
             }
             for index in options.attacker:
                 trained[index] = {name: model[name] + ATTACK_FACTOR * steps[name] for name in model}
         return trained
 
+    model = create_weights(architecture, seed)
+    if architecture.adapter_rank:
+        # The base is what the fourth largest bank learns alone in one epoch.
+        base = train_epoch(model, tables[:4][-1], "adam", np.random.default_rng((seed, 4)))
+        model = add_adapters(base, architecture.adapter_rank, seed)
     train = train_on_cluster if options.method == "cluster" else average_floats
     with np.errstate(all="ignore"):
-        model, missed_count = train(create_weights(architecture, seed), train_banks, sizes, options)
+        model, missed_count = train(model, train_banks, sizes, options)
         return compute_roc_auc(model, held_out), missed_count
 
 
@@ -147,6 +158,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--method", choices=methods, default="cluster", help="[cluster]")
     add_option("--model", choices=ARCHITECTURES, default="small", help="[small]")
     add_option("--optimizer", choices=LEARNING_RATES, default="adam", help="at the banks [adam]")
+    add_option("--sign-sizes", action="store_true", help="weight the banks by their row counts")
     add_list = functools.partial(add_option, action="append", default=[])
     add_list("--setting", type=parse_setting, help="KEY=TOML; repeatable")
     add_list("--attacker", type=int, help="the index of a bank, largest first; repeatable")

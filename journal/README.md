@@ -20,6 +20,7 @@ their time; [docs/](../docs) has the current ones.
 | [quantization.md](quantization.md) | How to round without bias and stay within exact bounds |
 | [training-experiment.md](training-experiment.md) | Which bound to train with, and how Python passes tensors |
 | [adaptive-bound.md](adaptive-bound.md) | How the L2 bound follows the norms that banks report |
+| [weight-classes.md](weight-classes.md) | How to weight banks by size when the weights depend on who is accepted |
 | [statistics-encoding.md](statistics-encoding.md) | How to average running statistics under a bound |
 | [model-files.md](model-files.md) | What a model file must record to load into each framework |
 | [replicated-state.md](replicated-state.md) | What goes through the log, and what stays outside it |

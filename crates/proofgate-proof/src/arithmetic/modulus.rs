@@ -102,10 +102,13 @@ impl Modulus {
 
     /// Adds `factor` times `terms`.
     pub fn add_multiple(self, sums: &mut [u32], terms: &[u32], factor: i64) {
-        match factor.rem_euclid(self.value.into()) as u32 {
+        match factor {
             0 => {}
             1 => self.add_vector(sums, terms),
-            factor => add_multiplied_residues(sums, terms, factor, self.value),
+            _ => {
+                let residue = factor.rem_euclid(self.value.into()) as u32;
+                add_multiplied_residues(sums, terms, residue, self.value);
+            }
         }
     }
 
