@@ -30,6 +30,7 @@ pub struct Session(pub(crate) Arc<SessionState>);
 
 pub(crate) struct SessionState {
     pub identity: Identity,
+    pub consortium: Consortium,
     pub client: Client,
     pub timeouts: Timeouts,
     pub chain: Mutex<Chain>,
@@ -92,6 +93,7 @@ impl Session {
             client: Client::new(&identity, config.proxy.as_ref())
                 .with_source_address(config.source_address),
             identity,
+            consortium: consortium.clone(),
             timeouts: config.timeouts,
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),

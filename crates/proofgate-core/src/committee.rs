@@ -332,6 +332,14 @@ impl CommitteeChain {
         Ok(())
     }
 
+    /// Returns this chain with those of `changes` that extend it.
+    pub(crate) fn with_changes(mut self, changes: &[Endorsed<Committee>]) -> Self {
+        for change in changes {
+            _ = self.extend(change.clone());
+        }
+        self
+    }
+
     /// Checks that a majority of the committee of `round` signed `endorsed`, for this cluster.
     pub(crate) fn verify<T: Statement>(
         &self,

@@ -9,6 +9,7 @@ mod committee;
 pub mod decision;
 pub mod duration;
 pub mod encoding;
+pub mod eviction;
 pub mod history;
 mod ids;
 pub mod pacing;

@@ -4,7 +4,9 @@ use ct_merkle::{InclusionProof, RootHash, mem_backed_tree::MemoryBackedTree};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::{BankId, CommitteeChain, Digest, Endorsed, SignatureError, Statement, encoding};
+use crate::{
+    BankId, Certificate, CommitteeChain, Digest, Endorsed, SignatureError, Statement, encoding,
+};
 
 /// One accepted submission: a Merkle leaf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,25 @@ pub struct AcceptanceBatch {
     pub leaf_count: u32,
     /// Their Merkle root.
     pub root: Digest,
+}
+
+impl AcceptanceBatch {
+    /// The index of [`Certificate::to_acceptance_batch`].
+    pub const WHOLE_ROUND: u32 = u32::MAX;
+}
+
+impl Certificate {
+    /// Returns one batch with every acceptance of a published round. An eviction has it signed if the
+    /// leader has withheld the signatures on the round's own batches.
+    pub fn to_acceptance_batch(&self) -> Option<AcceptanceBatch> {
+        self.get_publication().map(|publication| AcceptanceBatch {
+            cluster_id: self.cluster_id,
+            round: self.round,
+            index: AcceptanceBatch::WHOLE_ROUND,
+            leaf_count: publication.participant_count,
+            root: publication.accepted_root,
+        })
+    }
 }
 
 impl Statement for AcceptanceBatch {

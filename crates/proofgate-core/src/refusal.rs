@@ -183,11 +183,18 @@ impl CommitteeChain {
         })
     }
 
-    /// Checks that a coordinator of the named round, or a current one, signed `notice`.
+    /// Checks that a coordinator signed `notice` that was a member when it could be asked for it: in the
+    /// named round or later. A notice that verifies once therefore verifies after any change of the committee.
     pub fn verify_refusal(&self, notice: &Signed<RefusalNotice>) -> Result<(), Violation> {
         let (signer, latest) = (notice.signer, self.get_latest());
-        let member = (latest.members.iter())
-            .chain(&self.get_for_round(notice.statement.round).members)
+        let first_round = match notice.statement.refusal {
+            // The round had not opened, and a successor may have taken it over.
+            Refusal::WrongRound { expected, .. } => expected.saturating_sub(1),
+            _ => notice.statement.round,
+        };
+        let first_version = self.get_for_round(first_round).version;
+        let member = (self.list_committees().skip(first_version as usize))
+            .flat_map(|committee| &committee.members)
             .find(|member| Principal::from(member.id) == signer)
             .ok_or(Violation::UnknownSigner(signer))?;
         if notice.statement.cluster_id != latest.cluster_id {

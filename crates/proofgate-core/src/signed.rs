@@ -191,7 +191,7 @@ impl<T: Statement> Endorsed<T> {
             let member = committee
                 .find_member(signer)
                 .ok_or(SignatureError::UnknownSigner(signer))?;
-            verify_signature::<T>(digest, member.signing_key, signature)
+            verify_signature_once::<T>(digest, member.signing_key, signature)
         })
     }
 }

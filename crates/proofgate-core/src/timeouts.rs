@@ -53,10 +53,17 @@ pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Once a majority has answered, an eviction goes on without a member that is silent for this long.
+pub const EVICTION_ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause between two calls of an eviction to a member that restarts, or that finishes a round.
+pub const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A signer seals rounds again if the eviction that asked it not to is silent for this long.
+pub const SEAL_LIMIT_TIMEOUT: Duration = EVICTION_ABSENCE_TIMEOUT.saturating_mul(2);
 
 const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
 const MIN_CHECK_RATE: f64 = 200e6;
+const BASE_FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
 const MAX_OUTAGE_MARGIN: Duration = Duration::from_secs(15);
 const MIN_MODEL_STORE_RATE: u64 = 100_000_000;
@@ -222,6 +229,12 @@ impl RoundTripFilter {
 /// copies, hashes and writes the `model_length` bytes of the model before it signs.
 pub fn compute_stall_timeout(model_length: u64) -> Duration {
     STALL_ALARM_TIMEOUT + Duration::from_secs(model_length / MIN_MODEL_STORE_RATE)
+}
+
+/// Returns the time that a sealed round gets to finish before an eviction freezes the signers. Each
+/// fetches mask sums of about `model_length` bytes.
+pub fn compute_finish_timeout(model_length: u64) -> Duration {
+    BASE_FINISH_TIMEOUT + Duration::from_secs_f64(model_length as f64 / MIN_TRANSFER_RATE)
 }
 
 /// Returns the time that a coordinator gets to copy a blob of `length` bytes and make it durable.

@@ -37,6 +37,34 @@ pub(crate) fn to_rejection(violation: &Violation) -> Status {
     }
 }
 
+/// Returns the alarm of `coordinator` for the seats of revoked members, which count until they are replaced.
+pub(crate) fn find_committee_alarm(coordinator: Principal, state: &ClusterState) -> Option<Alarm> {
+    let (committee, active_count) = (
+        state.committees.get_latest(),
+        state.list_active_members().count(),
+    );
+    let seats = committee
+        .members
+        .iter()
+        .map(|member| Principal::from(member.id));
+    let revoked = seats.filter(|&seat| state.roster.is_revoked(seat));
+    let revoked = Vec::from_iter(revoked.map(|seat| seat.to_string()));
+    let majority = committee.get_majority();
+    let tolerance = match active_count.saturating_sub(majority) {
+        0 => "no crash".into(),
+        count => format!("{count} of them crashing"),
+    };
+    (!revoked.is_empty()).then(|| Alarm {
+        node: coordinator,
+        kind: "seat_vacant".into(),
+        message: format!(
+            "every statement needs {majority} of {active_count} coordinators, so rounds survive {tolerance}; replace {} with `proofgate operator add-coordinator`",
+            revoked.join(" and ")
+        ),
+        age_s: 0,
+    })
+}
+
 /// Lists what the operator must still pin, as the alarms of `coordinator`. Each ends with its cause.
 pub(crate) fn list_registry_alarms(
     coordinator: Principal,

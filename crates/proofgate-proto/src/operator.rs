@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    BankId, Charter, Digest, NodeRegistry, RoundSettings, Signed,
-    signer::{Eviction, Report, Resolution, SignedSettlement},
-    state::{OperationRecord, Order, Restart, Roster},
+    AcceptanceBatch, BankId, Certificate, Charter, Committee, Digest, Endorsed, NodeRegistry,
+    RoundSettings, Signed,
+    eviction::MemberState,
+    signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
+    state::{Checkpoint, OperationRecord, Order, Restart, Roster},
 };
 
 use crate::{
@@ -29,8 +31,11 @@ define_rpcs! {
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
-    Freeze -> Report, [Operator], SMALL_MESSAGE_BYTES, MIB;
-    Resolve -> SignedSettlement, [Operator], 16 * MIB, MIB;
+    ReadCheckpoint -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
+    LimitSeals -> SealProgress, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    Freeze -> Report, [Operator], MAX_STATE_BYTES, MIB;
+    Resolve -> SignedSettlement, [Operator], MAX_STATE_BYTES, MIB;
+    SignReceipts -> Signed<AcceptanceBatch>, [Operator], 16 * MIB, SMALL_MESSAGE_BYTES;
     InstallRestart -> (), [Operator], MAX_STATE_BYTES, SMALL_MESSAGE_BYTES;
 }
 
@@ -107,9 +112,25 @@ pub struct Administration {
 #[derive(Clone, Debug)]
 pub struct ReadState;
 
-/// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
+/// Asks one coordinator for its signed statements. It needs no leader.
 #[derive(Clone, Debug)]
-pub struct Freeze(pub Signed<Eviction>);
+pub struct ReadCheckpoint {
+    /// Whether to include the batches of acceptances.
+    pub with_receipts: bool,
+}
+
+/// Lets one coordinator seal no round after this one, while an eviction waits for that round to finish.
+#[derive(Clone, Debug)]
+pub struct LimitSeals(pub u64);
+
+/// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
+/// The checkpoint has the committees and the operators' chain.
+#[derive(Clone, Debug)]
+pub struct Freeze(pub Signed<Eviction>, pub Checkpoint);
+
+/// Asks for a signature on all acceptances of a published round, with every committee change.
+#[derive(Clone, Debug)]
+pub struct SignReceipts(pub Arc<Endorsed<Certificate>>, pub Vec<Endorsed<Committee>>);
 
 /// Asks a frozen coordinator to sign what follows from the reports of all.
 #[derive(Clone, Debug)]

@@ -68,6 +68,11 @@ enum OperatorCommand {
         #[arg(value_parser = parse_coordinator)]
         coordinator: CoordinatorId,
     },
+    /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
+    AddCoordinator {
+        /// The new coordinator's output of `identity describe-coordinator`
+        description: PathBuf,
+    },
     /// Print the next round's settings, as a file for `configure`, with the bounds in force and the latest report as comments
     Settings,
     /// Print the enrolled banks with their sizes and weights, the revocations and the drained nodes
@@ -158,11 +163,6 @@ enum Action {
         /// Such as ingest-1 or verifier-2
         node: Principal,
     },
-    /// Add a coordinator between two rounds, once it has caught up. A committee has at most 7
-    AddCoordinator {
-        /// The new coordinator's output of `identity describe-coordinator`
-        description: PathBuf,
-    },
     /// Replace a coordinator between two rounds, once the new one has caught up
     ReplaceCoordinator {
         /// The coordinator that leaves, such as coordinator-2
@@ -242,6 +242,10 @@ impl OperatorOptions {
                     print_line(format_args!("round {} is {result}", certificate.round))?;
                 }
                 print_line(format_args!("done: {}", Operation::Evict(coordinator)))
+            }
+            OperatorCommand::AddCoordinator { description } => {
+                let operation = operator.add_coordinator(read_toml(&description)?).await?;
+                print_line(format_args!("done: {operation}"))
             }
             OperatorCommand::Settings => {
                 let settings = toml::to_string(&operator.get_administration().await?.settings)?;
@@ -335,9 +339,6 @@ impl Action {
                 old,
                 new: read_toml(&description)?,
             },
-            Self::AddCoordinator { description } => {
-                Operation::AddCoordinator(read_toml(&description)?)
-            }
             Self::Pause => Operation::Pause,
             Self::Resume { round_limit } => Operation::Resume {
                 round_limit: round_limit.map(u64::from),

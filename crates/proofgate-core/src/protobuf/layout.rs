@@ -30,7 +30,8 @@ pub struct FieldLayout {
 }
 
 impl Layout {
-    pub(super) fn check_encoding(&self, bytes: &[u8]) -> Result<(), DecodeError> {
+    /// Checks the memory that decoding `bytes` from another node would take, and their fields.
+    pub fn check_encoding(&self, bytes: &[u8]) -> Result<(), DecodeError> {
         let required = self.measure_elements(bytes, false)?;
         let limit = bytes.len().saturating_mul(MAX_EXPANSION);
         let limit = limit.saturating_add(BASE_BYTES);
@@ -42,7 +43,11 @@ impl Layout {
 
     /// Returns the memory of the repeated fields. A packed field counts as one element: its numbers
     /// cannot exceed [`MAX_EXPANSION`]. No message contains itself, which bounds the recursion.
-    fn measure_elements(&self, mut bytes: &[u8], is_strict: bool) -> Result<usize, DecodeError> {
+    pub(super) fn measure_elements(
+        &self,
+        mut bytes: &[u8],
+        is_strict: bool,
+    ) -> Result<usize, DecodeError> {
         let is_strict = is_strict || self.is_strict;
         let mut total_bytes = 0;
         while !bytes.is_empty() {

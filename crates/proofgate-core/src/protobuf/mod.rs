@@ -56,13 +56,15 @@ pub trait Message: prost::Message + Default {
         bytes
     }
 
-    /// Decodes the output of [`Self::encode_versioned`] if its format version is `supported`.
+    /// Decodes the output of [`Self::encode_versioned`] if its format version is `supported`. Memory has no
+    /// limit, since a node must be able to read whatever it has stored.
     fn decode_versioned<T>(supported: u8, bytes: Bytes) -> Result<T, DecodeError>
     where
         Self: Convert<T>,
     {
         let payload = crate::encoding::strip_version(supported, &bytes)?;
-        Self::decode_value(bytes.slice_ref(payload))
+        Self::LAYOUT.measure_elements(payload, false)?;
+        Self::decode(bytes.slice_ref(payload))?.into_value()
     }
 }
 
@@ -97,6 +99,7 @@ mod conversions {
     use crate::{
         closing::*,
         decision::*,
+        eviction::MemberState,
         history::*,
         signer::*,
         state::{Vote as AbortVote, *},

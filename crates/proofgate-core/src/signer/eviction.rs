@@ -7,7 +7,8 @@
 //! second certificate for a round. It is safe if no remaining member lies.
 //!
 //! A majority of the committee must report. A member that does not is counted as a signer of every
-//! statement. If two conflicting statements could then be complete, the eviction needs its report.
+//! statement. If two conflicting statements could then be complete, the eviction needs its report. A
+//! member that was evicted earlier signs nothing: no two sites lie together.
 
 use std::sync::Arc;
 
@@ -20,8 +21,10 @@ use super::{
     rule::Rules,
 };
 use crate::{
-    AbortReason, Certificate, Committee, CommitteeChain, CoordinatorId, Digest, Endorsed,
-    ModelState, Principal, RoundResult, Signed, Statement, encoding,
+    AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
+    CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
+    encoding,
+    state::{Mandate, Order},
 };
 
 /// What an operator's order says. The caller verifies the order.
@@ -29,11 +32,11 @@ use crate::{
 pub struct Eviction {
     /// The coordinator that leaves.
     pub evicted: CoordinatorId,
-    /// The digest of the order.
+    /// The head of the operators' chain.
     pub order: Digest,
-    /// Is greater for each later order, so that a replayed order replaces no later one.
-    pub sequence_number: u64,
-    /// The number of evictions, this one included.
+    /// Tells two attempts with the same epoch apart, of which only one can freeze a majority.
+    pub nonce: u64,
+    /// The epoch of the restart. It is greater for each later attempt.
     pub epoch: u32,
     /// Goes into the certificate of a round that is aborted.
     pub reason: AbortReason,
@@ -76,7 +79,7 @@ pub struct Report {
 }
 
 /// The evidence from which every signer derives the same [`Settlement`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Resolution {
     /// The eviction.
     pub eviction: Eviction,
@@ -86,8 +89,36 @@ pub struct Resolution {
     pub committee_changes: Vec<Endorsed<Committee>>,
     /// The certificate of the round before the latest reported one.
     pub previous: Option<Arc<Endorsed<Certificate>>>,
-    /// The model that the operator loaded, which an abort of round 1 names.
+    /// Unused: the model follows from `announcements` or `orders`.
     pub initial_model: Option<ModelState>,
+    /// The operators' chain.
+    pub orders: Vec<Arc<Signed<Order>>>,
+    /// The announcements of the latest reported round that the members hold.
+    pub announcements: Vec<Arc<Endorsed<Announcement>>>,
+}
+
+/// The part of a signer's record that an eviction reads before the freeze.
+#[derive(Clone, Debug)]
+pub struct RecordSummary {
+    /// The latest epoch for which the signer has frozen, or 0.
+    pub frozen_epoch: u32,
+    /// The certificate that it has signed in its round.
+    pub certificate: Option<Certificate>,
+    /// The certificate of the round before.
+    pub predecessor: Option<Arc<Endorsed<Certificate>>>,
+    /// The change that installed its committee.
+    pub committee_change: Option<Endorsed<Committee>>,
+}
+
+/// How far a signer is from ending what it has sealed. Each field is a round number, or 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SealProgress {
+    /// The signer's round, if it has signed the seal.
+    pub sealed_round: u64,
+    /// The latest round that is certified, or whose certificate the signer has signed.
+    pub ended_round: u64,
+    /// The latest round that it knows to be certified.
+    pub certified_round: u64,
 }
 
 /// What the remaining members sign. `C` and `S` are the statements, signed or not.
@@ -111,9 +142,10 @@ impl Resolution {
         rounds.max().unwrap_or_default().max(1)
     }
 
-    /// Verifies the evidence, extends `committees` by it, and returns what to sign.
-    pub fn decide(&self, committees: &mut CommitteeChain) -> Result<Settlement, Denial> {
-        self.decide_under(Rules::default(), committees)
+    /// Verifies the evidence, and returns what to sign.
+    pub fn decide(&self, consortium: &Consortium) -> Result<Settlement, Denial> {
+        let committees = CommitteeChain::new(consortium).with_changes(&self.committee_changes);
+        self.decide_under(Rules::default(), consortium, &committees)
     }
 
     fn list_records(&self) -> impl Iterator<Item = &FrozenRecord> {
@@ -124,14 +156,14 @@ impl Resolution {
     fn decide_under(
         &self,
         rules: Rules,
-        committees: &mut CommitteeChain,
+        consortium: &Consortium,
+        committees: &CommitteeChain,
     ) -> Result<Settlement, Denial> {
-        for change in &self.committee_changes {
-            let extended = committees.extend(change.clone());
-            extended.map_err(|_| Rule::SignedPredecessor)?;
-        }
+        let mandate = Mandate::replay(consortium, committees, &self.orders);
+        let mandate = mandate.map_err(|_| Rule::SignedPredecessor)?;
         let (committee, round) = (committees.get_latest(), self.get_round());
-        let absent_count = self.count_absent(committee);
+        let excluded = Vec::from_iter(mandate.chain.list_evicted().chain([self.eviction.evicted]));
+        let absent_count = self.count_absent(committee, &excluded);
         rules.check(Rule::MajorityOfReports, absent_count.is_some())?;
         let absent_count = absent_count.unwrap_or_default();
         let previous = self.previous.as_ref().map(|previous| &previous.statement);
@@ -176,23 +208,28 @@ impl Resolution {
         let Some(&(_, announcement)) = list_latest(|record| record.announcement).first() else {
             return Ok(Settlement::Nothing);
         };
-        let base = previous.map(|previous| previous.state);
+        let mut announced = self.announcements.iter().map(|signed| &signed.statement);
+        let announced = announced.find(|statement| statement.compute_digest() == announcement);
+        let loaded = mandate.initial_model.map(|(model, _)| model);
+        let base = (previous.map(|previous| previous.state))
+            .or(announced.map(|statement| statement.base))
+            .or(loaded);
         Ok(Settlement::Certificate(Certificate {
             cluster_id: committee.cluster_id,
             round,
             previous_certificate: previous.map(Statement::compute_digest).unwrap_or_default(),
             announcement,
-            state: base.or(self.initial_model).ok_or(Denial::NotReady)?,
+            state: base.ok_or(Denial::NotReady)?,
             result: RoundResult::Aborted(self.eviction.reason.clone()),
         }))
     }
 
-    /// Counts the remaining members without a report. Returns `None` unless the reports are valid
+    /// Counts the members that are not `excluded` and have no report. Returns `None` unless the reports are valid
     /// ones on this eviction, from a majority of `committee`.
-    fn count_absent(&self, committee: &Committee) -> Option<usize> {
+    fn count_absent(&self, committee: &Committee, excluded: &[CoordinatorId]) -> Option<usize> {
         let eviction = self.eviction.compute_digest();
         let members = committee.members.iter();
-        let remaining = members.filter(|member| member.id != self.eviction.evicted);
+        let remaining = members.filter(|member| !excluded.contains(&member.id));
         let has_reported = |member: &&crate::Member| {
             self.reports.iter().any(|Report { record, .. }| {
                 record.signer == Principal::from(member.id)
@@ -217,17 +254,53 @@ fn find_statement<'a, T: Statement + Clone + 'a>(
 }
 
 impl Signer {
-    /// Stops signing and releasing until `eviction` or a later one is resolved, and reports what was
-    /// signed. Repeating it returns the same record, and does not freeze a resolved signer again.
+    /// Returns what an eviction reads of the record.
+    pub fn summarize_record(&self) -> RecordSummary {
+        let record = &self.record;
+        RecordSummary {
+            frozen_epoch: record.promises.freeze.map_or(0, |freeze| freeze.epoch),
+            certificate: record.certificate.clone(),
+            predecessor: record.predecessor.clone(),
+            committee_change: record.committee_change.as_deref().cloned(),
+        }
+    }
+
+    /// Seals no round after `last_round` until the next call or a crash; `None` ends the limit.
+    pub fn limit_seals(&mut self, last_round: Option<u64>) -> SealProgress {
+        self.seal_limit = last_round;
+        let promises = &self.record.promises;
+        let certified_round = promises.round.saturating_sub(1);
+        SealProgress {
+            sealed_round: promises.round * u64::from(promises.is_sealed),
+            ended_round: certified_round + u64::from(promises.certificate.is_some()),
+            certified_round,
+        }
+    }
+
+    /// Signs [`Certificate::to_acceptance_batch`]. It promises nothing that the majority on `certificate`
+    /// has not, so it needs no record.
+    pub fn sign_receipts(
+        &self,
+        certificate: &Endorsed<Certificate>,
+        committee_changes: &[Endorsed<Committee>],
+    ) -> Result<Signed<AcceptanceBatch>, Denial> {
+        let committees = self.committees.clone().with_changes(committee_changes);
+        (committees.verify_certificate(certificate)).map_err(|_| Rule::SignedPredecessor)?;
+        let batch = certificate.statement.to_acceptance_batch();
+        Ok(self.sign(batch.ok_or(Denial::NotReady)?))
+    }
+
+    /// Stops signing and releasing until the log is of the epoch of `eviction`, and reports what was
+    /// signed. Repeating it returns the same record.
     pub fn freeze(&mut self, eviction: &Eviction) -> Result<Unsynced<Report>, Denial> {
         let (digest, promises) = (eviction.compute_digest(), &mut self.record.promises);
         let freeze = match promises.freeze {
             Some(freeze) if freeze.record.eviction == digest => freeze,
-            Some(later) if later.sequence_number >= eviction.sequence_number => {
+            Some(later) if later.epoch >= eviction.epoch => {
                 return Err(Denial::NotReady);
             }
             _ => Freeze {
-                sequence_number: eviction.sequence_number,
+                nonce: eviction.nonce,
                 epoch: eviction.epoch,
                 settlement: None,
                 record: FrozenRecord {
@@ -248,12 +321,10 @@ impl Signer {
         }))
     }
 
-    /// Signs the settlement of the eviction for which the signer froze, and resumes signing.
-    /// `loaded_model` is the initial model in this coordinator's own log.
+    /// Signs the settlement of the eviction for which the signer froze.
     pub fn resolve(
         &mut self,
         resolution: &Resolution,
-        loaded_model: Option<ModelState>,
     ) -> Result<Unsynced<SignedSettlement>, Denial> {
         let eviction = resolution.eviction.compute_digest();
         // The settlement replaces the record, so it must follow from everything that this signer has signed.
@@ -264,16 +335,14 @@ impl Signer {
             .filter(|freeze| is_reported(&freeze.record))
             .ok_or(Denial::NotReady)?;
         // Every signer decides under the committees of the resolution, whichever others it knows.
-        let mut committees = self.founding_committees.clone();
-        let settlement = resolution.decide_under(self.rules, &mut committees)?;
+        let committees =
+            CommitteeChain::new(&self.consortium).with_changes(&resolution.committee_changes);
+        let settlement = resolution.decide_under(self.rules, &self.consortium, &committees)?;
         let digest = Digest::compute(&encoding::encode(&settlement));
         if let Some(signed) = freeze.settlement {
             self.rules.check(Rule::OneCertificate, signed == digest)?;
         } else {
-            let is_loaded = resolution.get_round() > 1 || resolution.initial_model == loaded_model;
-            self.rules.check(Rule::AbortKeepsModel, is_loaded)?;
-            let version = committees.get_latest().version;
-            self.settle_record(version, resolution.get_round(), &settlement);
+            self.settle_record(&committees, resolution, &settlement);
             freeze.settlement = Some(digest);
             self.record.promises.freeze = Some(freeze);
         }
@@ -284,11 +353,22 @@ impl Signer {
         }))
     }
 
-    /// Replaces the promises of `round` by `settlement`. Those that it drops cannot get a majority.
-    fn settle_record(&mut self, committee_version: u32, round: u64, settlement: &Settlement) {
-        let mut record = Record::default();
+    /// Replaces the promises of the round of `resolution` by `settlement`. Those that it drops cannot
+    /// get a majority.
+    fn settle_record(
+        &mut self,
+        committees: &CommitteeChain,
+        resolution: &Resolution,
+        settlement: &Settlement,
+    ) {
+        let mut record = Record {
+            predecessor: resolution.previous.clone(),
+            committee_change: committees.changes.last().cloned().map(Arc::new),
+            ..Record::default()
+        };
         let promises = &mut record.promises;
-        (promises.committee_version, promises.round) = (committee_version, round);
+        promises.committee_version = committees.get_latest().version;
+        promises.round = resolution.get_round();
         match settlement {
             Settlement::Nothing => {}
             Settlement::Certificate(certificate) => {

@@ -25,7 +25,10 @@ use std::sync::Arc;
 
 pub use chain::{Head, Seal};
 use ed25519_dalek::{Signature, Signer as _, SigningKey};
-pub use eviction::{Eviction, FrozenRecord, Report, Resolution, Settlement, SignedSettlement};
+pub use eviction::{
+    Eviction, FrozenRecord, RecordSummary, Report, Resolution, SealProgress, Settlement,
+    SignedSettlement,
+};
 pub use keys::{RoundKeys, SubsetKey, UnusableKey};
 use proofgate_proof::{KeyError, SecretKey};
 pub use record::{Record, RecordError, Unsynced};
@@ -38,8 +41,8 @@ pub use tally::Tally;
 
 use self::{record::Promises, round::OpenRound, rule::Rules};
 use crate::{
-    Certificate, Charter, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed,
-    Signed, Statement,
+    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, Signed,
+    Statement,
     state::{ClusterState, Subject},
 };
 
@@ -61,16 +64,14 @@ pub struct Signer {
     /// The record of the latest output, and the number of changes until then.
     issued: (Record, u64),
     /// From this coordinator's own `consortium.toml`, which no log can change.
-    charter: Option<Charter>,
-    /// From the same file.
-    class_floor: u32,
     consortium: Consortium,
-    founding_committees: CommitteeChain,
     /// Verified by the signer itself, like `predecessor` and `round`.
     committees: CommitteeChain,
     /// The certificate of the round before that of the record.
     predecessor: Option<Arc<Endorsed<Certificate>>>,
     round: Option<OpenRound>,
+    /// The last round that may be sealed, while an eviction is about to freeze the signer.
+    seal_limit: Option<u64>,
 }
 
 /// Signatures on statements in the log, and the first reason for which others are missing.
@@ -90,13 +91,11 @@ impl Signer {
             rules: Rules::default(),
             issued: (record.clone(), 0),
             record,
-            charter: consortium.get_charter(),
-            class_floor: consortium.get_class_floor(),
             consortium: consortium.clone(),
-            founding_committees: CommitteeChain::new(consortium),
             committees: CommitteeChain::new(consortium),
             predecessor: None,
             round: None,
+            seal_limit: None,
         }
     }
 
@@ -144,15 +143,14 @@ impl Signer {
 
     /// Moves to the round after the latest certificate of `state`, which erases older subset keys.
     pub fn follow_certificates(&mut self, state: &ClusterState) -> Result<(), Denial> {
-        if let Some(freeze) = &mut self.record.promises.freeze
-            && freeze.settlement.is_none()
-            && state.get_epoch() >= freeze.epoch
-        {
-            freeze.settlement = Some(Digest::default());
+        // Beside a log of an earlier epoch, the signer would promise what the restarted one contradicts.
+        if let Some(freeze) = &mut self.record.promises.freeze {
+            let is_restarted = state.get_epoch() >= freeze.epoch;
+            self.rules.check(Rule::Frozen, is_restarted)?;
+            if is_restarted {
+                freeze.settlement.get_or_insert_default();
+            }
         }
-        let freeze = self.record.promises.freeze;
-        let is_resolved = freeze.is_none_or(|freeze| freeze.settlement.is_some());
-        self.rules.check(Rule::Frozen, is_resolved)?;
         let known_version = self.committees.get_latest().version;
         for change in state.committees.get_changes_after(known_version) {
             let extended = self.committees.extend(change.clone());
@@ -171,22 +169,23 @@ impl Signer {
             let is_signed = |last: &Arc<_>| self.committees.verify_certificate(last).is_ok();
             rules.check(Rule::SignedPredecessor, predecessor.is_none_or(is_signed))?;
             self.predecessor = predecessor.cloned();
+            self.record.predecessor = predecessor.cloned();
         }
         // A round that a successor has taken over was never announced by a majority before.
         let is_new_committee = version != promises.committee_version;
         if is_new_committee {
-            (promises.committee_version, promises.successor) = (version, None);
-            self.record.successor = None;
+            let changes = self.committees.get_changes_after(version.saturating_sub(1));
+            self.record.committee_change = changes.first().cloned().map(Arc::new);
         }
+        // A successor that was to take over a round has lost to the certificate of that round.
         if number != promises.round || is_new_committee {
             *promises = Promises {
                 committee_version: version,
-                successor: promises.successor,
-                freeze,
+                freeze: promises.freeze,
                 round: number,
                 ..Promises::default()
             };
-            (self.record.certificate, self.round) = (None, None);
+            (self.record.certificate, self.record.successor, self.round) = (None, None, None);
         }
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! What a signer must remember across a crash.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{FrozenRecord, Head};
 use crate::{
-    Certificate, Committee, Digest, Statement,
+    Certificate, Committee, Digest, Endorsed, Statement,
     encoding::{self, DecodeError},
 };
 
@@ -19,6 +21,10 @@ pub struct Record {
     /// The statements that `promises` names, for the report of an eviction.
     pub(super) certificate: Option<Certificate>,
     pub(super) successor: Option<Committee>,
+    /// The statements that moved the signer to its round and its committee. If the data directory is
+    /// lost, no other coordinator may hold their signatures.
+    pub(super) predecessor: Option<Arc<Endorsed<Certificate>>>,
+    pub(super) committee_change: Option<Arc<Endorsed<Committee>>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,11 +49,11 @@ pub(super) struct Promises {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Freeze {
-    pub sequence_number: u64,
+    pub nonce: u64,
     pub epoch: u32,
     pub record: FrozenRecord,
-    /// The digest of the signed settlement, until which the signer is frozen. It is zero if the others
-    /// have completed the eviction without this signer, whose report is then out of date.
+    /// The digest of the signed settlement. It is zero if the others have completed the eviction without
+    /// this signer, whose report is then out of date.
     pub settlement: Option<Digest>,
 }
 
@@ -81,13 +87,17 @@ impl Record {
     /// Returns the bytes to write over the start of the record's file.
     ///
     /// The promises and their checksum fill the first sector, so a crash leaves either the old or
-    /// the new ones. The statements that follow are authenticated by their digests in the promises.
+    /// the new ones. The statements that follow are authenticated by their digests in the promises,
+    /// or by their own signatures.
     pub fn encode(&self) -> Vec<u8> {
         let mut payload =
             encoding::encode(&encoding::encode_versioned(FORMAT_VERSION, &self.promises));
         assert!(payload.len() <= SECTOR_BYTES - size_of::<Digest>());
         payload.resize(SECTOR_BYTES - size_of::<Digest>(), 0);
-        let statements = encoding::encode(&(&self.certificate, &self.successor));
+        let statements = encoding::encode(&(
+            (&self.certificate, &self.successor),
+            (&self.predecessor, &self.committee_change),
+        ));
         [&Digest::compute(&payload).0[..], &payload, &statements].concat()
     }
 
@@ -102,12 +112,15 @@ impl Record {
         }
         let versioned = postcard::from_bytes(payload).map_err(DecodeError::from)?;
         let promises: Promises = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
-        let (certificate, successor): (Option<Certificate>, Option<Committee>) =
-            postcard::from_bytes(statements).unwrap_or_default();
+        let ((certificate, successor), rest): ((Option<Certificate>, Option<Committee>), _) =
+            postcard::take_from_bytes(statements).unwrap_or_default();
+        let (predecessor, committee_change) = postcard::from_bytes(rest).unwrap_or_default();
         Ok(Self {
             certificate: certificate.filter(|found| Some(found.into()) == promises.certificate),
             successor: successor.filter(|found| Some(found.compute_digest()) == promises.successor),
             promises,
+            predecessor,
+            committee_change,
         })
     }
 }

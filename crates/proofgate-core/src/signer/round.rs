@@ -56,6 +56,9 @@ impl Signer {
         self.rules
             .check(Rule::NoSealAfterAbort, !self.has_signed_abort())?;
         if !self.record.promises.is_sealed {
+            if self.seal_limit.is_some_and(|limit| seal.round > limit) {
+                return Err(Denial::NotReady);
+            }
             self.check_consent(round)?;
             self.record.promises.is_sealed = true;
         }
@@ -139,15 +142,13 @@ impl Signer {
         let continues_model =
             announcement.cluster_id == committee.cluster_id && announcement.follows(predecessor);
         rules.check(Rule::ContinuesModel, continues_model)?;
-        let floor = self
-            .charter
-            .as_ref()
-            .map_or(1, |charter| charter.get_floor(announcement.round));
+        let charter = self.consortium.get_charter();
+        let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         // The announcement's digest thus determines the classes, and the seal the weights.
         let classes = state.operator_chain.derive_classes(announcement);
         let classes = classes.ok_or(Denial::NotReady)?;
-        let has_large_classes =
-            (classes.get_class_floor()).is_none_or(|found| found >= self.class_floor);
+        let has_large_classes = (classes.get_class_floor())
+            .is_none_or(|found| found >= self.consortium.get_class_floor());
         rules.check(
             Rule::ParticipantFloor,
             announcement.min_participants >= floor && has_large_classes,

@@ -24,6 +24,12 @@ impl ClusterState {
                         .archive
                         .front()
                         .map_or(expected, |round| round.get_number());
+                    // An eviction has aborted it before any log held its signed announcement.
+                    let certificate = &self.certificates[number as usize - 1].statement;
+                    let is_recent = number >= oldest_retained.min(expected - 1);
+                    if is_recent && certificate.get_publication().is_none() {
+                        return Refusal::RoundAborted { round: number };
+                    }
                     Refusal::Expired {
                         oldest_retained,
                         received: number,

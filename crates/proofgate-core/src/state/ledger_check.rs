@@ -9,6 +9,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::{
     Attempt, AttemptStatus, BankRecord, BodyReport, Round, StateError,
@@ -132,15 +133,14 @@ impl<'a> LedgerCheck<'a> {
         )?;
         for attempt in &record.attempts {
             let (header, statement) = (&attempt.header, &attempt.header.statement);
-            let is_own = is_from_bank(statement.cluster_id, statement.bank, header.key);
-            require_support(
-                "participants",
-                is_own && (statement.round, statement.compute_id()) == (number, attempt.id),
-            )?;
+            let is_logged = (statement.round, statement.compute_id()) == (number, attempt.id);
+            require_support("participants", is_logged && statement.bank == bank)?;
             // Most headers of an ended round are of this kind, and no refusal can follow from one.
             let is_only_acceptance = record.attempts.len() == 1
                 && matches!(attempt.status, AttemptStatus::Accepted { .. });
             if !(self.is_archived && is_only_acceptance) {
+                let is_own = is_from_bank(statement.cluster_id, statement.bank, header.key);
+                require_support("participants", is_own)?;
                 verify_bank(header, bank)?;
             }
         }
@@ -229,6 +229,25 @@ impl Round {
             && attempts().map(|attempt| attempt.id).all_unique()
             && (ledger.stored.iter()).all(|&id| ledger.find_attempt(id).is_some())
             && self.get_folded_count() <= ledger.get_accepted_count()
+    }
+
+    /// Checks that a majority has signed exactly the batches from which this ledger gives receipts.
+    pub(super) fn verify_receipts(&self) -> Result<(), StateError> {
+        let (ledger, announcement) = (&self.ledger, &self.announcement.statement);
+        ledger
+            .batches
+            .par_iter()
+            .enumerate()
+            .with_min_len(16)
+            .try_for_each(|(index, batch)| {
+                let (endorsed, statement) = (&batch.endorsed, &batch.endorsed.statement);
+                endorsed.verify_signatures(&self.committee)?;
+                let is_valid = (statement.cluster_id, statement.round)
+                    == (announcement.cluster_id, announcement.round)
+                    && self.is_endorsed(endorsed)
+                        != ledger.unsigned_batches.contains(&(index as u32));
+                require_support("receipts", is_valid)
+            })
     }
 
     /// Returns whether the accepted submissions are exactly the leaves of the batches.

@@ -72,6 +72,7 @@ impl Mandate {
             if order.statement.previous != mandate.chain.get_head()
                 || !ids.insert(order.statement.id)
                 || mandate.exclusions.revoked_principals.contains(&signer)
+                || order.statement.operation == Operation::Revoke(signer)
                 || is_upgrade == mandate.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });
@@ -107,8 +108,11 @@ impl Mandate {
             Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new),
             Operation::AddCoordinator(new) => self.order_succession(None, new),
             Operation::Evict(evicted) => {
-                (exclusions.revoked_principals).extend(self.registry.list_site(evicted));
-                self.succession = (Some(evicted), None);
+                // By the time of a repeated order, the site may be that of a replacement.
+                if self.chain.list_evicted().all(|earlier| earlier != evicted) {
+                    (exclusions.revoked_principals).extend(self.registry.list_site(evicted));
+                }
+                self.succession = (None, None);
             }
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { round_limit } => self.round_limit = round_limit,

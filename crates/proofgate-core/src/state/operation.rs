@@ -223,7 +223,7 @@ impl ClusterState {
             Operation::Register(nodes) => self.register_nodes(nodes)?,
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
-            Operation::Evict(evicted) => self.evict_site(evicted)?,
+            Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
             Operation::SetSizes(sizes) => {
                 sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
                 self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())?;

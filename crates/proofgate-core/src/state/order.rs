@@ -42,6 +42,19 @@ pub struct OperationRecord {
     pub error: Option<String>,
 }
 
+impl OperationRecord {
+    /// Describes `order`, which has taken effect unless there is an `error`.
+    pub(super) fn new(order: &Signed<Order>, error: Option<String>) -> Self {
+        Self {
+            id: order.statement.id,
+            operator: order.signer,
+            unix_time_s: order.statement.unix_time_s,
+            description: order.statement.operation.to_string(),
+            error,
+        }
+    }
+}
+
 /// The operators' keys, and the orders that took effect. A refused order is not part of the chain.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OperatorChain {
@@ -152,13 +165,8 @@ impl ClusterState {
             return;
         }
         let result = self.operate(operator, statement.operation.clone(), changes);
-        self.operations.push(Arc::new(OperationRecord {
-            id: statement.id,
-            operator,
-            unix_time_s: statement.unix_time_s,
-            description: statement.operation.to_string(),
-            error: result.as_ref().err().map(ToString::to_string),
-        }));
+        let error = result.as_ref().err().map(ToString::to_string);
+        (self.operations).push(OperationRecord::new(&order, error).into());
         if result.is_ok() {
             self.operator_chain.push(order);
         }

@@ -160,7 +160,7 @@ impl ClusterState {
 
     /// Adds `announcements`, and keeps only those of the last `retained_rounds` published rounds and of
     /// the checkpoints before them.
-    fn retain_announcements(&mut self, mut announcements: Vec<SignedAnnouncement>) {
+    pub(super) fn retain_announcements(&mut self, mut announcements: Vec<SignedAnnouncement>) {
         announcements.append(&mut self.retained_announcements);
         announcements.sort_by_key(|signed| signed.statement.round);
         announcements.dedup_by_key(|signed| signed.statement.round);
@@ -221,7 +221,7 @@ impl ClusterState {
         (self.retained_announcements.iter()).find(|signed| signed.statement.round == number)
     }
 
-    fn is_certified_announcement(&self, announcement: &Endorsed<Announcement>) -> bool {
+    pub(super) fn is_certified_announcement(&self, announcement: &Endorsed<Announcement>) -> bool {
         let digest = announcement.statement.compute_digest();
         let certificate = self.get_certificate(announcement.statement.round);
         certificate.is_some_and(|certificate| certificate.statement.announcement == digest)

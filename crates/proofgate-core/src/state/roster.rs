@@ -24,6 +24,16 @@ pub struct Enrollment {
     pub first_round: u64,
 }
 
+impl Enrollment {
+    /// Returns the enrollment of a bank that may take part in every round from now on.
+    pub(super) fn from_key(key: PublicKey) -> Self {
+        Self {
+            key,
+            first_round: 0,
+        }
+    }
+}
+
 /// Revocations are permanent, so a node whose copy is stale never denies a valid member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exclusions {

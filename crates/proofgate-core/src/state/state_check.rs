@@ -1,4 +1,4 @@
-//! Checks a whole state that another node has sent: a snapshot, or the state of a restart.
+//! Checks a snapshot: a whole state that another node has sent.
 //!
 //! Such a state skips the checks that each command passes, so it is believed only as far as signed
 //! statements support it. What no signature covers, such as round time and the holders of bodies, is
@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::{
-    Attempt, AttemptStatus, ClusterState, Mandate, Operation, OrdersError, Round, RoundOrders,
+    Attempt, AttemptStatus, ClusterState, Mandate, Operation, OrdersError, Phase, Round,
+    RoundOrders,
     ledger_check::{LedgerCheck, RoundTerms},
 };
 use crate::{
@@ -50,6 +51,7 @@ impl ClusterState {
     pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         self.verify_evidence(consortium)?;
         self.check_keeps_certified(own)?;
+        self.check_exclusions(consortium, own)?;
         let (orders, own_orders) = (
             self.operator_chain.get_orders(),
             own.operator_chain.get_orders(),
@@ -92,6 +94,33 @@ impl ClusterState {
             }
         }
         Ok(())
+    }
+
+    /// Checks that orders account for every drained node and every revoked key. Version 1 has made some
+    /// without an order, which only a coordinator that has the upgrade can know.
+    fn check_exclusions(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
+        let orders = self.operator_chain.get_orders();
+        let ordered = Mandate::replay(consortium, &self.committees, orders)?.exclusions;
+        let (found, known) = (&self.roster.exclusions, &own.roster.exclusions);
+        let mut undrained = BTreeSet::new();
+        for operation in self.list_later_operations(own) {
+            match operation {
+                Operation::Drain(node) => _ = undrained.remove(node),
+                Operation::Undrain(node) => _ = undrained.insert(node),
+                _ => {}
+            }
+        }
+        let mut nodes = found.drained_nodes.difference(&ordered.drained_nodes);
+        let mut keys = found.revoked_keys.difference(&ordered.revoked_keys);
+        let are_known = nodes
+            .all(|node| known.drained_nodes.contains(node) && !undrained.contains(node))
+            && keys.all(|key| known.revoked_keys.contains(key));
+        let awaits_upgrade = own.operator_chain.get_charter().is_none();
+        require_support(
+            "drained nodes and revoked keys",
+            found.drained_nodes.is_superset(&ordered.drained_nodes)
+                && (are_known || awaits_upgrade),
+        )
     }
 
     /// Lists the operations in the chain of this state that follow those of `own`.
@@ -137,9 +166,11 @@ impl ClusterState {
         let later = later
             .filter(|_| self.get_epoch() == own.get_epoch())
             .map(|certificate| certificate.statement.round);
-        let is_kept = (numbers.chain(later))
-            .filter(|&number| number > last_dropped)
-            .all(|number| self.get_round(number).is_ok());
+        let has_receipts = |round: &Round| round.ledger.unsigned_batches.is_empty();
+        let is_kept = (numbers.filter(|&number| number > last_dropped))
+            .all(|number| self.get_round(number).is_ok())
+            && (later.filter(|&number| number > last_dropped))
+                .all(|number| self.get_round(number).is_ok_and(has_receipts));
         let awaits_upgrade = self.operator_chain.get_charter().is_none();
         require_kept("retained rounds", is_kept || awaits_upgrade)
     }
@@ -193,6 +224,7 @@ impl ClusterState {
         self.round
             .iter()
             .try_for_each(|round| self.verify_round(round, consortium, &mandate))?;
+        self.list_rounds().try_for_each(Round::verify_receipts)?;
         // Version 1 logged no evidence.
         for round in (self.list_rounds()).filter(|round| round.get_number() >= charter.first_round)
         {
@@ -207,6 +239,18 @@ impl ClusterState {
                 is_archived: self.get_certificate(number).is_some(),
             };
             check.verify_ledger()?;
+            // The receiver will archive the round, and send the result to others as its own snapshot.
+            let mut archived = round.clone();
+            archived.ledger.compact();
+            match check.is_archived {
+                true => require_support("archived ledger", archived.ledger == round.ledger)?,
+                false => LedgerCheck {
+                    round: &archived,
+                    is_archived: true,
+                    ..check
+                }
+                .verify_ledger()?,
+            }
         }
         Ok(())
     }
@@ -284,8 +328,15 @@ impl ClusterState {
         // Version 1 wrote the records before the first order.
         let applied = (self.operations.iter().rev()).filter(|record| record.error.is_none());
         let orders = mandate.chain.get_orders();
-        let recorded = applied.map(|record| (record.id, record.operator));
-        let ordered = (orders.iter().rev()).map(|order| (order.statement.id, order.signer));
+        // The wording of a description may differ between releases.
+        let recorded = applied.map(|record| (record.id, record.operator, record.unix_time_s));
+        let ordered = (orders.iter().rev()).map(|order| {
+            (
+                order.statement.id,
+                order.signer,
+                order.statement.unix_time_s,
+            )
+        });
         require_support(
             "record of operations",
             recorded.take(orders.len()).eq(ordered),
@@ -364,6 +415,13 @@ impl ClusterState {
             let is_certified = round.certificate.as_ref() == Some(certificate)
                 && *round.committee == *self.committees.get_for_round(statement.round)
                 && statement.announcement == round.announcement.statement.compute_digest()
+                && (round.phase == Phase::Published) == statement.get_publication().is_some()
+                && matches!(round.phase, Phase::Published | Phase::Aborted)
+                && round
+                    .announcement
+                    .verify_signatures(&round.committee)
+                    .is_ok()
+                && (round.is_endorsed(&round.announcement) || round.phase == Phase::Aborted)
                 && round.matches_result(statement);
             require_support("archived round", is_certified)?;
         }

@@ -134,11 +134,7 @@ fn replica_that_lags_gets_every_retained_round() {
 #[test]
 fn earlier_eviction_excuses_no_missing_round() {
     let mut cluster = Cluster::configure(&create_consortium(3));
-    let eviction = Operation::Evict(CoordinatorId(3));
-    let order = create_order(&cluster.state, usize::MAX, eviction);
-    cluster
-        .state
-        .apply_eviction(Arc::new(sign_as(OPERATOR, order)));
+    cluster.state = evict_in_chain(&cluster.state, CoordinatorId(3));
     cluster.advance();
     let own = cluster.state.clone();
     publish_rounds(&mut cluster, 1);

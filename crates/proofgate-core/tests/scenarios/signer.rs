@@ -28,12 +28,12 @@ fn sync_output<T>(unsynced: Unsynced<T>) -> (T, Vec<u8>) {
     (output, bytes)
 }
 
-fn create_eviction(sequence_number: u64) -> Eviction {
+fn create_eviction(epoch: u32) -> Eviction {
     Eviction {
         evicted: CoordinatorId(1),
-        order: compute_hash(&sequence_number),
-        sequence_number,
-        epoch: 1,
+        order: compute_hash(&epoch),
+        nonce: u64::MAX,
+        epoch,
         reason: AbortReason::DataLost { lost_count: 0 },
     }
 }
@@ -50,7 +50,7 @@ fn create_full_record(bank_count: u32) -> Vec<u8> {
     cluster.endorse(2);
     let (output, _) = sync_output(signer.sign_logged(&cluster.state));
     assert_matches!(&output.signatures[..], [(Subject::Abort(1), _)]);
-    sync_output(signer.freeze(&create_eviction(u64::MAX)).unwrap()).1
+    sync_output(signer.freeze(&create_eviction(u32::MAX)).unwrap()).1
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn every_flipped_bit_of_the_promises_is_detected() {
 fn torn_write_after_the_first_sector_loses_no_promise() {
     let record = create_full_record(2);
     let create_report = |bytes: &[u8]| {
-        let eviction = create_eviction(u64::MAX);
+        let eviction = create_eviction(u32::MAX);
         sync_output(open_signer(bytes).freeze(&eviction).unwrap()).0
     };
     let intact = create_report(&record);
@@ -90,8 +90,8 @@ fn torn_write_after_the_first_sector_loses_no_promise() {
 #[test]
 fn replayed_eviction_does_not_replace_a_later_one() {
     let mut signer = create_new_signer();
-    for sequence_number in [1, 2, 2] {
-        sync_output(signer.freeze(&create_eviction(sequence_number)).unwrap());
+    for epoch in [1, 2, 2] {
+        sync_output(signer.freeze(&create_eviction(epoch)).unwrap());
     }
     assert_eq!(
         signer.freeze(&create_eviction(1)).err(),
@@ -231,6 +231,8 @@ fn reports_from_before_the_seal_erase_no_promise() {
         committee_changes: Vec::new(),
         previous: None,
         initial_model: None,
+        orders: Vec::new(),
+        announcements: Vec::new(),
     };
     cluster.advance();
     cluster.accept_banks(0..2);
@@ -244,7 +246,7 @@ fn reports_from_before_the_seal_erase_no_promise() {
         let signer = &mut signers[index];
         let (sealed, _) = sync_output(signer.sign_seal(&cluster.state).unwrap());
         freeze(signer);
-        _ = signer.resolve(&resolution, None);
+        _ = signer.resolve(&resolution);
         let (second, _) = sync_output(signer.sign_seal(&smaller.state).unwrap());
         assert_eq!(second, sealed, "signer {index}");
     }

@@ -338,17 +338,19 @@ fn forked_ledger_is_never_archived_and_blocks_no_eviction() {
     forked.apply_to_round(RoundCommand::Publish(certificate.clone().into()));
     assert!(forked.state.certificates.is_empty());
 
-    for (states, archived_count) in [
-        (vec![before, forked.state.clone()], 1),
-        (vec![forked.state], 0),
-    ] {
-        let settlement = signer::Settlement::Certificate(certificate.clone());
-        let mut merged = ClusterState::merge_settled(&states, settlement).unwrap();
-        let order = create_order(&merged, usize::MAX, Operation::Evict(CoordinatorId(1)));
-        merged.apply_eviction(Arc::new(sign_as(OPERATOR, order)));
-        merged.verify_evidence(&consortium).unwrap();
+    let certified = Checkpoint {
+        certificates: vec![certificate.into()],
+        ..Checkpoint::default()
+    };
+    let [before, forked] = [before, forked.state].map(|state| state.to_checkpoint(true));
+    for (checkpoints, archived_count) in
+        [(&[&certified, &before][..], 1), (&[&certified, &forked], 0)]
+    {
+        let restored = ClusterState::restore(&consortium, checkpoints);
+        let restored = evict_in_chain(&restored, CoordinatorId(1));
+        restored.verify_evidence(&consortium).unwrap();
         assert_eq!(
-            (merged.certificates.len(), merged.archive.len()),
+            (restored.certificates.len(), restored.archive.len()),
             (1, archived_count)
         );
     }
@@ -377,16 +379,14 @@ fn newcomer_of_an_upgraded_cluster_believes_no_state_without_the_charter() {
 #[test]
 fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
     let (consortium, own) = (create_consortium(3), create_state());
-    let create_restart = |base: &ClusterState, signer| {
-        let mut state =
-            ClusterState::merge_settled(std::slice::from_ref(base), signer::Settlement::Nothing)
-                .unwrap();
-        let order = create_order(&state, usize::MAX, Operation::Evict(CoordinatorId(1)));
-        let order = Arc::new(sign_as(OPERATOR, order));
-        let mut changes = Changes::default();
-        state.apply(Command::Operate(order.clone()), &mut changes);
-        assert_eq!((state.get_epoch(), changes.violations.len()), (0, 1));
-        state.apply_eviction(order);
+    let order = create_order(&own, usize::MAX, Operation::Evict(CoordinatorId(1)));
+    let (mut logged, mut changes) = (own.clone(), Changes::default());
+    logged.apply(
+        Command::Operate(sign_as(OPERATOR, order).into()),
+        &mut changes,
+    );
+    assert_eq!((logged.get_epoch(), changes.violations.len()), (0, 1));
+    let create_restart = |state: &ClusterState, signer| {
         let bytes = state.encode();
         let order = RestartOrder {
             epoch: 1,
@@ -398,13 +398,23 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
             state: bytes.into(),
         }
     };
-    let restart = create_restart(&own, OPERATOR);
+    let restored = evict_in_chain(&own, CoordinatorId(1));
+    let restart = create_restart(&restored, OPERATOR);
     let state = restart.verify(&consortium, &own).unwrap();
     assert!(state.roster.is_revoked(CoordinatorId(1).into()) && state.round.is_none());
 
-    let older = create_restart(&Cluster::start().state, OPERATOR);
+    let older = create_restart(
+        &evict_in_chain(&Cluster::start().state, CoordinatorId(1)),
+        OPERATOR,
+    );
+    let mut shaped = restored.clone();
+    (get_roster(&mut shaped).exclusions.drained_nodes).insert(get_ingest(1));
     for (forged, expected) in [
-        (create_restart(&own, CoordinatorId(1).into()), "not pinned"),
+        (
+            create_restart(&restored, CoordinatorId(1).into()),
+            "not pinned",
+        ),
+        (create_restart(&shaped, OPERATOR), "supports its state"),
         (
             Restart {
                 order: older.order.clone(),

@@ -188,6 +188,15 @@ pub fn create_operate_command(
     Command::Operate(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())
 }
 
+/// Returns the state that follows from the signed statements of `state` and an order to evict `evicted`.
+pub fn evict_in_chain(state: &ClusterState, evicted: CoordinatorId) -> ClusterState {
+    let mut checkpoint = state.to_checkpoint(true);
+    let order = create_order(state, usize::MAX, Operation::Evict(evicted));
+    checkpoint.orders.push(sign_as(OPERATOR, order).into());
+    let founder_count = state.committees.get_for_round(0).members.len();
+    ClusterState::restore(&create_consortium(founder_count as u32), &[&checkpoint])
+}
+
 /// Returns the offer of the first member of `subset`. Encryption is random, so offers are cached.
 pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
     static OFFERS: Memo<Signed<SubsetKey>> = Memo::new();

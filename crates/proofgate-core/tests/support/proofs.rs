@@ -230,11 +230,6 @@ pub fn create_decisions(state: &ClusterState, submissions: &[(&Proof, Submission
     let agreements = submissions
         .iter()
         .map(|&(proof, id)| create_agreement(round, proof, id));
-    let holders: Vec<_> = round
-        .committee
-        .members
-        .iter()
-        .map(|member| member.id)
-        .collect();
+    let holders = Vec::from_iter(state.list_active_members().map(|member| member.id));
     decide_agreements(state, agreements.collect(), &holders)
 }

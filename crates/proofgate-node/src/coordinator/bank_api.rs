@@ -178,7 +178,10 @@ async fn await_certificate(
     let applied = &coordinator.applied;
     let bank = BankId(peer.principal.id);
     coordinator.check_member(&peer).await?;
-    applied.wait_for_index(request.min_log_index).await?;
+    coordinator
+        .replica
+        .wait_for_barrier(request.min_log_index)
+        .await?;
     let list_own_sources = || {
         list_live_sources(
             &coordinator.leader_connection.get_state().view,

@@ -29,6 +29,7 @@ use crate::{
     rpc::StoreBlob,
 };
 
+const DIRECTORY_NAME: &str = "blobs";
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps maintenance out of the time in which banks download the model.
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
@@ -48,7 +49,7 @@ pub(super) struct BlobStore {
 
 impl BlobStore {
     pub fn open(data_directory: &Path, monitor: Arc<Monitor>) -> anyhow::Result<Arc<Self>> {
-        let directory = data_directory.join("blobs");
+        let directory = data_directory.join(DIRECTORY_NAME);
         prepare_directory(&directory)
             .with_context(|| format!("cannot open {}", directory.display()))?;
         Ok(Arc::new(Self {
@@ -125,6 +126,11 @@ impl BlobStore {
             .into_iter()
             .try_for_each(|hash| fs::remove_file(self.get_path(hash)))
     }
+}
+
+/// Returns the file of a blob, for a reader without a [`BlobStore`].
+pub(super) fn get_blob_path(data_directory: &Path, hash: Digest) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME).join(hash.to_string())
 }
 
 pub(super) async fn handle_read(

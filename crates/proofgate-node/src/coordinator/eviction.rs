@@ -1,11 +1,8 @@
-//! A coordinator's part in an eviction, which needs neither a leader nor the log.
+//! Drives a coordinator's part in an [eviction](proofgate_core::eviction), which needs neither a leader nor the log.
 //!
-//! 1. `Freeze` freezes the signer, saves the applied state and restarts the process. It is then
-//!    *suspended*: it serves only this module, so nothing that the evicted coordinator sends has an effect.
-//! 2. `Resolve` signs the end of the round in progress.
-//! 3. `InstallRestart` stores the state that the operator has merged, and restarts the process on it.
-//!
-//! Every step is idempotent. A coordinator that misses the last one gets the restart from a peer.
+//! `Freeze` saves the applied state and restarts the process. It is then *suspended*: it serves only this
+//! module, so nothing that the evicted coordinator sends has an effect. `InstallRestart` stores the next state,
+//! and restarts the process on it. A coordinator that misses that step gets the restart from a peer.
 
 use std::{
     convert::Infallible,
@@ -20,22 +17,29 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use proofgate_core::{
-    Role,
+    AcceptanceBatch, BlobRef, Participants, Role, Signed,
+    eviction::{MemberState, Responder},
     protobuf::Message,
-    signer::{Report, SignedSettlement},
-    state::{ClusterState, Restart},
+    signer::{Report, SealProgress, SignedSettlement},
+    state::{ClusterState, Exclusions, Restart},
+    timeouts::SEAL_LIMIT_TIMEOUT,
 };
 use proofgate_proto::{
     get_endpoint,
-    operator::{Freeze, InstallRestart, ReadState, Resolve},
+    operator::{
+        Freeze, InstallRestart, LimitSeals, ReadCheckpoint, ReadState, Resolve, SignReceipts,
+    },
 };
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{
     sync::{Mutex, Notify},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use super::signing::{LocalSigner, StoredSigner};
+use super::{
+    blobs::get_blob_path,
+    signing::{LocalSigner, StoredSigner},
+};
 use crate::{
     failpoint,
     files::write_durably,
@@ -56,13 +60,19 @@ pub(super) struct Evictor {
     signer: LocalSigner,
     is_suspended: bool,
     restart: Option<Restart>,
+    /// Those of `restart`. The applied state lacks them while a new disk catches up.
+    exclusions: Exclusions,
+    seal_limit_renewed: Notify,
     /// Held from a change of the files until the process restarts.
     transition: Mutex<()>,
     must_restart: Notify,
 }
 
 /// Returns the state that `Freeze` has saved, unless its eviction is complete.
-pub(super) fn load_suspended_state(node: &Node) -> anyhow::Result<Option<ClusterState>> {
+pub(super) fn load_suspended_state(
+    node: &Node,
+    signer: &StoredSigner,
+) -> anyhow::Result<Option<ClusterState>> {
     let path = get_suspension_path(node);
     let load = || {
         if !path.try_exists()? {
@@ -70,7 +80,14 @@ pub(super) fn load_suspended_state(node: &Node) -> anyhow::Result<Option<Cluster
         }
         let state: ClusterState =
             schema::ClusterState::decode_versioned(FORMAT_VERSION, fs::read(&path)?.into())?;
-        if get_epoch(&load_restart(node)?) <= state.get_epoch() {
+        let responder = Responder {
+            consortium: &node.consortium,
+            state: &state,
+            record: &signer.summarize_record(),
+            restart_epoch: get_epoch(&load_restart(node)?),
+            is_suspended: true,
+        };
+        if responder.stays_suspended() {
             return Ok(Some(state));
         }
         fs::remove_file(&path)?;
@@ -84,7 +101,7 @@ pub(super) fn load_suspended_state(node: &Node) -> anyhow::Result<Option<Cluster
 pub async fn suspend_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Coordinator)?;
     let _listener = (node.bind_listener()).context("stop the coordinator first")?;
-    if load_suspended_state(&node)?.is_none() {
+    if load_suspended_state(&node, &StoredSigner::open(&node)?)?.is_none() {
         let state = replay_stored_log(&node).await?;
         store_suspended_state(&node, &state).context("cannot save the state")?;
     }
@@ -110,14 +127,11 @@ pub(super) async fn run_suspended(
     let applied = Arc::new(AppliedState::new(state, 0));
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
+    let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
     let router =
-        Evictor::start(&node, &applied, signer, true, &mut tasks)?.add_routes(Router::new());
-    tasks.serve(
-        &node,
-        node.bind_listener()?,
-        router.suspend_other_routes("an eviction is in progress"),
-        move |peer| check_not_revoked(&applied.read().roster.exclusions, peer),
-    );
+        (evictor.add_routes(Router::new())).suspend_other_routes("an eviction is in progress");
+    let authorize = move |peer: &Peer| evictor.authorize_peer(peer);
+    tasks.serve(&node, node.bind_listener()?, router, authorize);
     node.run_until_signal(&mut tasks).await
 }
 
@@ -129,23 +143,45 @@ impl Evictor {
         is_suspended: bool,
         tasks: &mut Tasks,
     ) -> anyhow::Result<Arc<Self>> {
+        let restart = load_restart(node)?;
+        let exclusions = match &restart {
+            Some(restart) if applied.read().get_epoch() < restart.order.statement.epoch => {
+                ClusterState::decode(restart.state.clone())?
+                    .roster
+                    .exclusions
+                    .clone()
+            }
+            _ => Exclusions::default(),
+        };
         let evictor = Arc::new(Self {
             node: node.clone(),
             applied: applied.clone(),
             signer,
             is_suspended,
-            restart: load_restart(node)?,
+            restart,
+            exclusions,
+            seal_limit_renewed: Notify::new(),
             transition: Mutex::default(),
             must_restart: Notify::new(),
         });
         tasks.spawn(evictor.clone().follow_restarts());
+        tasks.spawn(evictor.clone().expire_seal_limits());
         tasks.spawn_fallible(evictor.clone().restart_process());
         Ok(evictor)
+    }
+
+    /// Denies a peer that the applied state or the latest restart has revoked.
+    pub fn authorize_peer(&self, peer: &Peer) -> Result<(), Status> {
+        check_not_revoked(&self.exclusions, peer)?;
+        check_not_revoked(&self.applied.read().roster.exclusions, peer)
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
             .route(self, Self::read_state)
+            .route(self, Self::read_checkpoint)
+            .route(self, Self::limit_seals)
+            .route(self, Self::sign_receipts)
             .route(self, Self::freeze_signer)
             .route(self, Self::resolve_round)
             .route(self, |evictor: Arc<Self>, _, InstallRestart(restart)| {
@@ -162,38 +198,90 @@ impl Evictor {
             )
     }
 
+    /// Runs `decide` on a copy of the applied state, so that it holds no lock.
+    async fn run_responder<T: Send + 'static>(
+        self: &Arc<Self>,
+        decide: impl FnOnce(&Responder, &Node) -> T + Send + 'static,
+    ) -> T {
+        let evictor = self.clone();
+        run_blocking(move || {
+            // The state is at least as recent as the record.
+            let record = evictor.signer.summarize_record();
+            let state = evictor.applied.read().clone();
+            let responder = Responder {
+                consortium: &evictor.node.consortium,
+                state: &state,
+                record: &record,
+                restart_epoch: get_epoch(&evictor.restart),
+                is_suspended: evictor.is_suspended,
+            };
+            decide(&responder, &evictor.node)
+        })
+        .await
+    }
+
     async fn read_state(self: Arc<Self>, _: Peer, _: ReadState) -> Result<Bytes, Status> {
+        Ok((self.run_responder(|responder, _| responder.state.encode().into())).await)
+    }
+
+    async fn read_checkpoint(
+        self: Arc<Self>,
+        _: Peer,
+        ReadCheckpoint { with_receipts }: ReadCheckpoint,
+    ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
-        let state = self.applied.read().clone();
-        Ok(run_blocking(move || state.encode().into()).await)
+        let describe = move |responder: &Responder, node: &Node| {
+            responder.describe_state(with_receipts, |blob| read_participants(node, blob))
+        };
+        Ok(self.run_responder(describe).await)
+    }
+
+    async fn limit_seals(
+        self: Arc<Self>,
+        _: Peer,
+        LimitSeals(last_round): LimitSeals,
+    ) -> Result<SealProgress, Status> {
+        self.seal_limit_renewed.notify_one();
+        (self.signer).run_step(|signer, _| Ok(signer.limit_seals(Some(last_round))))
+    }
+
+    /// Lets rounds go on if the operator's command has ended before the freeze.
+    async fn expire_seal_limits(self: Arc<Self>) -> Infallible {
+        loop {
+            self.seal_limit_renewed.notified().await;
+            while (timeout(SEAL_LIMIT_TIMEOUT, self.seal_limit_renewed.notified()).await).is_ok() {}
+            _ = (self.signer).run_step(|signer, _| Ok(signer.limit_seals(None)));
+        }
     }
 
     async fn freeze_signer(
         self: Arc<Self>,
         peer: Peer,
-        Freeze(order): Freeze,
+        Freeze(order, checkpoint): Freeze,
     ) -> Result<Report, Status> {
-        let verified = self.applied.read().operator_chain.verify(&order);
-        verified.map_err(|violation| Status::invalid_argument(violation.to_string()))?;
         if order.signer != peer.principal {
-            return Err(Status::invalid_argument(format!(
-                "expected an order of {}",
-                peer.principal
-            )));
+            let message = format!("expected an order of {}", peer.principal);
+            return Err(Status::invalid_argument(message));
         }
         let freeze = async move {
-            let _exclusive = self.transition.lock().await;
-            let report = self
+            let (_exclusive, eviction) = (self.transition.lock().await, order.statement.clone());
+            let checked = self.run_responder(move |it, _| it.check_freeze(&order, &checkpoint));
+            if !(checked.await)
+                .map_err(|violation| Status::invalid_argument(violation.to_string()))?
+            {
+                let message = "it has restarted meanwhile; run the command again";
+                return Err(Status::failed_precondition(message));
+            }
+            let report = (self
                 .signer
-                .commit_step(|signer, _| signer.freeze(&order.statement))
-                .await?;
+                .commit_step(|signer, _| signer.freeze(&eviction)))
+            .await?;
             if self.is_suspended {
                 return Ok(report);
             }
             failpoint::trigger("signer_frozen");
-            let (state, node) = (self.applied.read().clone(), self.node.clone());
-            let save = move || store_suspended_state(&node, &state);
-            run_blocking(save).await.map_err(to_retry)?;
+            let saved = self.run_responder(|it, node| store_suspended_state(node, it.state));
+            saved.await.map_err(to_retry)?;
             self.must_restart.notify_one();
             std::future::pending().await
         };
@@ -205,47 +293,41 @@ impl Evictor {
         _: Peer,
         Resolve(resolution): Resolve,
     ) -> Result<SignedSettlement, Status> {
-        // A signer that resumed beside the old log could sign the next round in it.
-        if !self.is_suspended {
-            return Err(Status::failed_precondition(
-                "this coordinator is not suspended",
-            ));
-        }
-        let settlement = self
+        let settlement = (self
             .signer
-            .commit_step(|signer, state| {
-                signer.resolve(&resolution, state.model.map(|(model, _)| model))
-            })
-            .await?;
+            .commit_step(|signer, _| signer.resolve(&resolution)))
+        .await?;
         failpoint::trigger("eviction_resolved");
         Ok(settlement)
     }
 
-    /// Returns only if this coordinator is in the epoch of `restart` already, or refuses it.
+    async fn sign_receipts(
+        self: Arc<Self>,
+        _: Peer,
+        SignReceipts(certificate, changes): SignReceipts,
+    ) -> Result<Signed<AcceptanceBatch>, Status> {
+        (self.signer).run_step(|signer, _| signer.sign_receipts(&certificate, &changes))
+    }
+
+    /// Returns only if this coordinator has no use for `restart`, or refuses it.
     async fn install_restart(self: Arc<Self>, restart: Restart) -> Result<(), Status> {
         let install = async move {
             let _exclusive = self.transition.lock().await;
-            if restart.order.statement.epoch <= self.get_known_epoch() {
-                return Ok(());
-            }
-            let (node, own) = (self.node.clone(), self.applied.read().clone());
-            let store = move || {
-                let verified = restart.verify(&node.consortium, &own);
-                verified.map_err(|error| {
+            let store = move |responder: &Responder, node: &Node| {
+                let is_due = responder.check_restart(&restart).map_err(|error| {
                     Status::invalid_argument(format!("the restart is invalid: {error}"))
                 })?;
-                store_restart(&node, &restart).map_err(to_retry)
+                let stored = is_due.then(|| store_restart(node, &restart));
+                stored.transpose().map_err(to_retry)
             };
-            run_blocking(store).await?;
+            if self.run_responder(store).await?.is_none() {
+                return Ok(());
+            }
             failpoint::trigger("restart_stored");
             self.must_restart.notify_one();
             std::future::pending().await
         };
         tokio::spawn(install).await.map_err(to_retry)?
-    }
-
-    fn get_known_epoch(&self) -> u32 {
-        get_epoch(&self.restart).max(self.applied.read().get_epoch())
     }
 
     /// Asks each peer in turn for a restart that this coordinator has missed.
@@ -260,8 +342,9 @@ impl Evictor {
             let committee = std::cmp::max_by_key(&logged, configured.get_latest(), |committee| {
                 committee.version
             });
+            let epoch = get_epoch(&self.restart).max(self.applied.read().get_epoch());
             let polls = committee.members.iter().map(async |member| {
-                let request = GetRestart(self.get_known_epoch());
+                let request = GetRestart(epoch);
                 let response = self.node.client.call(&get_endpoint(member), request, POLL_TIMEOUT).await;
                 if let Ok(Some(restart)) = response
                     && let Err(status) = self.clone().install_restart(restart).await
@@ -289,6 +372,11 @@ fn get_epoch(restart: &Option<Restart>) -> u32 {
     restart
         .as_ref()
         .map_or(0, |restart| restart.order.statement.epoch)
+}
+
+fn read_participants(node: &Node, blob: BlobRef) -> Option<Participants> {
+    let bytes = fs::read(get_blob_path(&node.config.data_directory, blob.hash)).ok()?;
+    (BlobRef::compute(&bytes) == blob).then(|| Participants::decode(&bytes).ok())?
 }
 
 fn get_suspension_path(node: &Node) -> PathBuf {

@@ -67,8 +67,8 @@ pub(super) async fn handle_submit(
     let round = submit.header.statement.round;
     let id = submit.header.statement.compute_id();
     coordinator
-        .applied
-        .wait_for_index(submit.min_log_index)
+        .replica
+        .wait_for_barrier(submit.min_log_index)
         .await?;
     if failpoint::trigger("refuse_header") {
         return Ok(Progress::Decided(Outcome::Refused(

@@ -48,7 +48,7 @@ use crate::{
     history::History,
     ingest::Ingest,
     leader_connection::LeaderConnection,
-    node::{Node, Tasks, check_not_revoked},
+    node::{Node, Tasks},
     raft::{AppliedState, Replica, format_disk},
 };
 
@@ -78,7 +78,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
             )
         })?;
     }
-    if let Some(state) = eviction::load_suspended_state(&node)? {
+    if let Some(state) = eviction::load_suspended_state(&node, &signer)? {
         return eviction::run_suspended(node, signer, state).await;
     }
     let listener = node.bind_listener()?;
@@ -157,7 +157,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     )?;
     let router = evictor.add_routes(router);
     tasks.serve(&node, listener, router, move |peer| {
-        check_not_revoked(&applied.read().roster.exclusions, peer)
+        evictor.authorize_peer(peer)
     });
     tasks.spawn(
         leader_connection.send_heartbeats(move || {

@@ -16,7 +16,7 @@ use ed25519_dalek::Signature;
 use parking_lot::Mutex;
 use proofgate_core::{
     Committee, CoordinatorId, Principal, PublicKey, Signed,
-    signer::{Denial, Record, Signer, SignerKeys, SubsetKey, Unsynced},
+    signer::{Denial, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{ClusterState, Subject},
 };
 use proofgate_proof::{KeyError, SecretKey};
@@ -126,6 +126,10 @@ impl StoredSigner {
         self.wrapping_key
     }
 
+    pub fn summarize_record(&self) -> RecordSummary {
+        self.signer.lock().summarize_record()
+    }
+
     fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
         let mut synced_revision = self.synced_revision.lock();
         if *synced_revision < Some(revision) {
@@ -180,6 +184,10 @@ impl LocalSigner {
 
     pub fn get_wrapping_key(&self) -> PublicKey {
         self.stored.wrapping_key
+    }
+
+    pub fn summarize_record(&self) -> RecordSummary {
+        self.stored.summarize_record()
     }
 
     pub fn offer_subset_key(

@@ -55,6 +55,10 @@ impl Coordinator {
                 .list_alarms()
                 .into_iter()
                 .chain(registry_alarms)
+                .chain(crate::evidence::find_committee_alarm(
+                    self.node.principal,
+                    &state,
+                ))
                 .chain(remote_alarms)
                 .collect(),
             leader_silence_ms: (!has_leader).then(|| {

@@ -43,7 +43,10 @@ impl Replica {
         let (members, newcomers) = {
             let state = self.applied.read();
             let newcomers: Vec<_> = state.list_newcomers().cloned().collect();
-            (state.committees.get_latest().members.clone(), newcomers)
+            (
+                Vec::from_iter(state.list_active_members().cloned()),
+                newcomers,
+            )
         };
         let member = (members.iter().chain(&newcomers)).find(|member| member.id == coordinator);
         let member = member.ok_or_else(|| {

@@ -8,7 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     CoordinatorId, Principal,
     state::{ClusterState, Command},
-    timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL},
+    timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Router, Status};
@@ -185,6 +185,15 @@ impl Replica {
     /// Waits until everything that was committed before the call is applied here.
     pub async fn catch_up(&self) -> Result<(), Status> {
         self.reads.submit(()).await.map(drop)
+    }
+
+    /// Waits until the entry that a bank was told of, at `index`, is applied here. That index may be of the
+    /// log before an eviction, or a lie, so the leader's commit index replaces one that is not reached soon.
+    pub async fn wait_for_barrier(&self, index: u64) -> Result<(), Status> {
+        match tokio::time::timeout(TICK_INTERVAL, self.applied.wait_for_index(index)).await {
+            Ok(Ok(())) => Ok(()),
+            _ => self.catch_up().await,
+        }
     }
 
     /// Waits until everything that is applied here stays applied after a crash. Before that, a restart

@@ -17,7 +17,7 @@ use super::{
     LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
     network::CALL_TIMEOUT,
-    snapshot::{StoredState, decode_snapshot},
+    snapshot::{StoredState, decode_received_snapshot},
     write_claims::ClaimVerdict,
 };
 use crate::{
@@ -189,7 +189,7 @@ impl Replica {
     ) -> Result<(), MessageError> {
         check_snapshot_meta(meta, vote, self.get_committed_for(vote))?;
         let describe = |cause: &dyn Display| MessageError::InvalidSnapshot(cause.to_string());
-        let (stored_meta, state) = decode_snapshot(bytes).map_err(|error| {
+        let (stored_meta, state) = decode_received_snapshot(bytes).map_err(|error| {
             self.node.monitor.report_unreadable_message(sender, &error);
             MessageError::UnreadableSnapshot(error.to_string())
         })?;

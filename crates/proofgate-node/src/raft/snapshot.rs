@@ -38,6 +38,16 @@ pub(super) fn encode_snapshot(meta: &SnapshotMeta, state: &StoredState) -> Bytes
     .into()
 }
 
+/// Decodes another node's snapshot, unless that takes far more memory than its length.
+pub(super) fn decode_received_snapshot(
+    bytes: &Bytes,
+) -> Result<(SnapshotMeta, StoredState), DecodeError> {
+    if let [FORMAT_VERSION, payload @ ..] = &bytes[..] {
+        schema::Snapshot::LAYOUT.check_encoding(payload)?;
+    }
+    decode_snapshot(bytes)
+}
+
 pub(super) fn decode_snapshot(bytes: &Bytes) -> Result<(SnapshotMeta, StoredState), DecodeError> {
     match bytes.first() {
         Some(1) => {

@@ -125,7 +125,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         BankSizes, BankSigned<Commitment>, BankSigned<Header>,
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,
         Endorsed<Committee>, Endorsed<Seal>,
-        Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
+        Signed<AcceptanceBatch>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
         Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
         Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<Verdicts>
     }

@@ -228,7 +228,7 @@ impl LyingLeader {
         let eviction = Eviction {
             evicted: self.world.liar.unwrap(),
             order: compute_hash(&"eviction"),
-            sequence_number: 1,
+            nonce: 1,
             epoch: 1,
             reason: AbortReason::Operator {
                 operator: OPERATOR,
@@ -240,7 +240,7 @@ impl LyingLeader {
         let reached_count = self.world.rng.random_range(majority..=node_count);
         let mut reached = (0..node_count).sample(&mut self.world.rng, reached_count);
         let freeze_all = |world: &mut World, reached: &[usize]| {
-            let freeze = |&index: &usize| world.nodes[index].freeze(&eviction);
+            let freeze = |&index: &usize| world.nodes[index].freeze(&eviction).unwrap();
             reached.iter().map(freeze).collect::<Vec<_>>()
         };
         let reports = freeze_all(&mut self.world, &reached);
@@ -298,6 +298,10 @@ impl LyingLeader {
             }
             Settlement::Certificate(_) => "eviction aborts",
         });
+        // The signers resume beside a log of the next epoch, whose leader lies again.
+        for state in &mut self.saved {
+            state.operator_chain = evict_in_chain(state, eviction.evicted).operator_chain;
+        }
         self.run_episode();
     }
 
@@ -307,7 +311,9 @@ impl LyingLeader {
             reports,
             committee_changes: self.committees.get_changes_after(0).to_vec(),
             previous: None,
-            initial_model: Some(create_model_state(0, &0)),
+            initial_model: None,
+            orders: self.saved[0].operator_chain.get_orders().to_vec(),
+            announcements: Vec::new(),
         };
         resolution.previous = self
             .certificates

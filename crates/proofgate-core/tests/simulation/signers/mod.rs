@@ -1,5 +1,6 @@
 //! The real signers against one liar, as leader and as follower, and without one.
 
+mod eviction;
 mod honest_leader;
 mod lying_leader;
 mod node;

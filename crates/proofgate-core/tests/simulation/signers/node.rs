@@ -1,6 +1,6 @@
 //! One honest coordinator: the real signer, its record on a disk, and the soft state of its tasks.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use proofgate_core::{signer::*, state::*, *};
 use proofgate_proof::{MaskSum, MaskedSum};
@@ -10,11 +10,12 @@ use crate::support::*;
 
 pub struct Node {
     pub id: CoordinatorId,
-    signer: Signer,
+    pub signer: Signer,
     mutation: Option<Mutation>,
     consortium: Arc<Consortium>,
-    /// All that survives a crash.
+    /// It survives a crash, like `blobs`, and also the loss of the data directory.
     record: Vec<u8>,
+    pub blobs: BTreeMap<BlobRef, Participants>,
     /// The sums of a complete accepted set.
     sums: Option<Arc<RunningSums>>,
     audited: Option<(Audit, Certificate)>,
@@ -43,6 +44,7 @@ impl Node {
             mutation,
             consortium,
             record,
+            blobs: BTreeMap::new(),
             sums: None,
             audited: None,
             seal: None,
@@ -52,7 +54,10 @@ impl Node {
 
     pub fn crash(&mut self) {
         let record = std::mem::take(&mut self.record);
-        *self = Self::start(self.id, self.consortium.clone(), self.mutation, record);
+        *self = Self {
+            blobs: std::mem::take(&mut self.blobs),
+            ..Self::start(self.id, self.consortium.clone(), self.mutation, record)
+        };
     }
 
     fn sync_output<T>(&mut self, unsynced: Unsynced<T>) -> T {
@@ -163,11 +168,13 @@ impl Node {
             oracle.count_event("audit failed");
             return None;
         };
+        let participants = self.sums.as_ref()?.to_participants();
         let certificate = create_publication(
             &state.round.as_ref()?.announcement.statement,
-            &self.sums.as_ref()?.to_participants(),
+            &participants,
             unmasked.get_aggregate().get_values(),
         );
+        (self.blobs).insert(certificate.get_publication()?.participants, participants);
         self.audited = Some((audit, certificate));
         Some(())
     }
@@ -181,9 +188,9 @@ impl Node {
         Some(())
     }
 
-    pub fn freeze(&mut self, eviction: &Eviction) -> Report {
-        let unsynced = self.signer.freeze(eviction).unwrap();
-        self.sync_output(unsynced)
+    pub fn freeze(&mut self, eviction: &Eviction) -> Option<Report> {
+        let unsynced = self.signer.freeze(eviction).ok()?;
+        Some(self.sync_output(unsynced))
     }
 
     pub fn resolve(
@@ -191,9 +198,7 @@ impl Node {
         resolution: &Resolution,
         oracle: &mut Oracle,
     ) -> Option<SignedSettlement> {
-        let unsynced = self
-            .signer
-            .resolve(resolution, Some(create_model_state(0, &0)));
+        let unsynced = self.signer.resolve(resolution);
         let settlement = self.sync_output(oracle.filter_denial(unsynced)?);
         match &settlement {
             Settlement::Nothing => {}

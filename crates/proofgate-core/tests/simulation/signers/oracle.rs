@@ -291,6 +291,17 @@ impl Oracle {
         self.rounds.get(&round)?.certificate.as_ref()
     }
 
+    /// Returns whether the submission `id` is in the model that `round` has published.
+    pub fn is_published(&self, round: u64, id: SubmissionId) -> bool {
+        let publication = self
+            .get_certificate(round)
+            .and_then(Certificate::get_publication);
+        let seal = publication.and_then(|_| self.rounds[&round].seal.as_ref());
+        let batches = seal.into_iter().flat_map(|(_, batches)| batches);
+        (batches.flat_map(|digest| &self.batches[digest].1))
+            .any(|leaf| leaf.submission == id.digest)
+    }
+
     fn check_round(&self, round: u64) {
         let facts = &self.rounds[&round];
         let Some((_, batches)) = &facts.seal else {

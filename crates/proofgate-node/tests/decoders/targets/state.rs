@@ -121,8 +121,8 @@ pub fn check_snapshot(edits: &[u8]) -> bool {
 fn check_eviction(state: ClusterState) {
     let consortium = create_consortium(3);
     state.verify_evidence(&consortium).unwrap();
-    let merged = ClusterState::merge_settled(&[state], signer::Settlement::Nothing).unwrap();
-    merged.verify_evidence(&consortium).unwrap();
+    let restored = ClusterState::restore(&consortium, &[&state.to_checkpoint(true)]);
+    restored.verify_evidence(&consortium).unwrap();
 }
 
 /// Edits a model or an optimizer state, as the first byte of `input` selects, and takes a server step.

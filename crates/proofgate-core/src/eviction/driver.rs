@@ -1,0 +1,434 @@
+//! The operator's side of an eviction: one attempt, as a state machine without I/O and without a clock.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use itertools::Itertools;
+
+use super::{MemberState, Request, Response};
+use crate::{
+    AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest,
+    Endorsed, Member, Principal, Signed, Statement, encoding,
+    signer::{Denial, Eviction, Report, Resolution, SealProgress, Settlement, Tally},
+    state::{
+        Checkpoint, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
+        RestartOrder,
+    },
+    timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
+};
+
+/// The operator, and what makes its attempt unique.
+pub struct DriverKeys {
+    /// The operator.
+    pub operator: Principal,
+    /// Its key.
+    pub signing_key: SigningKey,
+    /// Its clock, in seconds since 1970.
+    pub unix_time_s: u64,
+    /// A random number.
+    pub nonce: u64,
+}
+
+/// What the caller of [`Driver::advance`] does next.
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "one value exists at a time")]
+pub enum Step {
+    /// Drops the calls in progress, and repeats the request to each member until it answers.
+    Send(Vec<Member>, Request),
+    /// Waits for a response, or until this time.
+    Wait(Option<Duration>),
+    /// The eviction is complete. It has ended the round of this certificate.
+    Done(Option<Certificate>),
+}
+
+/// Why an attempt has failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum EvictionError {
+    #[error("the cluster has pinned no operator's key; run `proofgate operator upgrade` first")]
+    AwaitsUpgrade,
+    #[error(transparent)]
+    Refused(#[from] OperationError),
+    #[error("{denial}{}", absent.iter().map(|id| format!("; coordinator-{id} did not answer")).join(""))]
+    Unresolved {
+        denial: Denial,
+        absent: Vec<CoordinatorId>,
+    },
+    #[error("no majority signed the same end of the round")]
+    NoSettlement,
+}
+
+/// The request whose responses the driver awaits.
+enum Phase {
+    Start,
+    Survey,
+    /// Holds the time at which a sealed round is given up.
+    Finish(Duration),
+    /// The pause before the next `LimitSeals` for this round.
+    Pause(Duration, u64),
+    Freeze(Eviction),
+    Read(Eviction, Vec<Report>),
+    Resolve,
+    SignReceipts(ReceiptBatch),
+    Install,
+}
+
+/// One attempt to evict a coordinator.
+pub struct Driver {
+    consortium: Consortium,
+    keys: DriverKeys,
+    evicted: CoordinatorId,
+    phase: Phase,
+    /// The members that were asked, and their responses.
+    asked: Vec<Member>,
+    responses: BTreeMap<CoordinatorId, Response>,
+    /// When the wait for the other members ends, once a majority has answered; or the end of a pause.
+    wake_time: Option<Duration>,
+    /// The committee that signs the settlement.
+    committee: Committee,
+    epoch: u32,
+    /// The checkpoints of the members.
+    checkpoints: Vec<Checkpoint>,
+    /// The statements that the operator knew, or that this attempt has had signed.
+    own: Checkpoint,
+    /// The state that follows from both.
+    state: ClusterState,
+    settled_certificate: Option<Certificate>,
+}
+
+impl Driver {
+    /// Prepares to evict `evicted`. `committees` are those that the operator knows.
+    pub fn new(
+        consortium: Consortium,
+        committees: &CommitteeChain,
+        keys: DriverKeys,
+        evicted: CoordinatorId,
+    ) -> Self {
+        let own = Checkpoint {
+            committee_changes: committees.get_changes_after(0).to_vec(),
+            ..Checkpoint::default()
+        };
+        Self {
+            state: ClusterState::restore(&consortium, &[&own]),
+            committee: committees.get_latest().clone(),
+            consortium,
+            keys,
+            evicted,
+            phase: Phase::Start,
+            asked: Vec::new(),
+            responses: BTreeMap::new(),
+            wake_time: None,
+            epoch: 0,
+            checkpoints: Vec::new(),
+            own,
+            settled_certificate: None,
+        }
+    }
+
+    /// Records the `response` of `member` to the request of the latest [`Step::Send`].
+    pub fn record_response(&mut self, member: CoordinatorId, response: Response) {
+        self.responses.insert(member, response);
+        // Any member can show that the committee has changed, or that another one is revoked.
+        if matches!(self.phase, Phase::Survey) {
+            self.restore_responses();
+        }
+    }
+
+    /// Returns the next step at time `now`.
+    pub fn advance(&mut self, now: Duration) -> Result<Step, EvictionError> {
+        let has_new_committee = *self.state.committees.get_latest() != self.committee;
+        match self.phase {
+            Phase::Start => return Ok(self.start_survey()),
+            Phase::Survey if has_new_committee => return Ok(self.start_survey()),
+            Phase::Pause(..) if self.wake_time > Some(now) => {
+                return Ok(Step::Wait(self.wake_time));
+            }
+            Phase::Pause(..) => {}
+            _ => {
+                if !self.collect_responses(now) {
+                    return Ok(Step::Wait(self.wake_time));
+                }
+            }
+        }
+        match std::mem::replace(&mut self.phase, Phase::Start) {
+            Phase::Start | Phase::Survey => self.complete_survey(now),
+            Phase::Finish(end_time) => Ok(self.finish_sealed_round(now, end_time)),
+            Phase::Pause(end_time, round) => {
+                Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(round)))
+            }
+            Phase::Freeze(eviction) => {
+                let reports = self.select_responses(|response| match response {
+                    Response::Report(report) => Some(report.clone()),
+                    _ => None,
+                });
+                let request = Request::ReadCheckpoint {
+                    with_receipts: true,
+                };
+                Ok(self.send(Phase::Read(eviction, reports), request))
+            }
+            Phase::Read(eviction, reports) => self.resolve_round(eviction, reports),
+            Phase::Resolve => self.record_settlement().map(|()| self.complete_receipts(0)),
+            Phase::SignReceipts(batch) => Ok(self.record_receipts(batch)),
+            Phase::Install => Ok(Step::Done(self.settled_certificate.take())),
+        }
+    }
+
+    /// Returns whether the phase has its responses. A member that has not answered is not asked again.
+    fn collect_responses(&mut self, now: Duration) -> bool {
+        let is_active = |member: &&Member| !self.state.roster.is_revoked(member.id.into());
+        let (answered, silent): (Vec<_>, Vec<_>) = (self.asked.iter().filter(is_active).cloned())
+            .partition(|member| self.responses.contains_key(&member.id));
+        let has_majority = answered.len() >= self.committee.get_majority();
+        let wake_time = self.wake_time.unwrap_or(now + EVICTION_ABSENCE_TIMEOUT);
+        self.wake_time = has_majority.then_some(wake_time);
+        let is_complete = silent.is_empty() || (has_majority && now >= wake_time);
+        if is_complete {
+            (self.responses).retain(|&id, _| answered.iter().any(|member| member.id == id));
+            self.asked = answered;
+        }
+        is_complete
+    }
+
+    fn start_survey(&mut self) -> Step {
+        self.own.committee_changes = self.state.committees.get_changes_after(0).to_vec();
+        self.checkpoints.clear();
+        self.restore_state();
+        self.committee = self.state.committees.get_latest().clone();
+        self.asked = self.list_remaining().cloned().collect();
+        let request = Request::ReadCheckpoint {
+            with_receipts: false,
+        };
+        self.send(Phase::Survey, request)
+    }
+
+    fn complete_survey(&mut self, now: Duration) -> Result<Step, EvictionError> {
+        self.restore_responses();
+        if self.state.operator_chain.get_charter().is_none() {
+            return Err(EvictionError::AwaitsUpgrade);
+        }
+        self.state.check_eviction(self.evicted)?;
+        let epoch = self.state.get_epoch();
+        let members = self.select_responses(select_state);
+        let frozen_epoch = members.iter().map(|member| member.frozen_epoch).max();
+        let is_interrupted = frozen_epoch > Some(epoch) || members.iter().any(|it| it.is_suspended);
+        let running_count = members.iter().filter(|it| it.log_epoch == epoch).count();
+        let is_evicted = self
+            .state
+            .operator_chain
+            .list_evicted()
+            .contains(&self.evicted);
+        if is_evicted && !is_interrupted && running_count >= self.committee.get_majority() {
+            return Ok(Step::Done(None));
+        }
+        self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
+        if is_interrupted {
+            return Ok(self.freeze_signers());
+        }
+        let model_length = self.state.model.map_or(0, |(state, _)| state.model.length);
+        let end_time = now + compute_finish_timeout(model_length);
+        Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
+    }
+
+    /// The evicted coordinator may know the sum of a sealed round, so that is aborted only after `end_time`.
+    fn finish_sealed_round(&mut self, now: Duration, end_time: Duration) -> Step {
+        let members = self.select_responses(|response| match *response {
+            Response::Progress(progress) => Some(progress),
+            _ => None,
+        });
+        let get_maximum = |select: fn(&SealProgress) -> u64| members.iter().map(select).max();
+        let round = get_maximum(|progress| progress.sealed_round).unwrap_or(0);
+        let ended_count = members.iter().filter(|it| it.ended_round >= round).count();
+        let is_ended = ended_count >= self.committee.get_majority()
+            || get_maximum(|progress| progress.certified_round) >= Some(round);
+        if is_ended || now >= end_time {
+            return self.freeze_signers();
+        }
+        self.phase = Phase::Pause(end_time, round);
+        self.wake_time = Some(now + EVICTION_POLL_INTERVAL);
+        Step::Wait(self.wake_time)
+    }
+
+    fn freeze_signers(&mut self) -> Step {
+        let eviction = Eviction {
+            evicted: self.evicted,
+            order: self.state.operator_chain.get_head(),
+            nonce: self.keys.nonce,
+            epoch: self.epoch,
+            reason: AbortReason::Operator {
+                operator: self.keys.operator,
+                reason: format!("coordinator-{} was evicted", self.evicted),
+            },
+        };
+        let checkpoint = Checkpoint {
+            committee_changes: self.own.committee_changes.clone(),
+            orders: self.state.operator_chain.get_orders().to_vec(),
+            ..Checkpoint::default()
+        };
+        let request = Request::Freeze(self.sign(eviction.clone()), checkpoint);
+        self.send(Phase::Freeze(eviction), request)
+    }
+
+    fn resolve_round(
+        &mut self,
+        eviction: Eviction,
+        reports: Vec<Report>,
+    ) -> Result<Step, EvictionError> {
+        self.restore_responses();
+        let has_revoked_reporter =
+            (reports.iter()).any(|it| self.state.roster.is_revoked(it.record.signer));
+        if *self.state.committees.get_latest() != self.committee || has_revoked_reporter {
+            return Ok(self.start_survey());
+        }
+        let mut resolution = Resolution {
+            eviction,
+            reports,
+            committee_changes: self.own.committee_changes.clone(),
+            previous: None,
+            initial_model: None,
+            orders: self.state.operator_chain.get_orders().to_vec(),
+            announcements: Vec::new(),
+        };
+        let round = resolution.get_round();
+        resolution.previous = self.state.get_certificate(round - 1).cloned();
+        let announcements = self.checkpoints.iter().flat_map(|it| &it.announcements);
+        let announcements = announcements.filter(|signed| signed.statement.round == round);
+        resolution.announcements = announcements.cloned().collect();
+        resolution.decide(&self.consortium).map_err(|denial| {
+            let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
+            let absent = absent.map(|member| member.id).collect();
+            EvictionError::Unresolved { denial, absent }
+        })?;
+        Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
+    }
+
+    fn record_settlement(&mut self) -> Result<(), EvictionError> {
+        let settlements = self.select_responses(|response| match response {
+            Response::Settlement(settlement) => Some(settlement.clone()),
+            _ => None,
+        });
+        let (mut certificates, mut successors) = (Vec::new(), Vec::new());
+        for settlement in settlements {
+            match settlement {
+                Settlement::Nothing => {}
+                Settlement::Certificate(signed) => certificates.push(signed),
+                Settlement::Successor(signed) => successors.push(signed),
+            }
+        }
+        if !certificates.is_empty() {
+            let certificate = collect_majority(&self.committee, certificates);
+            let certificate = certificate.ok_or(EvictionError::NoSettlement)?;
+            self.settled_certificate = Some(certificate.statement.clone());
+            self.own.certificates.push(certificate.into());
+        }
+        if !successors.is_empty() {
+            let successor = collect_majority(&self.committee, successors);
+            (self.own.committee_changes).push(successor.ok_or(EvictionError::NoSettlement)?);
+        }
+        Ok(())
+    }
+
+    /// Asks for the receipts of the next published round after `last_round` that lacks any.
+    fn complete_receipts(&mut self, last_round: u64) -> Step {
+        self.restore_state();
+        let batches = self.checkpoints.iter().flat_map(|it| &it.batches);
+        let needed = batches.filter_map(|batch| {
+            let round = batch.endorsed.statement.round;
+            let certificate = self.state.get_certificate(round)?;
+            let is_needed = round > last_round
+                && self.state.get_round(round).is_err()
+                && certificate.statement.to_acceptance_batch()? == batch.endorsed.statement;
+            is_needed.then_some((round, batch, certificate))
+        });
+        let Some((_, batch, certificate)) = needed.min_by_key(|&(round, ..)| round) else {
+            return self.install_restart();
+        };
+        let request =
+            Request::SignReceipts(certificate.clone(), self.own.committee_changes.clone());
+        self.send(Phase::SignReceipts(batch.clone()), request)
+    }
+
+    fn record_receipts(&mut self, ReceiptBatch { endorsed, headers }: ReceiptBatch) -> Step {
+        let round = endorsed.statement.round;
+        let signatures = self.select_responses(|response| match response {
+            Response::Receipts(signed) => Some(signed.clone()),
+            _ => None,
+        });
+        let signed = collect_majority(self.state.committees.get_for_round(round), signatures);
+        (self.own.batches).extend(signed.map(|endorsed| ReceiptBatch { endorsed, headers }));
+        self.complete_receipts(round)
+    }
+
+    /// Appends one order per epoch up to this attempt's, and signs the state that follows.
+    fn install_restart(&mut self) -> Step {
+        let mut chain = self.state.operator_chain.clone();
+        for epoch in self.state.get_epoch()..self.epoch {
+            chain.push(Arc::new(self.sign(Order {
+                cluster_id: self.consortium.cluster_id,
+                id: Digest::compute(&encoding::encode(&(self.keys.nonce, epoch))),
+                previous: chain.get_head(),
+                unix_time_s: self.keys.unix_time_s,
+                operation: Operation::Evict(self.evicted),
+            })));
+        }
+        self.own.orders = chain.get_orders().to_vec();
+        self.restore_state();
+        let voters = self.list_remaining().map(|member| member.id).collect();
+        self.state.retire_leavers(&voters);
+        let state = Bytes::from(self.state.encode());
+        let order = self.sign(RestartOrder {
+            epoch: self.epoch,
+            state: Digest::compute(&state),
+            voters,
+        });
+        self.send(
+            Phase::Install,
+            Request::InstallRestart(Restart { order, state }),
+        )
+    }
+
+    fn list_remaining(&self) -> impl Iterator<Item = &Member> {
+        (self.committee.members.iter()).filter(|member| {
+            member.id != self.evicted && !self.state.roster.is_revoked(member.id.into())
+        })
+    }
+
+    fn select_responses<'a, T>(&'a self, select: impl Fn(&'a Response) -> Option<T>) -> Vec<T> {
+        self.responses.values().filter_map(select).collect()
+    }
+
+    fn restore_responses(&mut self) {
+        self.checkpoints = self.select_responses(|it| Some(select_state(it)?.checkpoint.clone()));
+        self.restore_state();
+    }
+
+    fn restore_state(&mut self) {
+        let checkpoints = Vec::from_iter(self.checkpoints.iter().chain([&self.own]));
+        self.state = ClusterState::restore(&self.consortium, &checkpoints);
+    }
+
+    fn send(&mut self, phase: Phase, request: Request) -> Step {
+        (self.phase, self.wake_time) = (phase, None);
+        self.responses.clear();
+        Step::Send(self.asked.clone(), request)
+    }
+
+    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::sign(statement, self.keys.operator, &self.keys.signing_key)
+    }
+}
+
+fn select_state(response: &Response) -> Option<&MemberState> {
+    match response {
+        Response::State(state) => Some(state),
+        _ => None,
+    }
+}
+
+fn collect_majority<T: Statement + Clone>(
+    committee: &Committee,
+    signatures: Vec<Signed<T>>,
+) -> Option<Endorsed<T>> {
+    let mut tally = Tally::default();
+    (signatures.into_iter()).find_map(|signed| tally.add(committee, signed).ok()?)
+}

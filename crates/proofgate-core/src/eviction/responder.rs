@@ -1,0 +1,92 @@
+//! A remaining coordinator's decisions in an eviction.
+
+use super::MemberState;
+use crate::{
+    BlobRef, Consortium, Participants, Signed, Statement, Violation,
+    signer::{Eviction, RecordSummary},
+    state::{Checkpoint, ClusterState, ReceiptBatch, Restart, StateError},
+};
+
+/// One coordinator, as it is between two restarts of its process.
+pub struct Responder<'a> {
+    /// Its `consortium.toml`.
+    pub consortium: &'a Consortium,
+    /// Its applied state or, while it is suspended, the state that it has saved.
+    pub state: &'a ClusterState,
+    /// What its signer's record holds.
+    pub record: &'a RecordSummary,
+    /// The epoch of its stored restart, or 0.
+    pub restart_epoch: u32,
+    /// Whether it has left Raft.
+    pub is_suspended: bool,
+}
+
+impl Responder<'_> {
+    /// Returns the latest epoch that the coordinator has entered.
+    pub fn get_epoch(&self) -> u32 {
+        self.restart_epoch.max(self.state.get_epoch())
+    }
+
+    /// Returns whether a coordinator that starts with this saved state still awaits its restart.
+    pub fn stays_suspended(&self) -> bool {
+        self.restart_epoch <= self.state.get_epoch()
+            || self.restart_epoch < self.record.frozen_epoch
+    }
+
+    /// Returns the answer to `ReadCheckpoint`. `read_participants` reads a blob from the local disk: the
+    /// signers of a certificate hold its acceptances there, whatever the leader has done to their ledgers.
+    pub fn describe_state(
+        &self,
+        with_receipts: bool,
+        read_participants: impl Fn(BlobRef) -> Option<Participants>,
+    ) -> MemberState {
+        let (mut checkpoint, record) = (self.state.to_checkpoint(with_receipts), self.record);
+        checkpoint.certificates.extend(record.predecessor.clone());
+        (checkpoint.committee_changes).extend(record.committee_change.clone());
+        let predecessor = record.predecessor.iter().map(|signed| &signed.statement);
+        let certificates = predecessor
+            .chain(&record.certificate)
+            .filter(|_| with_receipts);
+        checkpoint
+            .batches
+            .extend(certificates.filter_map(|certificate| {
+                let participants = read_participants(certificate.get_publication()?.participants)?;
+                ReceiptBatch::from_participants(certificate, participants)
+            }));
+        MemberState {
+            checkpoint,
+            log_epoch: self.state.get_epoch(),
+            frozen_epoch: record.frozen_epoch,
+            is_suspended: self.is_suspended,
+        }
+    }
+
+    /// Checks that an operator of the chain in `checkpoint` has signed `eviction`, and returns whether it is
+    /// for a later epoch. If so, the signer freezes and the coordinator suspends itself before it answers.
+    pub fn check_freeze(
+        &self,
+        eviction: &Signed<Eviction>,
+        checkpoint: &Checkpoint,
+    ) -> Result<bool, Violation> {
+        let ordered = ClusterState::restore(self.consortium, &[checkpoint]);
+        ordered.operator_chain.verify(eviction)?;
+        let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
+        if self.state.roster.is_revoked(signer)
+            || ordered.roster.is_revoked(signer)
+            || ordered.operator_chain.get_head() != eviction.statement.order
+        {
+            return Err(Violation::WrongContext { signer, domain });
+        }
+        Ok(eviction.statement.epoch > self.get_epoch())
+    }
+
+    /// Verifies `restart`, and returns whether the coordinator must store it and restart its process.
+    /// One that has frozen for a later attempt awaits that attempt's restart.
+    pub fn check_restart(&self, restart: &Restart) -> Result<bool, StateError> {
+        let epoch = restart.order.statement.epoch;
+        if epoch <= self.get_epoch() || epoch < self.record.frozen_epoch {
+            return Ok(false);
+        }
+        restart.verify(self.consortium, self.state).map(|_| true)
+    }
+}

@@ -1,0 +1,317 @@
+//! The signed statements of a state, and the state that follows from them alone.
+//!
+//! A lying leader can shape everything else: ledgers, round time, pending changes and padding. None of
+//! it is in a [`Checkpoint`]. The size of a restored state is thus bounded by what operators and
+//! majorities have signed, and [`ClusterState::restore`] cannot fail: it skips what does not verify.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use super::{
+    AttemptStatus, Batch, ClusterState, Enrollment, Ledger, Mandate, Operation, OperationRecord,
+    Order, Phase, Roster, Round, ledger::find_attempt_mut,
+};
+use crate::{
+    Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankSigned, Certificate, Committee,
+    CommitteeChain, Consortium, Digest, Endorsed, Header, Participants, RoundSettings, Signed,
+    Statement,
+};
+
+/// Fewer batches than this are verified on the calling thread.
+const MIN_PARALLEL_BATCH_COUNT: usize = 16;
+
+/// Statements that an operator or a majority has signed. Each list may be partial.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Checkpoint {
+    /// The changes of the committee.
+    pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The certificates.
+    pub certificates: Vec<Arc<Endorsed<Certificate>>>,
+    /// The operators' chain, from its first order on.
+    pub orders: Vec<Arc<Signed<Order>>>,
+    /// The announcements of the current and the retained rounds.
+    pub announcements: Vec<Arc<Endorsed<Announcement>>>,
+    /// The receipts of those rounds.
+    pub batches: Vec<ReceiptBatch>,
+}
+
+/// A batch of acceptances, with the headers from which its leaves follow.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReceiptBatch {
+    /// The batch.
+    pub endorsed: Endorsed<AcceptanceBatch>,
+    /// The header of each leaf, in order.
+    pub headers: Vec<Arc<BankSigned<Header>>>,
+}
+
+impl ReceiptBatch {
+    /// Returns the unsigned [`Certificate::to_acceptance_batch`] of a round with `participants`.
+    pub fn from_participants(
+        certificate: &Certificate,
+        participants: Participants,
+    ) -> Option<Self> {
+        let headers = participants.0.into_iter().map(|entry| entry.header);
+        Some(Self {
+            endorsed: Endorsed::new(certificate.to_acceptance_batch()?),
+            headers: headers.collect(),
+        })
+    }
+
+    fn list_leaves(&self) -> impl Iterator<Item = Acceptance> {
+        self.headers.iter().map(|header| Acceptance {
+            bank: header.statement.bank,
+            submission: header.statement.compute_digest(),
+            commitment: header.statement.commitment,
+        })
+    }
+
+    fn is_valid(&self, committees: &CommitteeChain) -> bool {
+        let batch = &self.endorsed.statement;
+        (committees.verify(&self.endorsed, batch.cluster_id, batch.round)).is_ok()
+            && AcceptanceTree::build(self.list_leaves()).get_root() == batch.root
+    }
+}
+
+impl ClusterState {
+    /// Returns the signed statements of this state, without the batches unless `with_receipts`.
+    pub fn to_checkpoint(&self, with_receipts: bool) -> Checkpoint {
+        let rounds = self.list_rounds().filter(|_| with_receipts);
+        Checkpoint {
+            committee_changes: self.committees.get_changes_after(0).to_vec(),
+            certificates: self.certificates.clone(),
+            orders: self.operator_chain.get_orders().to_vec(),
+            announcements: self.list_announcements().cloned().collect(),
+            batches: rounds.flat_map(list_receipt_batches).collect(),
+        }
+    }
+
+    /// Returns the state that follows from `checkpoints`. It has no round in progress, no pending
+    /// change of the committee, and no outcome but receipts.
+    pub fn restore(consortium: &Consortium, checkpoints: &[&Checkpoint]) -> Self {
+        let changes = checkpoints
+            .iter()
+            .flat_map(|it| it.committee_changes.clone());
+        let changes = changes.sorted_by_key(|change| change.statement.version);
+        let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
+        let (mandate, settings_by_head) = select_chain(consortium, &committees, checkpoints);
+        let enroll = |(&bank, &key)| (bank, Enrollment::from_key(key));
+        let orders = mandate.chain.get_orders().iter();
+        let mut state = Self {
+            certificates: link_certificates(&committees, checkpoints),
+            committees,
+            roster: Arc::new(Roster {
+                banks: mandate.banks.iter().map(enroll).collect(),
+                exclusions: mandate.exclusions,
+            }),
+            registry: Arc::new(mandate.registry),
+            operations: Vec::from_iter(
+                orders.map(|order| OperationRecord::new(order, None).into()),
+            ),
+            operator_chain: mandate.chain,
+            settings: mandate.settings,
+            ..Self::new(consortium)
+        };
+        state.restore_archive(checkpoints, &settings_by_head);
+        // No order names the dimension of a model that version 1 has loaded.
+        let announced = (state.archive.back()).map(|round| &round.announcement.statement);
+        let announced = announced.map(|last| (last.base, last.plan.dimension as u64));
+        let certificates = state.certificates.iter().map(|signed| &signed.statement);
+        state.model = (mandate.initial_model.or(announced)).map(|initial| {
+            certificates.fold(initial, |(_, dimension), certificate| certificate.to_model(dimension))
+        });
+        state.round_limit = (mandate.round_limit).map(|limit| state.count_remaining_rounds(limit));
+        state
+    }
+
+    fn list_announcements(&self) -> impl Iterator<Item = &Arc<Endorsed<Announcement>>> {
+        let in_rounds = self.list_rounds().map(|round| &round.announcement);
+        in_rounds.chain(&self.retained_announcements)
+    }
+
+    fn restore_archive(&mut self, checkpoints: &[&Checkpoint], settings_by_head: &SettingsByHead) {
+        let announcements = (checkpoints.iter().flat_map(|it| &it.announcements))
+            .filter(|announcement| self.is_certified_announcement(announcement))
+            .sorted_by_key(|announcement| announcement.statement.round)
+            .dedup_by(|first, second| first.statement.round == second.statement.round)
+            .collect_vec();
+        let batches = (checkpoints.iter().flat_map(|it| &it.batches))
+            .into_group_map_by(|batch| batch.endorsed.statement.round);
+        let rounds = announcements.iter().rev().filter_map(|&announcement| {
+            let settings = settings_by_head.get(&announcement.statement.operator_chain)?;
+            let batches = batches.get(&announcement.statement.round);
+            self.restore_round(announcement, settings, batches.map_or(&[], Vec::as_slice))
+        });
+        let rounds = Vec::from_iter(rounds.take(self.settings.retained_rounds as usize));
+        self.archive = rounds.into_iter().rev().map(Arc::new).collect();
+        let expired = (announcements.into_iter())
+            .filter(|announcement| self.get_round(announcement.statement.round).is_err());
+        self.retain_announcements(expired.cloned().collect());
+    }
+
+    /// Returns `None` for a published round if `batches` lack one of its receipts.
+    fn restore_round(
+        &self,
+        announcement: &Arc<Endorsed<Announcement>>,
+        (settings, bank_count): &(RoundSettings, u32),
+        batches: &[&ReceiptBatch],
+    ) -> Option<Round> {
+        let statement = &announcement.statement;
+        let certificate = Endorsed::clone(self.get_certificate(statement.round)?);
+        let mut round = Round::open(
+            statement.clone(),
+            &statement.to_context().ok()?.parameters,
+            self.committees.get_for_round(statement.round).clone(),
+            settings.clone(),
+            Vec::new(),
+        );
+        round.announcement = announcement.clone();
+        let has_weights = statement.operator_chain.is_some() && *bank_count != statement.bank_count;
+        round.bank_count = has_weights.then_some(*bank_count);
+        round.phase = match certificate.statement.get_publication() {
+            Some(_) => Phase::Published,
+            None => Phase::Aborted,
+        };
+        let by_index = (batches.iter().copied())
+            .into_group_map_by(|batch| batch.endorsed.statement.index)
+            .into_iter()
+            .sorted_by_key(|&(index, _)| index)
+            .collect_vec();
+        let valid = (by_index
+            .into_par_iter()
+            .with_min_len(MIN_PARALLEL_BATCH_COUNT))
+        .filter_map(|(_, copies)| copies.into_iter().find(|it| it.is_valid(&self.committees)));
+        let (whole, partial): (Vec<_>, Vec<_>) =
+            valid.partition(|batch| batch.endorsed.statement.index == AcceptanceBatch::WHOLE_ROUND);
+        let is_restored = [partial, whole].into_iter().any(|batches| {
+            round.ledger = Ledger::from_batches(&batches);
+            round.matches_result(&certificate.statement)
+        });
+        round.certificate = Some(certificate);
+        is_restored.then_some(round)
+    }
+
+    /// Subtracts from `limit` the rounds that have opened since its order. A round whose announcement is
+    /// not retained counts as one of them, so no more rounds open than the operator has allowed.
+    fn count_remaining_rounds(&self, limit: u64) -> u64 {
+        let orders = self.operator_chain.get_orders().iter().rev();
+        let later =
+            orders.take_while(|it| !matches!(it.statement.operation, Operation::Resume { .. }));
+        let heads = later.map(|order| order.statement.previous);
+        let heads = BTreeSet::from_iter(heads.chain([self.operator_chain.get_head()]).map(Some));
+        let earlier = (self.list_announcements().map(|signed| &signed.statement))
+            .filter(|announcement| !heads.contains(&announcement.operator_chain));
+        let last_earlier_round = earlier.map(|announcement| announcement.round).max();
+        let later = self.certificates.iter().skip(last_earlier_round.unwrap_or(0) as usize);
+        let trained = later.filter(|signed| signed.statement.get_replacement().is_none());
+        limit.saturating_sub(trained.count() as u64)
+    }
+}
+
+fn list_receipt_batches(round: &Round) -> impl Iterator<Item = ReceiptBatch> {
+    let ledger = &round.ledger;
+    let signed = (ledger.batches.iter()).filter(|batch| round.is_endorsed(&batch.endorsed));
+    signed.filter_map(|batch| {
+        let find_header = |leaf: &Acceptance| Some(ledger.find_accepted(leaf.bank)?.header.clone());
+        Some(ReceiptBatch {
+            endorsed: batch.endorsed.clone(),
+            headers: batch
+                .leaves
+                .iter()
+                .map(find_header)
+                .collect::<Option<_>>()?,
+        })
+    })
+}
+
+/// The settings and the number of banks of a round, by the head that its announcement names. Version 1 names none.
+type SettingsByHead = BTreeMap<Option<Digest>, (RoundSettings, u32)>;
+
+/// Replays the valid chain that, at each fork, the most checkpoints follow. A confirmed order is held
+/// by a majority, so it wins against any that the leader has shown to a minority only.
+fn select_chain(
+    consortium: &Consortium,
+    committees: &CommitteeChain,
+    checkpoints: &[&Checkpoint],
+) -> (Mandate, SettingsByHead) {
+    let count_holders = |(index, order): (usize, &Arc<Signed<Order>>)| {
+        let held = checkpoints.iter().filter_map(|it| it.orders.get(index));
+        held.filter(|held| held.signature == order.signature)
+            .count()
+    };
+    let mut chains = Vec::from_iter(checkpoints.iter().map(|it| it.orders.as_slice()));
+    chains.push(&[]);
+    chains
+        .sort_by_cached_key(|orders| Vec::from_iter(orders.iter().enumerate().map(count_holders)));
+    let replay = |orders| {
+        let mut settings = SettingsByHead::new();
+        let record_settings = |mandate: &Mandate| {
+            for head in [None, Some(mandate.chain.get_head())] {
+                (settings.entry(head))
+                    .or_insert_with(|| (mandate.settings.clone(), mandate.banks.len() as u32));
+            }
+        };
+        let mandate = Mandate::replay_each(consortium, committees, orders, record_settings).ok()?;
+        Some((mandate, settings))
+    };
+    (chains.into_iter().rev().find_map(replay)).expect("an empty chain is valid")
+}
+
+/// Returns the longest hash chain that ends in a majority-signed certificate.
+fn link_certificates(
+    committees: &CommitteeChain,
+    checkpoints: &[&Checkpoint],
+) -> Vec<Arc<Endorsed<Certificate>>> {
+    let is_signed = |signed: &Arc<_>| committees.verify_certificate(signed).is_ok();
+    let by_round = (checkpoints.iter().flat_map(|it| &it.certificates))
+        .into_group_map_by(|certificate| certificate.statement.round);
+    let mut previous = Digest::default();
+    let linked = (1..).map_while(|round| {
+        let copies = by_round.get(&round)?.iter().copied();
+        let mut copies = copies.filter(|copy| copy.statement.previous_certificate == previous);
+        // A year has 50,000 certificates, and each coordinator has verified its own copies.
+        let certificate = match copies.clone().all_equal() {
+            true => copies.next()?,
+            false => copies.find(|copy| is_signed(copy))?,
+        };
+        previous = certificate.statement.compute_digest();
+        Some(certificate.clone())
+    });
+    let mut certificates = Vec::from_iter(linked);
+    while certificates.pop_if(|last| !is_signed(last)).is_some() {}
+    certificates
+}
+
+impl Ledger {
+    /// Returns the ledger of an ended round that holds only the acceptances of `batches`.
+    fn from_batches(batches: &[&ReceiptBatch]) -> Self {
+        let mut ledger = Self::default();
+        for (batch, batch_index) in batches.iter().zip(0..) {
+            for (header, leaf_index) in batch.headers.iter().zip(0..) {
+                let id = header.statement.compute_id();
+                ledger.record_header(id, header.clone());
+                ledger.accepted.push(id);
+                let record = ledger.banks.entry(id.bank).or_default();
+                record.commitment_digest = Some(header.statement.commitment);
+                let attempt =
+                    find_attempt_mut(&mut ledger.banks, id).expect("it was just recorded");
+                attempt.status = AttemptStatus::Accepted {
+                    batch_index,
+                    leaf_index,
+                };
+            }
+            ledger.batches.push(Batch {
+                endorsed: batch.endorsed.clone(),
+                leaves: Arc::new(batch.list_leaves().collect()),
+                decisions_index: None,
+                tree: Default::default(),
+            });
+        }
+        ledger.pending_count = 0;
+        ledger
+    }
+}

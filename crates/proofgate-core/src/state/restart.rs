@@ -1,0 +1,101 @@
+//! The state from which Raft restarts after an eviction. It is a function of signed statements alone:
+//! the operator computes it, and each coordinator computes it again before it founds a new group on it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Operation, OperationError, OperatorChain, StateError};
+use crate::{Consortium, CoordinatorId, Digest, Signed, Statement};
+
+/// What an operator signs to restart Raft.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartOrder {
+    /// The epoch of the state. No two restarts have the same.
+    pub epoch: u32,
+    /// The hash of the encoded state, which covers the cluster.
+    pub state: Digest,
+    /// The coordinators that found the new Raft group.
+    pub voters: BTreeSet<CoordinatorId>,
+}
+
+impl Statement for RestartOrder {
+    const DOMAIN: &'static str = "proofgate/restart/v1";
+}
+
+/// A [`RestartOrder`] with its state.
+#[derive(Clone, Debug)]
+pub struct Restart {
+    /// The order.
+    pub order: Signed<RestartOrder>,
+    /// The encoded [`ClusterState`].
+    pub state: Bytes,
+}
+
+impl Restart {
+    /// Returns the state if an operator signed it, it holds nothing but what its signed statements
+    /// imply, and it keeps everything that `own` has certified.
+    pub fn verify(
+        &self,
+        consortium: &Consortium,
+        own: &ClusterState,
+    ) -> Result<ClusterState, StateError> {
+        let order = &self.order.statement;
+        let checkpoint = ClusterState::decode(self.state.clone())?.to_checkpoint(true);
+        let mut state = ClusterState::restore(consortium, &[&checkpoint]);
+        state.retire_leavers(&order.voters);
+        state.operator_chain.verify(&self.order)?;
+        state.check_keeps_certified(own)?;
+        let is_voter = |&id: &CoordinatorId| {
+            state.committees.has_member(id) && !state.roster.is_revoked(id.into())
+        };
+        let is_valid = order.state == Digest::compute(&self.state)
+            && order.epoch == state.get_epoch()
+            && !own.roster.is_revoked(self.order.signer)
+            && !state.roster.is_revoked(self.order.signer)
+            && order.voters.len() >= 2
+            && order.voters.iter().all(is_voter);
+        match (is_valid, state.encode() == self.state) {
+            (true, true) => Ok(state),
+            (false, _) => Err(StateError::Unsupported("restart order")),
+            (_, false) => Err(StateError::Unsupported("state")),
+        }
+    }
+}
+
+impl OperatorChain {
+    /// Lists the coordinator of each order to evict. An eviction has one order per attempt that froze a signer.
+    pub fn list_evicted(&self) -> impl Iterator<Item = CoordinatorId> {
+        let orders = self.get_orders().iter();
+        orders.filter_map(|order| match order.statement.operation {
+            Operation::Evict(evicted) => Some(evicted),
+            _ => None,
+        })
+    }
+}
+
+impl ClusterState {
+    /// Returns the number of orders to evict, which identifies the Raft group.
+    pub fn get_epoch(&self) -> u32 {
+        self.operator_chain.list_evicted().count() as u32
+    }
+
+    /// Lists the members of the latest committee that are not revoked. The seat of an evicted member
+    /// counts toward the size of a majority until it is replaced.
+    pub fn list_active_members(&self) -> impl Iterator<Item = &crate::Member> {
+        let members = self.committees.get_latest().members.iter();
+        members.filter(|member| !self.roster.is_revoked(member.id.into()))
+    }
+
+    /// Checks that `evicted` can be evicted.
+    pub fn check_eviction(&self, evicted: CoordinatorId) -> Result<(), OperationError> {
+        if !self.committees.has_member(evicted) {
+            return Err(OperationError::NotAMember(evicted));
+        }
+        if !self.has_majority_without(evicted.into()) {
+            return Err(OperationError::NoMajorityLeft(evicted.into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,386 @@
+//! The real eviction against a liar that has forked the logs and mutated snapshots and proposals. At every
+//! step a coordinator may crash or lose its disk, the command may end, and a request may be repeated or late.
+
+mod history;
+mod mutations;
+mod replica;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use proofgate_core::{eviction::*, state::*, *};
+use rand::{RngExt, seq::IndexedRandom};
+
+use self::{history::REPLACEMENT_ID, replica::Replica};
+use super::{Scenario, node::Node, world::World};
+use crate::{
+    seeds::check_seeds,
+    support::{cluster::*, *},
+};
+
+const DEFAULT_SEED_COUNT: u64 = 1_000;
+/// Without faults, an attempt ends within this many steps.
+const MAX_ATTEMPT_STEPS: usize = 1_000;
+
+/// The events that the default seeds must reach.
+const REQUIRED_EVENTS: &[&str] = &[
+    "mutated snapshot installed",
+    "mutated snapshot refused",
+    "committee changed",
+    "crash",
+    "disk lost",
+    "member down",
+    "command ended",
+    "late request",
+    "repeated after a freeze",
+    "eviction publishes",
+    "eviction aborts",
+    "sealed round finished",
+    "receipts signed in an eviction",
+    "receipt after the eviction",
+    "refusal after the eviction",
+];
+
+struct Run {
+    world: World,
+    /// By the index of the node.
+    replicas: Vec<Replica>,
+    evicted: CoordinatorId,
+    /// The headers that any log has held. Their banks await an answer.
+    headers: BTreeMap<SubmissionId, Arc<BankSigned<Header>>>,
+    /// The only coordinator that loses its disk, any number of times.
+    unreliable_index: usize,
+    /// Every request so far, with its receiver. Any of them may arrive again.
+    sent: Vec<(usize, Request)>,
+}
+
+fn run_seed(seed: u64) -> BTreeSet<String> {
+    let (mut world, cluster) = World::new(seed, Scenario::LyingLeader, None);
+    let consortium = create_consortium(world.committee.members.len() as u32);
+    let create_replica = |_| Replica::new(&consortium, cluster.state.clone());
+    let mut replicas = Vec::from_iter(world.nodes.iter().map(create_replica));
+    replicas.push(Replica::new(&consortium, ClusterState::new(&consortium)));
+    (world.nodes).push(Node::new(
+        CoordinatorId(REPLACEMENT_ID),
+        consortium.into(),
+        None,
+    ));
+    let mut run = Run {
+        evicted: world.liar.unwrap(),
+        unreliable_index: world.rng.random_range(0..replicas.len()),
+        world,
+        replicas,
+        headers: BTreeMap::new(),
+        sent: Vec::new(),
+    };
+    for _ in 0..run.world.rng.random_range(1..6) {
+        let step_count = run.world.rng.random_range(1..12);
+        run.run_episode(step_count);
+    }
+    let confirmed_orders = run.list_confirmed_orders();
+    let fault_rate = *[0.0, 0.02, 0.1, 0.2].choose(&mut run.world.rng).unwrap();
+    for _ in 0..run.world.rng.random_range(0..4) * usize::from(fault_rate > 0.0) {
+        run.run_attempt(fault_rate);
+    }
+    let finishable = run.find_finishable_round().filter(|_| run.sent.is_empty());
+    run.run_attempt(0.0).expect("eviction_completes");
+    let state = run.resume_cluster();
+    if let Some(round) = finishable {
+        let is_published = state.certificates[round as usize - 1]
+            .statement
+            .get_publication()
+            .is_some();
+        assert!(is_published, "sealed_rounds_finish: round {round}");
+        run.world.oracle.count_event("sealed round finished");
+    }
+    let orders = state.operator_chain.get_orders();
+    assert!(orders.starts_with(&confirmed_orders), "orders_survive");
+    run.check_state(&state);
+    run.publish_round(state);
+    run.world.oracle.events
+}
+
+impl Run {
+    /// Returns the longest chain that a majority holds without the liar.
+    fn list_confirmed_orders(&self) -> Vec<Arc<Signed<Order>>> {
+        let founders = &self.replicas[..self.replicas.len() - 1];
+        let chains = founders
+            .iter()
+            .map(|replica| replica.state.operator_chain.get_orders());
+        let majority = self.world.committee.get_majority();
+        let is_confirmed =
+            |prefix: &&[_]| chains.clone().filter(|it| it.starts_with(prefix)).count() >= majority;
+        let prefixes = chains
+            .clone()
+            .flat_map(|chain| (0..=chain.len()).map(|length| &chain[..length]));
+        prefixes
+            .filter(is_confirmed)
+            .max_by_key(|prefix| prefix.len())
+            .unwrap()
+            .to_vec()
+    }
+
+    /// Returns the round that one member has sealed, if the logs of all hold its complete accepted set.
+    fn find_finishable_round(&mut self) -> Option<u64> {
+        let round = self.replicas[0].state.round.clone()?;
+        let members = Vec::from_iter(self.list_members(&round.committee));
+        let is_shared = |&index: &usize| self.replicas[index].state.round.as_ref() == Some(&round);
+        let has_no_vote = round.abort_request.is_none() && round.dismissed_abort_count == 0;
+        (members.iter().all(is_shared) && round.is_complete() && has_no_vote).then_some(())?;
+        let World { nodes, oracle, .. } = &mut self.world;
+        // A signer refuses if the liar has replaced batches that it has signed.
+        let seal = |&index: &usize| nodes[index].sign_seal(&self.replicas[index].state, oracle);
+        members.iter().map(seal).collect::<Option<()>>()?;
+        Some(round.get_number())
+    }
+
+    fn list_members(&self, committee: &Committee) -> impl Iterator<Item = usize> {
+        let ids = committee.members.iter().map(|member| member.id);
+        ids.filter_map(|id| self.world.nodes.iter().position(|node| node.id == id))
+    }
+
+    fn deliver_request(
+        &mut self,
+        index: usize,
+        request: &Request,
+        is_interrupted: bool,
+    ) -> Option<Response> {
+        let process = (&mut self.world.nodes[index], &mut self.world.oracle);
+        self.replicas[index].handle_request(process, request, is_interrupted)
+    }
+
+    /// Runs the operator's command once. Returns `None` if it fails or is ended.
+    fn run_attempt(&mut self, fault_rate: f64) -> Option<()> {
+        let (consortium, rng) = (self.replicas[0].consortium.clone(), &mut self.world.rng);
+        let keys = DriverKeys {
+            operator: OPERATOR,
+            signing_key: derive_key(OPERATOR, 0),
+            unix_time_s: 0,
+            nonce: rng.random(),
+        };
+        let committees = CommitteeChain::new(&consortium);
+        let has_spare_member =
+            consortium.coordinators.len() > 4 && rng.random_bool(fault_rate * 4.0);
+        let down_index = has_spare_member.then(|| rng.random_range(0..self.replicas.len()));
+        let mut driver = Driver::new(consortium, &committees, keys, self.evicted);
+        let (mut now, mut calls) = (Duration::ZERO, Vec::new());
+        for _ in 0..MAX_ATTEMPT_STEPS {
+            let step = driver.advance(now);
+            match step
+                .inspect_err(|error| assert!(fault_rate > 0.0, "eviction_completes: {error}"))
+                .ok()?
+            {
+                Step::Done(certificate) => {
+                    let is_published = certificate.map(|it| it.get_publication().is_some());
+                    let events = ["eviction aborts", "eviction publishes"];
+                    is_published
+                        .inspect(|&it| self.world.oracle.count_event(events[usize::from(it)]));
+                    return Some(());
+                }
+                Step::Send(members, request) => {
+                    let committee = Committee {
+                        members,
+                        ..committees.get_latest().clone()
+                    };
+                    calls = Vec::from_iter(
+                        self.list_members(&committee)
+                            .map(|index| (index, request.clone())),
+                    );
+                    self.sent.extend(calls.iter().cloned());
+                    if calls
+                        .extract_if(.., |(index, _)| Some(*index) == down_index)
+                        .count()
+                        > 0
+                    {
+                        self.world.oracle.count_event("member down");
+                    }
+                }
+                Step::Wait(wake_time) if calls.is_empty() => {
+                    // Each pause stands for many polls.
+                    now = wake_time? + Duration::from_millis(400);
+                    let running =
+                        (0..self.replicas.len()).filter(|&it| !self.replicas[it].is_suspended);
+                    self.finalize_round(&Vec::from_iter(running));
+                }
+                Step::Wait(_) => {
+                    let rng = &mut self.world.rng;
+                    let (position, is_interrupted) = (
+                        rng.random_range(0..calls.len()),
+                        rng.random_bool(fault_rate / 2.0),
+                    );
+                    let (index, request) = &calls[position];
+                    if let Some(response) = self.deliver_request(*index, request, is_interrupted) {
+                        driver.record_response(self.world.nodes[*index].id, response);
+                        calls.swap_remove(position);
+                    }
+                }
+            }
+            if self.world.rng.random_bool(fault_rate) {
+                self.inject_fault()?;
+            }
+        }
+        None
+    }
+
+    /// Returns `None` if the fault ends the operator's command.
+    fn inject_fault(&mut self) -> Option<()> {
+        let World {
+            rng, nodes, oracle, ..
+        } = &mut self.world;
+        let index = rng.random_range(0..nodes.len());
+        match rng.random_range(0..9) {
+            0 | 1 => {
+                oracle.count_event("crash");
+                self.replicas[index].restart_process(&mut nodes[index]);
+            }
+            2 | 3 => {
+                oracle.count_event("disk lost");
+                self.replicas[self.unreliable_index].lose_disk(&mut nodes[self.unreliable_index]);
+            }
+            4 => {
+                oracle.count_event("command ended");
+                return None;
+            }
+            5 => {
+                oracle.count_event("late request");
+                let (index, request) = self.sent.choose(rng).unwrap().clone();
+                self.deliver_request(index, &request, false);
+            }
+            6 => self.follow_restarts(index),
+            _ => _ = self.run_episode(3),
+        }
+        Some(())
+    }
+
+    fn follow_restarts(&mut self, index: usize) {
+        for restart in Vec::from_iter(self.replicas.iter().filter_map(|it| it.restart.clone())) {
+            self.deliver_request(index, &Request::InstallRestart(restart), false);
+        }
+    }
+
+    /// Lets every member follow the restart, or copy the state of the new leader. Returns that state.
+    fn resume_cluster(&mut self) -> ClusterState {
+        (0..self.replicas.len()).for_each(|index| self.follow_restarts(index));
+        let states = self.replicas.iter().map(|replica| &replica.state);
+        let state = states
+            .max_by_key(|state| state.get_epoch())
+            .unwrap()
+            .clone();
+        let restart = self
+            .replicas
+            .iter()
+            .filter_map(|replica| replica.restart.as_ref());
+        let voters = &restart
+            .max_by_key(|it| it.order.statement.epoch)
+            .unwrap()
+            .order
+            .statement
+            .voters;
+        let is_founder = |(node, replica): &(&Node, &Replica)| {
+            voters.contains(&node.id) && replica.state == state
+        };
+        let founder_count = self
+            .world
+            .nodes
+            .iter()
+            .zip(&self.replicas)
+            .filter(is_founder)
+            .count();
+        assert!(
+            founder_count > voters.len() / 2,
+            "eviction_completes: Raft has no majority"
+        );
+        for index in Vec::from_iter(self.list_members(state.committees.get_latest())) {
+            let replica = &mut self.replicas[index];
+            assert!(
+                !replica.is_suspended,
+                "eviction_completes: a member stays suspended"
+            );
+            (state.check_snapshot(&replica.consortium, &replica.state))
+                .expect("eviction_completes");
+            replica.state = state.clone();
+            self.world.nodes[index].signer.limit_seals(None);
+        }
+        if state.get_epoch() > 1 {
+            self.world.oracle.count_event("repeated after a freeze");
+        }
+        state
+    }
+
+    fn check_state(&mut self, state: &ClusterState) {
+        let (consortium, oracle) = (&self.replicas[0].consortium, &mut self.world.oracle);
+        state.verify_evidence(consortium).expect("nothing_shaped");
+        let exclusions = &state.roster.exclusions;
+        let is_unshaped = state.roster.is_revoked(self.evicted.into())
+            && (state.round.is_none() && state.round_limit.is_none())
+            && (exclusions.revoked_keys.is_empty()
+                && !exclusions.drained_nodes.contains(&get_verifier(1)))
+            && state.operations.len() == state.operator_chain.get_orders().len();
+        assert!(is_unshaped, "nothing_shaped");
+        let next_round = state.get_next_round_number();
+        assert_eq!(
+            oracle.get_certificate(next_round),
+            None,
+            "certificates_survive"
+        );
+        for header in self.headers.values() {
+            let (number, id) = (header.statement.round, header.statement.compute_id());
+            let attempt = state
+                .get_round(number)
+                .ok()
+                .and_then(|round| Some((round, round.ledger.find_attempt(id)?)));
+            let answer = match attempt {
+                Some((round, attempt)) => round.ledger.get_outcome(attempt),
+                None => state.check_header(header).err().map(Outcome::Refused),
+            };
+            let is_published = oracle.is_published(number, id);
+            let is_retained = number + u64::from(state.settings.retained_rounds) >= next_round;
+            match answer.expect("every_bank_answered") {
+                Outcome::Accepted(receipt) => {
+                    receipt
+                        .verify(&state.committees)
+                        .expect("every_bank_answered");
+                    oracle.count_event("receipt after the eviction");
+                }
+                Outcome::Refused(refusal) => {
+                    assert!(
+                        !(is_published && is_retained),
+                        "every_bank_answered: {refusal}"
+                    );
+                    oracle.count_event("refusal after the eviction");
+                }
+            }
+        }
+    }
+
+    /// The remaining members alone publish a further round.
+    fn publish_round(&mut self, state: ClusterState) {
+        self.world.liar = None;
+        let members = Vec::from_iter(self.list_members(state.committees.get_latest()));
+        let (known_count, log) = (state.certificates.len(), Vec::new());
+        let mut cluster = Cluster { state, log };
+        let has_published = (0..200).any(|_| {
+            self.world.advance_round(&mut cluster);
+            for &index in &members {
+                self.replicas[index].state = cluster.state.clone();
+            }
+            self.collect_signatures(&mut cluster, &members);
+            let mut later = cluster.state.certificates[known_count..].iter();
+            later.any(|certificate| certificate.statement.get_publication().is_some())
+        });
+        assert!(
+            has_published,
+            "liveness: no round is published after the eviction"
+        );
+    }
+}
+
+#[test]
+fn every_eviction_ends_in_a_working_cluster() {
+    check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
+        run_seed(seed)
+    });
+}
