@@ -8,8 +8,8 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
-    Submission, state::Phase,
+    AbortReason, Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
+    RoundResult, Statement, Submission, state::Phase,
 };
 use proofgate_model::{ClipReport, Model};
 use proofgate_proof::{prepare_prover, prove};
@@ -267,6 +267,17 @@ impl Bank {
             return Err(Error::AlreadySubmitted(accepted.into()));
         }
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
+        let model = round.announcement.statement.base.model.hash;
+        let mut sent = self
+            .access_store(move |store| store.read_sent_weights(model))
+            .await?;
+        let is_repeated =
+            |entry: &&(u64, Digest)| entry.0 < number && entry.1 == fingerprint.weights_digest;
+        for &(earlier_round, _) in sent.iter().filter(is_repeated) {
+            Box::pin(self.check_resend(earlier_round)).await?;
+        }
+        sent.retain(|&(_, digest)| digest != fingerprint.weights_digest);
+        sent.push((number, fingerprint.weights_digest));
         let (bank, announcement, start) =
             (self.clone(), round.announcement.clone(), Instant::now());
         let proven =
@@ -274,6 +285,7 @@ impl Bank {
         let header = proven.submission.header.clone();
         let submission = header.statement.compute_digest();
         let save = move |store: &Store| {
+            store.save_sent_weights(model, &sent)?;
             store.save_update_digest(submission, fingerprint.digest)?;
             store.save_submission(proven)
         };
@@ -283,6 +295,19 @@ impl Bank {
             preparation_time: Some(start.elapsed()),
             ..self.to_prepared(saved, is_resumed)
         })
+    }
+
+    /// Checks that the update of `round` may be sent again. A site may know the sum of a round that was aborted
+    /// after its seal, and the same updates without one bank's would then reveal that bank's. Only an
+    /// operator's abort can follow the seal, and no signature shows that it did not.
+    async fn check_resend(&self, round: u64) -> Result<(), Error> {
+        let certificates = self.0.session.list_certificates(round, round).await?;
+        match certificates[0].statement.result {
+            RoundResult::Aborted(AbortReason::Operator { .. }) => {
+                Err(Error::RepeatedUpdate { round })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether `submission` was made from the update with `fingerprint`.

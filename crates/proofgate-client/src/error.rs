@@ -44,6 +44,14 @@ pub enum Error {
         /// The hash of the caller's model.
         actual: Digest,
     },
+    /// The bank has sent the same weights in a round that an operator or an eviction has aborted. Nothing was sent.
+    #[error(
+        "this update was already sent in round {round}, which was aborted when its sum may have been known; sending it again could reveal another bank's update. Train again with fresh randomness"
+    )]
+    RepeatedUpdate {
+        /// The aborted round.
+        round: u64,
+    },
     /// The service refused an operator's action.
     #[error("the operation was refused: {0}")]
     OperationRefused(String),

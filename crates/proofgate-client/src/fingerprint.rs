@@ -11,6 +11,8 @@ const NORM_TOLERANCE: f64 = 1e-8;
 #[derive(Clone, Copy)]
 pub(crate) struct UpdateFingerprint {
     pub digest: Digest,
+    /// Covers neither the statistics nor the metrics.
+    pub weights_digest: Digest,
     /// `None` for an update that the caller has quantized.
     l2_norm: Option<f64>,
 }
@@ -40,7 +42,15 @@ impl UpdateFingerprint {
             }
         };
         let digest = Digest(hasher.finalize().into());
-        Self { digest, l2_norm }
+        let weights_digest = Digest::compute(match update {
+            Update::Floats(update) => bytemuck::cast_slice(&update.weights),
+            Update::Quantized(values) => bytemuck::cast_slice(values),
+        });
+        Self {
+            digest,
+            weights_digest,
+            l2_norm,
+        }
     }
 
     /// Compares this update with that of a saved submission. One that release 0.1 saved has no

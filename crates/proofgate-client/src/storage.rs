@@ -82,6 +82,30 @@ impl Store {
         sync_parent(&path).map_err(|error| FileError::new(&path, error))
     }
 
+    fn get_sent_weights_path(&self) -> PathBuf {
+        self.directory.join("updates").join("sent-weights.bin")
+    }
+
+    /// Returns the round and the digest of the weights of each update of `model` that this bank has prepared.
+    pub fn read_sent_weights(&self, model: Digest) -> Result<Vec<(u64, Digest)>, FileError> {
+        let record: Option<(Digest, _)> = read_record(&self.get_sent_weights_path())?;
+        let record = record.filter(|(recorded, _)| *recorded == model);
+        Ok(record.map(|(_, sent)| sent).unwrap_or_default())
+    }
+
+    /// Replaces what [`Self::read_sent_weights`] returns. [`Self::save_update_digest`] syncs the directory.
+    pub fn save_sent_weights(
+        &self,
+        model: Digest,
+        sent: &[(u64, Digest)],
+    ) -> Result<(), FileError> {
+        replace_record(
+            &self.get_sent_weights_path(),
+            FORMAT_VERSION,
+            &(model, sent),
+        )
+    }
+
     /// Lists the rounds that have a saved submission, oldest first.
     pub fn list_submissions(&self) -> Result<Vec<u64>, FileError> {
         let entries = skip_missing(
