@@ -241,6 +241,7 @@ impl Evictor {
         _: Peer,
         LimitSeals(last_round): LimitSeals,
     ) -> Result<SealProgress, Status> {
+        failpoint::trigger("seals_limited");
         self.seal_limit_renewed.notify_one();
         (self.signer).run_step(|signer, _| Ok(signer.limit_seals(Some(last_round))))
     }

@@ -1,9 +1,15 @@
 //! The operator evicts a coordinator that stalls or lies, and rounds go on.
 
+use std::time::Duration;
+
+use futures::future::join_all;
+use proofgate_client::{Error, SendOptions};
 use proofgate_core::{
-    AbortReason, Certificate, CoordinatorId, Principal, Role,
+    AbortReason, BankId, Certificate, CoordinatorId, Outcome, Principal, Refusal, Role,
     state::{Operation, Phase},
 };
+use proofgate_proto::status::ClusterStatus;
+use tokio::time::sleep;
 
 use crate::{
     lying_raft::Liar,
@@ -21,6 +27,9 @@ define_tests! {
     certificate_that_the_leader_can_complete_is_published: evict_during_signing(2);
     certificate_that_the_leader_cannot_complete_is_aborted: evict_during_signing(1);
 
+    unsigned_acceptances_of_a_published_round_get_receipts: evict_before_the_receipts(true);
+    unsigned_acceptances_of_an_aborted_round_are_refused: evict_before_the_receipts(false);
+
     eviction_survives_a_crash_after_the_freeze: crash_during_eviction("signer_frozen", false);
     eviction_survives_a_crash_after_the_settlement: crash_during_eviction("eviction_resolved", false);
     eviction_survives_a_crash_before_the_restart: crash_during_eviction("restart_stored", false);
@@ -31,14 +40,14 @@ define_tests! {
     eviction_survives_a_disk_loss_between_two_disks: crash_during_eviction("disk_set_aside", true);
 }
 
-async fn evict(cluster: &Cluster, evicted: Principal) -> Option<Certificate> {
+pub async fn evict(cluster: &Cluster, evicted: Principal) -> Option<Certificate> {
     let eviction = cluster
         .operator
         .evict_coordinator(CoordinatorId(evicted.id));
     run_with_timeout("the eviction", eviction).await.unwrap()
 }
 
-async fn expect_eviction_abort(round: &Round<'_>) {
+pub async fn expect_eviction_abort(round: &Round<'_>) {
     let reason = round.expect_abort().await;
     assert!(
         matches!(&reason, AbortReason::Operator { reason, .. } if reason.contains("evicted")),
@@ -55,6 +64,16 @@ async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
             })
             .await;
     }
+}
+
+/// Gives the vacant seat to a new coordinator, and appends that to `members`.
+async fn replace_evicted(cluster: &Cluster, members: &mut Vec<Principal>) {
+    let (node, member) = cluster.add_coordinator();
+    cluster.start_nodes(&[node]);
+    let operation = cluster.operator.add_coordinator(member).await.unwrap();
+    assert!(matches!(operation, Operation::ReplaceCoordinator { .. }));
+    members.push(node);
+    wait_for_voters(cluster, members).await;
 }
 
 /// The leader keeps its term and stops round time. After its eviction it keeps running, and keeps
@@ -97,20 +116,16 @@ async fn evict_stalling_leader(coordinator_count: u32) {
     cluster.run_round().await;
     assert_eq!(evict(&cluster, leader).await, None);
 
-    // A committee of 3 cannot shrink, so it has no member to spare until the replacement.
-    let (newcomer, new) = cluster.add_coordinator();
-    cluster.start_nodes(&[newcomer]);
-    let old = CoordinatorId(leader.id);
-    cluster
-        .operate(match coordinator_count {
-            3 => Operation::ReplaceCoordinator { old, new },
-            _ => Operation::AddCoordinator(new),
-        })
-        .await;
-    remaining.push(newcomer);
-    wait_for_voters(&cluster, &remaining).await;
+    // The seat stays counted, so every statement needs as many signatures as before.
+    cluster.wait_for_alarm("seat_vacant", None).await;
+    let info = cluster.get_session(1).get_round().await.unwrap();
+    let signature_count = info.latest_certificate.unwrap().signatures.len();
+    assert!(signature_count > coordinator_count as usize / 2);
+    replace_evicted(&cluster, &mut remaining).await;
     cluster.kill_nodes(&remaining[..1]);
     cluster.run_round().await;
+    let alarms = cluster.operator.get_status().await.unwrap().alarms;
+    assert!(alarms.iter().all(|alarm| alarm.kind != "seat_vacant"));
     cluster.assert_no_exits();
 }
 
@@ -165,8 +180,8 @@ async fn crash_during_eviction(failpoint: &str, is_disk_lost: bool) {
     tokio::join!(crash_victim, evict);
     expect_eviction_abort(&round).await;
     wait_for_voters(&cluster, &coordinators[1..]).await;
+    // It needs the signer and the disk of each of the three.
     cluster.run_round().await;
-    cluster.kill_nodes(&coordinators[3..]);
     cluster.run_round().await;
 }
 
@@ -234,7 +249,7 @@ async fn evict_without_a_member(is_frozen: bool) {
     cluster.start_nodes(&[absent]);
     wait_for_voters(&cluster, &coordinators[1..]).await;
     cluster.run_round().await;
-    cluster.kill_nodes(&coordinators[1..3]);
+    cluster.kill_nodes(&coordinators[1..2]);
     cluster.run_round().await;
 }
 
@@ -300,9 +315,127 @@ async fn learner_with_the_log_from_before_an_eviction_joins_after_it() {
 
     cluster.disarm_failpoint(ANY_NODE, "report_ready");
     cluster.run_round().await;
-    cluster.operate(Operation::AddCoordinator(member)).await;
+    cluster.operator.add_coordinator(member).await.unwrap();
     remaining.push(newcomer);
     wait_for_voters(&cluster, &remaining).await;
     cluster.kill_nodes(&remaining[..1]);
+    cluster.run_round().await;
+}
+
+/// The cluster has changed its committee, so a coordinator with an empty disk knows neither the epoch nor the members.
+#[tokio::test]
+async fn coordinator_with_an_empty_disk_takes_part_in_a_second_eviction() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let mut members = cluster.list_coordinators();
+    let evicted = members.pop().unwrap();
+    evict(&cluster, evicted).await;
+    cluster.kill_nodes(&[evicted]);
+    replace_evicted(&cluster, &mut members).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+
+    cluster.kill_nodes(&[members[0], members[3]]);
+    cluster.nodes.wipe_node(members[0]).unwrap();
+    cluster.start_nodes(&members[..1]);
+    evict(&cluster, members[3]).await.unwrap();
+    expect_eviction_abort(&round).await;
+    cluster.run_round().await;
+}
+
+/// Closes the round. Coordinators learn its sum, and none signs its certificate.
+async fn stall_sealed_round(cluster: &Cluster) {
+    cluster.arm_failpoint(ANY_NODE, "result_stored", "fail");
+    cluster.release_clock();
+    cluster.wait_for_failpoint(ANY_NODE, "result_stored").await;
+    cluster.hold_clock();
+}
+
+/// The evicted coordinator knows the sum, so an abort would let it subtract that from the next one.
+#[tokio::test]
+async fn sealed_round_is_finished_before_the_freeze() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    stall_sealed_round(&cluster).await;
+    let evicted = cluster.wait_for_leader().await;
+    cluster.kill_nodes(&[evicted]);
+    cluster.arm_failpoint(ANY_NODE, "seals_limited", "fail");
+    let resume_signers = async {
+        cluster.wait_for_failpoint(ANY_NODE, "seals_limited").await;
+        sleep(Duration::from_millis(500)).await;
+        cluster.disarm_failpoint(ANY_NODE, "result_stored");
+    };
+    tokio::join!(evict(&cluster, evicted), resume_signers);
+    round.expect_publication().await;
+    cluster.run_round().await;
+}
+
+#[tokio::test]
+async fn bank_refuses_to_repeat_the_update_of_an_aborted_sealed_round() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let submit = async |value: i16| {
+        let bank = cluster.nodes.open_bank(BankId(8)).unwrap();
+        let training_round = bank.await_round(0).await.unwrap();
+        bank.submit(&training_round, vec![value; 1_024]).await
+    };
+    submit(1).await.unwrap();
+    stall_sealed_round(&cluster).await;
+    evict(&cluster, cluster.wait_for_leader().await)
+        .await
+        .unwrap();
+    expect_eviction_abort(&round).await;
+
+    cluster.open_round().await;
+    let error = submit(1).await.unwrap_err();
+    assert!(
+        matches!(error, Error::RepeatedUpdate { round: 1 }),
+        "{error}"
+    );
+    assert!(error.to_string().contains("fresh randomness"), "{error}");
+    submit(2).await.unwrap();
+}
+
+/// No majority has signed the acceptances when the round ends, and the banks hold indexes of the old log.
+async fn evict_before_the_receipts(is_sealed: bool) {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    for _ in 0..100 {
+        cluster.operate(Operation::Pause).await;
+    }
+    let round = cluster.open_round().await;
+    let evicted = cluster.wait_for_leader().await;
+    cluster.arm_failpoint(ANY_NODE, "sign_receipts", "fail");
+    let submissions = round.prove_honest();
+    let sends =
+        (submissions.iter()).map(|proven| round.send_submission(proven, SendOptions::default()));
+    let evict = async {
+        let is_decided =
+            |status: &ClusterStatus| status.rounds[0].accepted_count as usize == submissions.len();
+        cluster
+            .wait_for_status(evicted, "the acceptances", is_decided)
+            .await;
+        if is_sealed {
+            cluster.release_clock();
+            round.wait_for_phase(Phase::Published).await;
+            cluster.hold_clock();
+        }
+        evict(&cluster, evicted).await.unwrap();
+        cluster.disarm_failpoint(ANY_NODE, "sign_receipts");
+    };
+    let (outcomes, ()) = tokio::join!(join_all(sends), evict);
+    if is_sealed {
+        assert!(
+            outcomes.iter().all(|it| matches!(it, Outcome::Accepted(_))),
+            "{outcomes:?}"
+        );
+        round.expect_publication().await;
+    } else {
+        assert_eq!(
+            outcomes,
+            vec![Outcome::Refused(Refusal::RoundAborted { round: 1 }); submissions.len()]
+        );
+    }
     cluster.run_round().await;
 }

@@ -137,7 +137,7 @@ impl<'a> Liar<'a> {
         }
     }
 
-    async fn read_state(&self, victim: Principal) -> ClusterState {
+    pub async fn read_state(&self, victim: Principal) -> ClusterState {
         let (client, endpoint) = (
             self.cluster.operator.get_session().get_client(),
             self.cluster.get_endpoint(victim),
@@ -151,7 +151,11 @@ impl<'a> Liar<'a> {
         .unwrap()
     }
 
-    async fn send_snapshot(&self, victim: Principal, state: &ClusterState) -> Result<(), Status> {
+    pub async fn send_snapshot(
+        &self,
+        victim: Principal,
+        state: &ClusterState,
+    ) -> Result<(), Status> {
         const FORMAT_VERSION: u8 = 2;
         let last_log_id = Some(self.create_log_id(1_000_000));
         let meta = SnapshotMeta {
@@ -173,7 +177,7 @@ impl<'a> Liar<'a> {
             .map(drop)
     }
 
-    async fn wait_for_alarms(&self) {
+    pub async fn wait_for_alarms(&self) {
         for &victim in &self.victims {
             let names_liar = |alarm: &proofgate_proto::status::Alarm| {
                 (alarm.kind.as_str(), alarm.node) == ("invalid_raft_message", victim)

@@ -21,7 +21,7 @@ use crate::{
     support::{cluster::*, *},
 };
 
-const DEFAULT_SEED_COUNT: u64 = 1_000;
+const DEFAULT_SEED_COUNT: u64 = 2_000;
 /// Without faults, an attempt ends within this many steps.
 const MAX_ATTEMPT_STEPS: usize = 1_000;
 
