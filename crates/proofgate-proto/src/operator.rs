@@ -8,7 +8,7 @@ use proofgate_core::{
     RoundSettings, Signed,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
-    state::{Checkpoint, OperationRecord, Order, Restart, Roster},
+    state::{OperationRecord, Order, Restart, Roster, Transcript},
 };
 
 use crate::{
@@ -31,7 +31,7 @@ define_rpcs! {
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
-    ReadCheckpoint -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
+    ReadTranscript -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
     LimitSeals -> SealProgress, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Freeze -> Report, [Operator], MAX_STATE_BYTES, MIB;
     Resolve -> SignedSettlement, [Operator], MAX_STATE_BYTES, MIB;
@@ -114,7 +114,7 @@ pub struct ReadState;
 
 /// Asks one coordinator for its signed statements. It needs no leader.
 #[derive(Clone, Debug)]
-pub struct ReadCheckpoint {
+pub struct ReadTranscript {
     /// Whether to include the batches of acceptances.
     pub with_receipts: bool,
 }
@@ -124,9 +124,9 @@ pub struct ReadCheckpoint {
 pub struct LimitSeals(pub u64);
 
 /// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
-/// The checkpoint has the committees and the operators' chain.
+/// The transcript has the committees and the operators' chain.
 #[derive(Clone, Debug)]
-pub struct Freeze(pub Signed<Eviction>, pub Checkpoint);
+pub struct Freeze(pub Signed<Eviction>, pub Transcript);
 
 /// Asks for a signature on all acceptances of a published round, with every committee change.
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     get_endpoint,
-    operator::{Freeze, InstallRestart, LimitSeals, ReadCheckpoint, Resolve, SignReceipts},
+    operator::{Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignReceipts},
 };
 use proofgate_transport::{Code, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -100,14 +100,14 @@ impl Operator {
     ) -> Result<(CoordinatorId, Response), Error> {
         let member = &member;
         let response = match request {
-            Request::ReadCheckpoint { with_receipts } => {
-                Response::State((self.call_member(member, ReadCheckpoint { with_receipts })).await?)
+            Request::ReadTranscript { with_receipts } => {
+                Response::State((self.call_member(member, ReadTranscript { with_receipts })).await?)
             }
             Request::LimitSeals(round) => {
                 Response::Progress(self.call_member(member, LimitSeals(round)).await?)
             }
-            Request::Freeze(eviction, checkpoint) => {
-                Response::Report((self.call_member(member, Freeze(eviction, checkpoint))).await?)
+            Request::Freeze(eviction, transcript) => {
+                Response::Report((self.call_member(member, Freeze(eviction, transcript))).await?)
             }
             Request::Resolve(resolution) => {
                 Response::Settlement(self.call_member(member, Resolve(resolution)).await?)

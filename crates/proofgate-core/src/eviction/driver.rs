@@ -12,8 +12,8 @@ use crate::{
     Endorsed, Member, Principal, Signed, Statement, encoding,
     signer::{Denial, Eviction, Report, Resolution, SealProgress, Settlement, Tally},
     state::{
-        Checkpoint, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
-        RestartOrder,
+        ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart, RestartOrder,
+        Transcript,
     },
     timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
 };
@@ -88,10 +88,10 @@ pub struct Driver {
     /// The committee that signs the settlement.
     committee: Committee,
     epoch: u32,
-    /// The checkpoints of the members.
-    checkpoints: Vec<Checkpoint>,
+    /// The transcripts of the members.
+    transcripts: Vec<Transcript>,
     /// The statements that the operator knew, or that this attempt has had signed.
-    own: Checkpoint,
+    own: Transcript,
     /// The state that follows from both.
     state: ClusterState,
     settled_certificate: Option<Certificate>,
@@ -105,9 +105,9 @@ impl Driver {
         keys: DriverKeys,
         evicted: CoordinatorId,
     ) -> Self {
-        let own = Checkpoint {
+        let own = Transcript {
             committee_changes: committees.get_changes_after(0).to_vec(),
-            ..Checkpoint::default()
+            ..Transcript::default()
         };
         Self {
             state: ClusterState::restore(&consortium, &[&own]),
@@ -120,7 +120,7 @@ impl Driver {
             responses: BTreeMap::new(),
             wake_time: None,
             epoch: 0,
-            checkpoints: Vec::new(),
+            transcripts: Vec::new(),
             own,
             settled_certificate: None,
         }
@@ -162,7 +162,7 @@ impl Driver {
                     Response::Report(report) => Some(report.clone()),
                     _ => None,
                 });
-                let request = Request::ReadCheckpoint {
+                let request = Request::ReadTranscript {
                     with_receipts: true,
                 };
                 Ok(self.send(Phase::Read(eviction, reports), request))
@@ -192,11 +192,11 @@ impl Driver {
 
     fn start_survey(&mut self) -> Step {
         self.own.committee_changes = self.state.committees.get_changes_after(0).to_vec();
-        self.checkpoints.clear();
+        self.transcripts.clear();
         self.restore_state();
         self.committee = self.state.committees.get_latest().clone();
         self.asked = self.list_remaining().cloned().collect();
-        let request = Request::ReadCheckpoint {
+        let request = Request::ReadTranscript {
             with_receipts: false,
         };
         self.send(Phase::Survey, request)
@@ -260,12 +260,12 @@ impl Driver {
                 reason: format!("coordinator-{} was evicted", self.evicted),
             },
         };
-        let checkpoint = Checkpoint {
+        let transcript = Transcript {
             committee_changes: self.own.committee_changes.clone(),
             orders: self.state.operator_chain.get_orders().to_vec(),
-            ..Checkpoint::default()
+            ..Transcript::default()
         };
-        let request = Request::Freeze(self.sign(eviction.clone()), checkpoint);
+        let request = Request::Freeze(self.sign(eviction.clone()), transcript);
         self.send(Phase::Freeze(eviction), request)
     }
 
@@ -291,7 +291,7 @@ impl Driver {
         };
         let round = resolution.get_round();
         resolution.previous = self.state.get_certificate(round - 1).cloned();
-        let announcements = self.checkpoints.iter().flat_map(|it| &it.announcements);
+        let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
         let announcements = announcements.filter(|signed| signed.statement.round == round);
         resolution.announcements = announcements.cloned().collect();
         resolution.decide(&self.consortium).map_err(|denial| {
@@ -331,7 +331,7 @@ impl Driver {
     /// Asks for the receipts of the next published round after `last_round` that lacks any.
     fn complete_receipts(&mut self, last_round: u64) -> Step {
         self.restore_state();
-        let batches = self.checkpoints.iter().flat_map(|it| &it.batches);
+        let batches = self.transcripts.iter().flat_map(|it| &it.batches);
         let needed = batches.filter_map(|batch| {
             let round = batch.endorsed.statement.round;
             let certificate = self.state.get_certificate(round)?;
@@ -398,13 +398,13 @@ impl Driver {
     }
 
     fn restore_responses(&mut self) {
-        self.checkpoints = self.select_responses(|it| Some(select_state(it)?.checkpoint.clone()));
+        self.transcripts = self.select_responses(|it| Some(select_state(it)?.transcript.clone()));
         self.restore_state();
     }
 
     fn restore_state(&mut self) {
-        let checkpoints = Vec::from_iter(self.checkpoints.iter().chain([&self.own]));
-        self.state = ClusterState::restore(&self.consortium, &checkpoints);
+        let transcripts = Vec::from_iter(self.transcripts.iter().chain([&self.own]));
+        self.state = ClusterState::restore(&self.consortium, &transcripts);
     }
 
     fn send(&mut self, phase: Phase, request: Request) -> Step {

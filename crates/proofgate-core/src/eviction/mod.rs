@@ -23,22 +23,22 @@ pub use responder::Responder;
 use crate::{
     AcceptanceBatch, Certificate, Committee, Endorsed, Signed,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
-    state::{Checkpoint, Restart},
+    state::{Restart, Transcript},
 };
 
 /// What the driver asks of a member. Each request is harmless when repeated or delayed.
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Asks for a [`MemberState`].
-    ReadCheckpoint {
+    ReadTranscript {
         /// Whether to include the batches.
         with_receipts: bool,
     },
     /// Lets the signer seal no round after this one for a while, and asks for its [`SealProgress`].
     LimitSeals(u64),
-    /// Freezes the signer, and asks for its [`Report`]. The checkpoint has the committees and the orders, with
+    /// Freezes the signer, and asks for its [`Report`]. The transcript has the committees and the orders, with
     /// which a member whose disk is empty verifies the order.
-    Freeze(Signed<Eviction>, Checkpoint),
+    Freeze(Signed<Eviction>, Transcript),
     /// Asks for the [`SignedSettlement`].
     Resolve(Resolution),
     /// Asks for a signature on all acceptances of a published round, with every committee change.
@@ -67,7 +67,7 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq)]
 pub struct MemberState {
     /// The signed statements of its log and of its signer's record.
-    pub checkpoint: Checkpoint,
+    pub transcript: Transcript,
     /// The epoch of its log.
     pub log_epoch: u32,
     /// The latest epoch for which its signer has frozen.

@@ -4,7 +4,7 @@ use super::MemberState;
 use crate::{
     BlobRef, Consortium, Participants, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
-    state::{Checkpoint, ClusterState, ReceiptBatch, Restart, StateError},
+    state::{ClusterState, ReceiptBatch, Restart, StateError, Transcript},
 };
 
 /// One coordinator, as it is between two restarts of its process.
@@ -33,42 +33,42 @@ impl Responder<'_> {
             || self.restart_epoch < self.record.frozen_epoch
     }
 
-    /// Returns the answer to `ReadCheckpoint`. `read_participants` reads a blob from the local disk: the
+    /// Returns the answer to `ReadTranscript`. `read_participants` reads a blob from the local disk: the
     /// signers of a certificate hold its acceptances there, whatever the leader has done to their ledgers.
     pub fn describe_state(
         &self,
         with_receipts: bool,
         read_participants: impl Fn(BlobRef) -> Option<Participants>,
     ) -> MemberState {
-        let (mut checkpoint, record) = (self.state.to_checkpoint(with_receipts), self.record);
-        checkpoint.certificates.extend(record.predecessor.clone());
-        (checkpoint.committee_changes).extend(record.committee_change.clone());
+        let (mut transcript, record) = (self.state.to_transcript(with_receipts), self.record);
+        transcript.certificates.extend(record.predecessor.clone());
+        (transcript.committee_changes).extend(record.committee_change.clone());
         let predecessor = record.predecessor.iter().map(|signed| &signed.statement);
         let certificates = predecessor
             .chain(&record.certificate)
             .filter(|_| with_receipts);
-        checkpoint
+        transcript
             .batches
             .extend(certificates.filter_map(|certificate| {
                 let participants = read_participants(certificate.get_publication()?.participants)?;
                 ReceiptBatch::from_participants(certificate, participants)
             }));
         MemberState {
-            checkpoint,
+            transcript,
             log_epoch: self.state.get_epoch(),
             frozen_epoch: record.frozen_epoch,
             is_suspended: self.is_suspended,
         }
     }
 
-    /// Checks that an operator of the chain in `checkpoint` has signed `eviction`, and returns whether it is
+    /// Checks that an operator of the chain in `transcript` has signed `eviction`, and returns whether it is
     /// for a later epoch. If so, the signer freezes and the coordinator suspends itself before it answers.
     pub fn check_freeze(
         &self,
         eviction: &Signed<Eviction>,
-        checkpoint: &Checkpoint,
+        transcript: &Transcript,
     ) -> Result<bool, Violation> {
-        let ordered = ClusterState::restore(self.consortium, &[checkpoint]);
+        let ordered = ClusterState::restore(self.consortium, &[transcript]);
         ordered.operator_chain.verify(eviction)?;
         let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
         if self.state.roster.is_revoked(signer)

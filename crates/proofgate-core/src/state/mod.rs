@@ -4,7 +4,6 @@
 mod admission;
 mod bodies;
 mod certification;
-mod checkpoint;
 mod clock;
 mod command;
 mod endorsement;
@@ -30,6 +29,7 @@ mod round_orders;
 mod sizes;
 mod state_check;
 mod succession;
+mod transcript;
 mod verdicts;
 pub mod voters;
 
@@ -42,7 +42,6 @@ pub use admission::MAX_ATTEMPTS;
 pub use bodies::{ExpiredBodies, Fold};
 use bytes::Bytes;
 pub use certification::{AbortRequest, Vote};
-pub use checkpoint::{Checkpoint, ReceiptBatch};
 pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use command::{Command, RoundCommand};
 pub use endorsement::Subject;
@@ -57,13 +56,14 @@ use proofgate_model::TrainingPlan;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
 pub use registration::Upgrade;
 pub use replacement::{ModelChange, find_due_replacement};
-pub use retained::CheckpointPolicy;
 pub use restart::{Restart, RestartOrder};
+pub use retained::CheckpointPolicy;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
 pub use state_check::StateError;
 pub use succession::Readiness;
+pub use transcript::{ReceiptBatch, Transcript};
 
 use crate::{
     Announcement, BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId,

@@ -42,8 +42,8 @@ impl Restart {
         own: &ClusterState,
     ) -> Result<ClusterState, StateError> {
         let order = &self.order.statement;
-        let checkpoint = ClusterState::decode(self.state.clone())?.to_checkpoint(true);
-        let mut state = ClusterState::restore(consortium, &[&checkpoint]);
+        let transcript = ClusterState::decode(self.state.clone())?.to_transcript(true);
+        let mut state = ClusterState::restore(consortium, &[&transcript]);
         state.retire_leavers(&order.voters);
         state.operator_chain.verify(&self.order)?;
         state.check_keeps_certified(own)?;

@@ -338,15 +338,15 @@ fn forked_ledger_is_never_archived_and_blocks_no_eviction() {
     forked.apply_to_round(RoundCommand::Publish(certificate.clone().into()));
     assert!(forked.state.certificates.is_empty());
 
-    let certified = Checkpoint {
+    let certified = Transcript {
         certificates: vec![certificate.into()],
-        ..Checkpoint::default()
+        ..Transcript::default()
     };
-    let [before, forked] = [before, forked.state].map(|state| state.to_checkpoint(true));
-    for (checkpoints, archived_count) in
+    let [before, forked] = [before, forked.state].map(|state| state.to_transcript(true));
+    for (transcripts, archived_count) in
         [(&[&certified, &before][..], 1), (&[&certified, &forked], 0)]
     {
-        let restored = ClusterState::restore(&consortium, checkpoints);
+        let restored = ClusterState::restore(&consortium, transcripts);
         let restored = evict_in_chain(&restored, CoordinatorId(1));
         restored.verify_evidence(&consortium).unwrap();
         assert_eq!(

@@ -190,11 +190,11 @@ pub fn create_operate_command(
 
 /// Returns the state that follows from the signed statements of `state` and an order to evict `evicted`.
 pub fn evict_in_chain(state: &ClusterState, evicted: CoordinatorId) -> ClusterState {
-    let mut checkpoint = state.to_checkpoint(true);
+    let mut transcript = state.to_transcript(true);
     let order = create_order(state, usize::MAX, Operation::Evict(evicted));
-    checkpoint.orders.push(sign_as(OPERATOR, order).into());
+    transcript.orders.push(sign_as(OPERATOR, order).into());
     let founder_count = state.committees.get_for_round(0).members.len();
-    ClusterState::restore(&create_consortium(founder_count as u32), &[&checkpoint])
+    ClusterState::restore(&create_consortium(founder_count as u32), &[&transcript])
 }
 
 /// Returns the offer of the first member of `subset`. Encryption is random, so offers are cached.

@@ -27,7 +27,7 @@ use proofgate_core::{
 use proofgate_proto::{
     get_endpoint,
     operator::{
-        Freeze, InstallRestart, LimitSeals, ReadCheckpoint, ReadState, Resolve, SignReceipts,
+        Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SignReceipts,
     },
 };
 use proofgate_transport::{Peer, Router, Status};
@@ -179,7 +179,7 @@ impl Evictor {
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
             .route(self, Self::read_state)
-            .route(self, Self::read_checkpoint)
+            .route(self, Self::read_transcript)
             .route(self, Self::limit_seals)
             .route(self, Self::sign_receipts)
             .route(self, Self::freeze_signer)
@@ -224,10 +224,10 @@ impl Evictor {
         Ok((self.run_responder(|responder, _| responder.state.encode().into())).await)
     }
 
-    async fn read_checkpoint(
+    async fn read_transcript(
         self: Arc<Self>,
         _: Peer,
-        ReadCheckpoint { with_receipts }: ReadCheckpoint,
+        ReadTranscript { with_receipts }: ReadTranscript,
     ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
         let describe = move |responder: &Responder, node: &Node| {
@@ -258,7 +258,7 @@ impl Evictor {
     async fn freeze_signer(
         self: Arc<Self>,
         peer: Peer,
-        Freeze(order, checkpoint): Freeze,
+        Freeze(order, transcript): Freeze,
     ) -> Result<Report, Status> {
         if order.signer != peer.principal {
             let message = format!("expected an order of {}", peer.principal);
@@ -266,7 +266,7 @@ impl Evictor {
         }
         let freeze = async move {
             let (_exclusive, eviction) = (self.transition.lock().await, order.statement.clone());
-            let checked = self.run_responder(move |it, _| it.check_freeze(&order, &checkpoint));
+            let checked = self.run_responder(move |it, _| it.check_freeze(&order, &transcript));
             if !(checked.await)
                 .map_err(|violation| Status::invalid_argument(violation.to_string()))?
             {

@@ -33,7 +33,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::EncryptMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestart,
-    operator::ReadState, operator::ReadCheckpoint, operator::LimitSeals, operator::SignReceipts,
+    operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature,
     operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory

@@ -121,7 +121,7 @@ pub fn check_snapshot(edits: &[u8]) -> bool {
 fn check_eviction(state: ClusterState) {
     let consortium = create_consortium(3);
     state.verify_evidence(&consortium).unwrap();
-    let restored = ClusterState::restore(&consortium, &[&state.to_checkpoint(true)]);
+    let restored = ClusterState::restore(&consortium, &[&state.to_transcript(true)]);
     restored.verify_evidence(&consortium).unwrap();
 }
 

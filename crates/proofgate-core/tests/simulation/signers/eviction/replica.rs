@@ -72,15 +72,15 @@ impl Replica {
         is_interrupted: bool,
     ) -> Option<Response> {
         let response = match request {
-            &Request::ReadCheckpoint { with_receipts } => {
+            &Request::ReadTranscript { with_receipts } => {
                 let read = |blob| node.blobs.get(&blob).cloned();
                 Response::State(
                     self.run_responder(node, |it| it.describe_state(with_receipts, read)),
                 )
             }
             &Request::LimitSeals(round) => Response::Progress(node.signer.limit_seals(Some(round))),
-            Request::Freeze(eviction, checkpoint) => {
-                let checked = self.run_responder(node, |it| it.check_freeze(eviction, checkpoint));
+            Request::Freeze(eviction, transcript) => {
+                let checked = self.run_responder(node, |it| it.check_freeze(eviction, transcript));
                 (checked.expect("eviction_completes: the freeze is refused")).then_some(())?;
                 let report = node.freeze(&eviction.statement)?;
                 if !self.is_suspended {

@@ -1,7 +1,7 @@
 //! The signed statements of a state, and the state that follows from them alone.
 //!
 //! A lying leader can shape everything else: ledgers, round time, pending changes and padding. None of
-//! it is in a [`Checkpoint`]. The size of a restored state is thus bounded by what operators and
+//! it is in a [`Transcript`]. The size of a restored state is thus bounded by what operators and
 //! majorities have signed, and [`ClusterState::restore`] cannot fail: it skips what does not verify.
 
 use std::{
@@ -27,7 +27,7 @@ const MIN_PARALLEL_BATCH_COUNT: usize = 16;
 
 /// Statements that an operator or a majority has signed. Each list may be partial.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Checkpoint {
+pub struct Transcript {
     /// The changes of the committee.
     pub committee_changes: Vec<Endorsed<Committee>>,
     /// The certificates.
@@ -79,9 +79,9 @@ impl ReceiptBatch {
 
 impl ClusterState {
     /// Returns the signed statements of this state, without the batches unless `with_receipts`.
-    pub fn to_checkpoint(&self, with_receipts: bool) -> Checkpoint {
+    pub fn to_transcript(&self, with_receipts: bool) -> Transcript {
         let rounds = self.list_rounds().filter(|_| with_receipts);
-        Checkpoint {
+        Transcript {
             committee_changes: self.committees.get_changes_after(0).to_vec(),
             certificates: self.certificates.clone(),
             orders: self.operator_chain.get_orders().to_vec(),
@@ -90,19 +90,19 @@ impl ClusterState {
         }
     }
 
-    /// Returns the state that follows from `checkpoints`. It has no round in progress, no pending
+    /// Returns the state that follows from `transcripts`. It has no round in progress, no pending
     /// change of the committee, and no outcome but receipts.
-    pub fn restore(consortium: &Consortium, checkpoints: &[&Checkpoint]) -> Self {
-        let changes = checkpoints
+    pub fn restore(consortium: &Consortium, transcripts: &[&Transcript]) -> Self {
+        let changes = transcripts
             .iter()
             .flat_map(|it| it.committee_changes.clone());
         let changes = changes.sorted_by_key(|change| change.statement.version);
         let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
-        let (mandate, settings_by_head) = select_chain(consortium, &committees, checkpoints);
+        let (mandate, settings_by_head) = select_chain(consortium, &committees, transcripts);
         let enroll = |(&bank, &key)| (bank, Enrollment::from_key(key));
         let orders = mandate.chain.get_orders().iter();
         let mut state = Self {
-            certificates: link_certificates(&committees, checkpoints),
+            certificates: link_certificates(&committees, transcripts),
             committees,
             roster: Arc::new(Roster {
                 banks: mandate.banks.iter().map(enroll).collect(),
@@ -116,13 +116,15 @@ impl ClusterState {
             settings: mandate.settings,
             ..Self::new(consortium)
         };
-        state.restore_archive(checkpoints, &settings_by_head);
+        state.restore_archive(transcripts, &settings_by_head);
         // No order names the dimension of a model that version 1 has loaded.
         let announced = (state.archive.back()).map(|round| &round.announcement.statement);
         let announced = announced.map(|last| (last.base, last.plan.dimension as u64));
         let certificates = state.certificates.iter().map(|signed| &signed.statement);
         state.model = (mandate.initial_model.or(announced)).map(|initial| {
-            certificates.fold(initial, |(_, dimension), certificate| certificate.to_model(dimension))
+            certificates.fold(initial, |(_, dimension), certificate| {
+                certificate.to_model(dimension)
+            })
         });
         state.round_limit = (mandate.round_limit).map(|limit| state.count_remaining_rounds(limit));
         state
@@ -133,14 +135,14 @@ impl ClusterState {
         in_rounds.chain(&self.retained_announcements)
     }
 
-    fn restore_archive(&mut self, checkpoints: &[&Checkpoint], settings_by_head: &SettingsByHead) {
-        let announcements = (checkpoints.iter().flat_map(|it| &it.announcements))
+    fn restore_archive(&mut self, transcripts: &[&Transcript], settings_by_head: &SettingsByHead) {
+        let announcements = (transcripts.iter().flat_map(|it| &it.announcements))
             .filter(|announcement| self.is_certified_announcement(announcement))
             .filter(|announcement| self.committees.verify_announcement(announcement).is_ok())
             .sorted_by_key(|announcement| announcement.statement.round)
             .dedup_by(|first, second| first.statement.round == second.statement.round)
             .collect_vec();
-        let batches = (checkpoints.iter().flat_map(|it| &it.batches))
+        let batches = (transcripts.iter().flat_map(|it| &it.batches))
             .into_group_map_by(|batch| batch.endorsed.statement.round);
         let rounds = announcements.iter().rev().filter_map(|&announcement| {
             let settings = settings_by_head.get(&announcement.statement.operator_chain)?;
@@ -207,7 +209,10 @@ impl ClusterState {
         let earlier = (self.list_announcements().map(|signed| &signed.statement))
             .filter(|announcement| !heads.contains(&announcement.operator_chain));
         let last_earlier_round = earlier.map(|announcement| announcement.round).max();
-        let later = self.certificates.iter().skip(last_earlier_round.unwrap_or(0) as usize);
+        let later = self
+            .certificates
+            .iter()
+            .skip(last_earlier_round.unwrap_or(0) as usize);
         let trained = later.filter(|signed| signed.statement.get_replacement().is_none());
         limit.saturating_sub(trained.count() as u64)
     }
@@ -232,22 +237,36 @@ fn list_receipt_batches(round: &Round) -> impl Iterator<Item = ReceiptBatch> {
 /// The settings and the number of banks of a round, by the head that its announcement names. Version 1 names none.
 type SettingsByHead = BTreeMap<Option<Digest>, (RoundSettings, u32)>;
 
-/// Replays the valid chain that, at each fork, the most checkpoints follow. A confirmed order is held
-/// by a majority, so it wins against any that the leader has shown to a minority only.
+/// Replays the valid chain that majority-signed statements have built on. Among those, it takes the one
+/// that most transcripts follow at each fork: a confirmed order is held by a majority, so it wins against any
+/// that the leader has shown to a minority only.
 fn select_chain(
     consortium: &Consortium,
     committees: &CommitteeChain,
-    checkpoints: &[&Checkpoint],
+    transcripts: &[&Transcript],
 ) -> (Mandate, SettingsByHead) {
     let count_holders = |(index, order): (usize, &Arc<Signed<Order>>)| {
-        let held = checkpoints.iter().filter_map(|it| it.orders.get(index));
+        let held = transcripts.iter().filter_map(|it| it.orders.get(index));
         held.filter(|held| held.signature == order.signature)
             .count()
     };
-    let mut chains = Vec::from_iter(checkpoints.iter().map(|it| it.orders.as_slice()));
+    let announcements = transcripts.iter().flat_map(|it| &it.announcements);
+    let signed = announcements.filter(|signed| committees.verify_announcement(signed).is_ok());
+    let heads = BTreeSet::from_iter(signed.filter_map(|signed| signed.statement.operator_chain));
+    let is_built_on = |order: &&Arc<Signed<Order>>| match &order.statement.operation {
+        Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. }
+            if committees.has_member(new.id) =>
+        {
+            true
+        }
+        _ => heads.contains(&order.statement.compute_digest()),
+    };
+    let mut chains = Vec::from_iter(transcripts.iter().map(|it| it.orders.as_slice()));
     chains.push(&[]);
-    chains
-        .sort_by_cached_key(|orders| Vec::from_iter(orders.iter().enumerate().map(count_holders)));
+    chains.sort_by_cached_key(|orders| {
+        let holder_counts = Vec::from_iter(orders.iter().enumerate().map(count_holders));
+        (orders.iter().filter(is_built_on).count(), holder_counts)
+    });
     let replay = |orders| {
         let mut settings = SettingsByHead::new();
         let record_settings = |mandate: &Mandate| {
@@ -265,10 +284,10 @@ fn select_chain(
 /// Returns the longest hash chain that ends in a majority-signed certificate.
 fn link_certificates(
     committees: &CommitteeChain,
-    checkpoints: &[&Checkpoint],
+    transcripts: &[&Transcript],
 ) -> Vec<Arc<Endorsed<Certificate>>> {
     let is_signed = |signed: &Arc<_>| committees.verify_certificate(signed).is_ok();
-    let by_round = (checkpoints.iter().flat_map(|it| &it.certificates))
+    let by_round = (transcripts.iter().flat_map(|it| &it.certificates))
         .into_group_map_by(|certificate| certificate.statement.round);
     let mut previous = Digest::default();
     let linked = (1..).map_while(|round| {
