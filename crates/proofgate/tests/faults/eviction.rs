@@ -13,7 +13,9 @@ use tokio::time::sleep;
 
 use crate::{
     lying_raft::Liar,
-    support::{ANY_NODE, Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_until},
+    support::{
+        ANY_NODE, Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_for, wait_until,
+    },
 };
 
 define_tests! {
@@ -70,7 +72,9 @@ async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
 async fn replace_evicted(cluster: &Cluster, members: &mut Vec<Principal>) {
     let (node, member) = cluster.add_coordinator();
     cluster.start_nodes(&[node]);
-    let operation = cluster.operator.add_coordinator(member).await.unwrap();
+    // The order is refused until the new leader has heard from every member.
+    let add = async || cluster.operator.add_coordinator(member.clone()).await.ok();
+    let operation = wait_for("the replacement", add).await;
     assert!(matches!(operation, Operation::ReplaceCoordinator { .. }));
     members.push(node);
     wait_for_voters(cluster, members).await;

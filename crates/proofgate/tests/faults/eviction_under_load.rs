@@ -18,7 +18,7 @@ use crate::support::{run_with_timeout, wait_for};
 const BANK_COUNT: u32 = 24;
 const DIMENSION: usize = 1_024;
 const ROUND_DURATION: Duration = Duration::from_millis(1_500);
-const CONCURRENT_CLUSTER_COUNT: usize = 3;
+const CONCURRENT_CLUSTER_COUNT: usize = 5;
 const MAX_ANSWER_TIME: Duration = Duration::from_secs(10);
 const MAX_OPENING_TIME: Duration = Duration::from_secs(30);
 

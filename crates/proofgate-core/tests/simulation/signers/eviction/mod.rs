@@ -336,7 +336,11 @@ impl Run {
                 Some((round, attempt)) => round.ledger.get_outcome(attempt),
                 None => state.check_header(header).err().map(Outcome::Refused),
             };
-            let is_published = oracle.is_published(number, id);
+            // The last intact copy may then be at the replaced member, which the eviction does not ask.
+            let may_be_lost = ["disk lost", "committee changed"]
+                .iter()
+                .all(|&it| oracle.events.contains(it));
+            let is_published = oracle.is_published(number, id) && !may_be_lost;
             let is_retained = number + u64::from(state.settings.retained_rounds) >= next_round;
             match answer.expect("every_bank_answered") {
                 Outcome::Accepted(receipt) => {
