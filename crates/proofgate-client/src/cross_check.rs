@@ -1,7 +1,10 @@
-//! Learns of committee changes from a second coordinator. A client keeps to the coordinator that
-//! answers it, and an evicted one can go on answering with valid statements of the past.
+//! Learns of committee changes and of later rounds from a second coordinator. A client keeps to the
+//! coordinator that answers it, and an evicted one can go on answering with valid statements of the past.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
 use proofgate_proto::bank::GetRound;
 
@@ -42,7 +45,7 @@ impl Session {
             return;
         };
         let mut others = self.list_coordinators(None).split_off(1);
-        let (_, endpoint) = others.swap_remove(failure_count % others.len());
+        let (index, endpoint) = others.swap_remove(failure_count % others.len());
         let request = GetRound {
             min_round: 0,
             wait_ms: 0,
@@ -52,10 +55,17 @@ impl Session {
         let state = self.0.clone();
         tokio::spawn(async move {
             let answer = state.client.call(&endpoint, request, CALL_TIMEOUT).await;
-            let changes = answer.map(|info| info.committee_changes);
-            if !changes.is_ok_and(|changes| state.chain.lock().extend_committees(&changes).is_ok())
-            {
-                state.cross_check.lock().failure_count += 1;
+            let mut chain = state.chain.lock();
+            let Some(info) = answer
+                .ok()
+                .filter(|info| chain.check_round_info(info).is_ok())
+            else {
+                return state.cross_check.lock().failure_count += 1;
+            };
+            // An evicted coordinator keeps its seat until it is replaced.
+            let ended_round = info.latest_certificate.map(|latest| latest.statement.round);
+            if ended_round > Some(chain.get_ended_round()) {
+                state.preferred_index.store(index, Relaxed);
             }
         });
     }

@@ -248,6 +248,13 @@ async fn a_restarted_bank_follows_replaced_coordinators() {
 
 #[tokio::test]
 async fn a_bank_leaves_an_evicted_coordinator_that_keeps_answering() {
+    tokio::join!(
+        leave_evicted_coordinator(false),
+        leave_evicted_coordinator(true)
+    );
+}
+
+async fn leave_evicted_coordinator(is_replaced: bool) {
     let cluster = Cluster::start(1).await;
     let mut config = cluster.create_config(BankId(0).into());
     config.timeouts.request = Duration::from_secs(3);
@@ -257,7 +264,9 @@ async fn a_bank_leaves_an_evicted_coordinator_that_keeps_answering() {
     {
         let mut service = cluster.lock_service();
         service.abort_round();
-        service.replace_coordinator(0, cluster.members[3].clone());
+        if is_replaced {
+            service.replace_coordinator(0, cluster.members[3].clone());
+        }
         service.open_round();
     }
     // The evicted coordinator chooses the deadline, until which no poll is broadcast.

@@ -133,3 +133,22 @@ fn bulk_bytes_share_the_memory_of_their_message() {
     assert_eq!(value.len(), 1 << 20);
     assert_eq!(value.as_ptr_range().end, message.as_ptr_range().end);
 }
+
+#[test]
+fn own_file_decodes_however_much_memory_it_needs() {
+    use proofgate_core::{
+        decision::Decisions,
+        protobuf::{Convert, Message},
+        schema,
+        state::ClusterState,
+    };
+    let mut message =
+        schema::ClusterState::from_value(&crate::support::cluster::Cluster::start().state);
+    let ledger = message.round.as_mut().unwrap().ledger.as_mut().unwrap();
+    ledger.decisions = vec![Convert::from_value(&Decisions::default()); 200_000];
+    let state: ClusterState = message.into_value().unwrap();
+    assert!(ClusterState::decode(state.encode().into()).is_err());
+    let stored = schema::ClusterState::encode_versioned(1, &state);
+    let decoded: ClusterState = schema::ClusterState::decode_versioned(1, stored.into()).unwrap();
+    assert!(decoded == state);
+}

@@ -114,6 +114,37 @@ fn only_the_committee_of_a_round_signs_its_statements() {
     assert_eq!([1, 4, 7].map(has_member), [true, true, false]);
 }
 
+/// A bank can ask for a refusal at any time after its round, and for `wrong_round` before it.
+#[test]
+fn refusal_still_verifies_after_its_signer_is_replaced() {
+    let mut chain = create_changed_consortium().to_chain().unwrap();
+    let cluster_id = chain.get_latest().cluster_id;
+    let (expected, received) = (CHANGE_ROUND, 100);
+    let cases = [
+        (1, Refusal::Late { round: 1 }, 4),
+        (received, Refusal::WrongRound { expected, received }, 4),
+        (received, Refusal::WrongRound { expected, received }, 1),
+    ];
+    let second_change = Committee {
+        version: 2,
+        first_round: CHANGE_ROUND + 1,
+        members: [7, 8, 9].map(create_member).into(),
+        cluster_id,
+    };
+    chain.extend(endorse(second_change, SUCCESSORS)).unwrap();
+    for (round, refusal, signer) in cases {
+        let notice = RefusalNotice {
+            cluster_id,
+            round,
+            bank: BankId(0),
+            subject: OTHER_DIGEST,
+            refusal,
+        };
+        let signed = sign_as(CoordinatorId(signer), notice);
+        assert_eq!(chain.verify_refusal(&signed), Ok(()), "{signed:?}");
+    }
+}
+
 #[test]
 fn a_coordinator_of_the_round_or_a_current_one_signs_a_refusal() {
     let consortium = create_changed_consortium();
