@@ -17,6 +17,8 @@ pub(crate) struct CrossCheck {
     interval_share: f64,
     /// Each failure selects the next coordinator.
     failure_count: usize,
+    /// The coordinator that has shown a later round, which the next call prefers.
+    leading_index: Option<usize>,
 }
 
 impl CrossCheck {
@@ -25,6 +27,7 @@ impl CrossCheck {
             started_at: Instant::now(),
             interval_share: rand::random_range(0.5..1.0),
             failure_count,
+            leading_index: None,
         }
     }
 
@@ -40,6 +43,9 @@ impl CrossCheck {
 impl Session {
     /// Asks a coordinator other than the preferred one in the background, about once per `timeouts.request`.
     pub(crate) fn cross_check_committee(&self) {
+        if let Some(index) = self.0.cross_check.lock().leading_index.take() {
+            self.0.preferred_index.store(index, Relaxed);
+        }
         let interval = self.0.timeouts.request;
         let Some(failure_count) = self.0.cross_check.lock().take_if_due(interval) else {
             return;
@@ -65,7 +71,7 @@ impl Session {
             // An evicted coordinator keeps its seat until it is replaced.
             let ended_round = info.latest_certificate.map(|latest| latest.statement.round);
             if ended_round > Some(chain.get_ended_round()) {
-                state.preferred_index.store(index, Relaxed);
+                state.cross_check.lock().leading_index = Some(index);
             }
         });
     }
