@@ -29,6 +29,7 @@ their time; [docs/](../docs) has the current ones.
 | [signer.md](signer.md) | What a coordinator must remember so that a lying leader gets nothing signed twice |
 | [membership-changes.md](membership-changes.md) | How to change voters and committees without losing fault tolerance |
 | [eviction.md](eviction.md) | How to remove a coordinator that may be the leader |
+| [eviction-restart.md](eviction-restart.md) | How an eviction takes nothing that the evicted coordinator has shaped |
 | [closing.md](closing.md) | What a round waits for after its deadline |
 | [folds.md](folds.md) | How accepted updates become a durable sum before the deadline |
 | [transport.md](transport.md) | How to serve thousands of connections and uploads in bounded memory |
