@@ -52,6 +52,7 @@ their time; [docs/](../docs) has the current ones.
 | [service-cost.md](service-cost.md) | What an update costs the service, and how evidence slowed small ones |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
 | [simulated-links.md](simulated-links.md) | How to shape a bank's link without privileges, and what the floor measures |
+| [simulated-outages.md](simulated-outages.md) | How to pause, restart and cut off one bank of many, and what random rounds with such outages found |
 | [history-checker.md](history-checker.md) | How to check the promises without the service's code |
 | [deterministic-simulation.md](deterministic-simulation.md) | What seeded simulation and fuzzing found in the round logic |
 | [fault-testing.md](fault-testing.md) | How to crash real processes at each step |

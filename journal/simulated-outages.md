@@ -1,0 +1,78 @@
+# Simulating the troubles of ordinary networks
+
+Release 0.2 refused honest banks after short outages, behind NATs, on slow links and when they could not reach an ingest node. No
+simulation showed it: simulated banks sent on a schedule, never asked the library when to stop training, and their links never failed silently.
+
+## Pausing and restarting one bank
+
+| Option | Result |
+|---|---|
+| A process per bank, with signals | Not built. The history, the follower of rounds and the link would each need a channel to that process |
+| Stop polling the bank's future | Not built. The library's connection tasks and keepalives would run on, and replace connections that a suspended process keeps |
+| A thread and a runtime per bank (chosen) | Blocking the thread suspends every task and timer. Dropping the runtime closes every socket. A proof on the thread pool still finishes |
+
+After a restart the simulator only calls `await_next_round`, and asks for the outcome once a receipt is stored or the round has ended. Resending
+earlier would do the work that the library promises to do.
+
+A proxy that merely holds bytes during packet loss would hide the fault, because real connections stay stalled for TCP's backoff after the outage.
+The proxies therefore release a connection only at its next retransmission: 0.2 s plus a round trip, doubling, and 1 s for a SYN.
+
+## The checker
+
+A separate check per promise would repeat the logic of `honest_banks_included`, `aborts_justified` and `right_refusal_reason`. Instead one function decides whether a submission
+is on time, from its advice and its bank's outages, and those three checks use it.
+
+| Workload | Honest banks refused by 0.2, of 24 in each round | With the fixes |
+|---|---|---|
+| `bank_outages` | 18, 18 | 0, 0 |
+| `advised_banks` | 12, 14, 11 | 4, 2, 1; no promise covered them |
+| `idle_connections` | 0, 6 | 0, 0 |
+| `unreachable_ingest` | 19, 0, 0 | 0, 0, 0 |
+
+Each is one run on a loaded 32-core machine.
+
+## Random rounds
+
+286 rounds ran, in 117 workloads with seeds from 0 to 114, with 7,702 honest on-time submissions, 1,691 advised ones and 2,227 outages of banks. The first
+11 workloads had the advice of 0.2. The machine had 32 cores and a load average of 150 to 600. 13 workloads had a violation. Nine more were only invalid, since banks fell behind their schedule.
+
+No violation named an advised bank or a bank with an outage. The causes:
+
+| Cause | Seeds | State |
+|---|---|---|
+| A header sent in the last 0.7 s goes first to a coordinator that banks cannot reach. The hedge and its handshake come too late, and the leader extends nothing, since it sees that coordinator as healthy | 15, 35, 65, 70, 75, 108 | Open. Seed 15 failed in both of two runs |
+| A small body goes to a coordinator that banks cannot reach, and the bank counts as silent before it has tried enough others, at 2 s each | 35, 87 | Open, and inferred from the times. A second run of seed 35 had no violation |
+| A header sent in the last 1.1 s goes out on a connection that a NAT has dropped after 1 s or 3 s | 17, 33, 41, 64, 74, 82 | The checker's rule was changed |
+
+The first rule let an idle timeout excuse nothing. The library promises to notice a stall within about a second, so a bank on a schedule behind a NAT is now on time only if it leaves 1 s and
+three round trips to reconnect. Advised banks get no such allowance. Seed 82 also had a refusal 2.6 s after its send with both an idle timeout and an unreachable leader, which that rule does not excuse.
+In five of these runs, a bank behind a NAT learned of its refusal only 12 to 14 s after the deadline. The cause of that delay was not found.
+
+## Open files
+
+With 3,000 banks in one process, a shaped bank took about 10 files: a listener, and three sockets for each connection. The relays of a throttled site took another 17,900 in the simulator.
+
+| Option | Result |
+|---|---|
+| One listener for all banks | Saves one file of ten |
+| Shaping inside the client's transport | No extra socket, but a hook for tests in the product |
+| More bank processes | Changes the meaning of `banks.processes`, and does not help `load` or `bench floor` |
+| Proxies in child processes (chosen) | Links move there only if they do not fit. Each node's relay shares the node's rate limiters with the simulator through a mapped file, so traffic between nodes takes no further hop |
+
+3,000 banks in one process, at 25 Mbit/s and with a throttled site, ended with "Too many open files" before, as did `bench floor local`. Now all 3,000 are in the aggregate, and the floor completes.
+
+## Slow syncs
+
+A failpoint exists only in test builds, and `LD_PRELOAD` needs a second artifact. A seccomp filter with user notifications delays every sync of any binary, without privileges.
+
+The twins in `workloads/slow_nodes/` at the time they were added, one run each on a loaded machine, as receipt p99 and turnaround:
+
+| Case | Slow | Dead |
+|---|---|---|
+| `follower_site` | 4.5 s, 1.4 s | 0.9 s, 0.7 s |
+| `leader_site_40` | 2.8 s, 6.5 s | 1.0 s, 0.9 s |
+| `leader_site_2` | 7.8 s, 5.4 s | 1.0 s, 0.9 s |
+| `disk` | 6.0 s, 5.1 s | 1.2 s, 1.4 s |
+| `ingest_nodes` | 12.6 s, 6.7 s | 6.2 s, 6.5 s |
+
+The last twin is far slower than the other dead nodes. It was not repeated.
