@@ -181,25 +181,20 @@ def test_a_forked_process_fails_instead_of_hanging(create_cluster):
         assert 'start method "spawn"' in process.communicate(timeout=60)[1]
 
 
-def test_a_bank_follows_a_rollback_and_another_architecture(create_cluster, tmp_path):
+def test_a_bank_follows_a_rollback_and_another_architecture(create_cluster, join_round, tmp_path):
     cluster = create_cluster(WEIGHTS)
     proofgate.write_initial_model(tmp_path / "next.safetensors", {"layer": np.ones((2, 3), "f4")})
-    cluster.open_rounds(3)
-    rounds = cluster.open_bank(1).iterate_rounds(3)
-    first = next(rounds)
+    bank = cluster.open_bank(1)
+    first = join_round(cluster, bank)
     first.submit({"weights": np.full(4, 0.1)})
     assert first.await_end().model != first.model
-    next(rounds)
-    cluster.operate("pause")
     cluster.operate("rollback", 0)
-    cluster.open_rounds(1)
-    restored = next(rounds)
-    assert (restored.number, restored.model) == (4, first.model)
+    restored = join_round(cluster, bank)
+    assert (restored.number, restored.model) == (3, first.model)
 
-    cluster.operate("load-model", tmp_path / "next.safetensors", "--after-current-round")
-    cluster.operate("abort", 4, "--reason=test")
-    cluster.open_rounds(1)
-    replaced = cluster.open_bank(1).await_next_round()
+    restored.await_end()
+    cluster.operate("load-model", tmp_path / "next.safetensors")
+    replaced = join_round(cluster, bank)
     replaced.submit({"layer": np.full((2, 3), 1.25)})
     np.testing.assert_allclose(replaced.await_end().model["layer"], 1.25, atol=1e-3)
 

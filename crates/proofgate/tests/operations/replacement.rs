@@ -6,7 +6,9 @@ use proofgate_model::{OptimizerKind, TrainingSettings};
 
 use crate::support::{
     DIMENSION, STEP, assert_contains,
-    cluster::{TestCluster, create_long_settings, create_settings, take_part},
+    cluster::{
+        TestCluster, create_large_model_settings, create_long_settings, create_settings, take_part,
+    },
     read_model, train_model, write_model,
 };
 
@@ -127,7 +129,7 @@ async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
     cluster.kill_nodes();
     let cluster = cluster.start_nodes().await;
     cluster.run_operator("abort 2 --reason next");
-    cluster.configure_rounds(&create_settings());
+    cluster.configure_rounds(&create_large_model_settings());
     let bank_shell = cluster.get_bank_shell(2);
     cluster
         .operator

@@ -52,7 +52,8 @@ export function renderArrivals({ status: round, arrivals }) {
   );
   setChildren("arrivals", ...shapes);
   setText("accepted-legend", acceptedClass === "void" ? "void" : "receipted", acceptedClass);
-  setChildren("arrivals-note", `round ${round.round}${!samples.length && hasEnded(round) ? ", which this coordinator did not observe" : ""}`);
+  const isUnobserved = !samples.length && hasEnded(round);
+  setChildren("arrivals-note", `round ${round.round}${getReplacement(round) ? ", which took no update" : isUnobserved ? ", which this coordinator did not observe" : ""}`);
 }
 
 function listTrends(rounds) {
