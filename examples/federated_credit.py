@@ -22,7 +22,7 @@ from credit_attacks import add_trigger, train_banks
 from credit_data import Table, generate_table, load_table, split_table
 from credit_network import Weights, compute_logits, create_weights
 from credit_report import SCENARIOS, Result, Scenario, plot_results, print_results
-from federation import SERVER_MOMENTUM, parse_count
+from federation import get_server_momentum, parse_count
 from local_cluster import start_cluster
 from sklearn.metrics import roc_auc_score
 
@@ -40,7 +40,7 @@ def train_plain(
         trained = train_banks(model, tables, scenario.attack, np.inf, (seed, round_index))
         for name in model:
             mean = np.average([weights[name] for weights in trained], 0, row_counts).astype("f4")
-            velocity[name] = SERVER_MOMENTUM * velocity[name] + mean - model[name]
+            velocity[name] = get_server_momentum(round_index) * velocity[name] + mean - model[name]
         model = {name: model[name] + velocity[name] for name in model}
         yield model, len(tables)
 

@@ -21,15 +21,17 @@ from local_cluster import LocalCluster, start_cluster
 if TYPE_CHECKING:
     from torch.nn import Module
 
-SERVER_MOMENTUM = 0.5
-"""The default of the service. The plain references have it too."""
-
 State: TypeAlias = dict[str, Any]
 Train: TypeAlias = Callable[[int, int], None]
 """Trains the module of a bank, given the index of the bank and a seed for its random choices.
 
 The seed is the index of the round, except when an aborted round is repeated.
 """
+
+
+def get_server_momentum(round_index: int) -> float:
+    """Return the default of the service, which the plain references have too."""
+    return 0.5 if round_index >= 3 else 0.0
 
 
 def train_plain(networks: Sequence["Module"], train: Train, round_count: int) -> Iterator[State]:
@@ -43,7 +45,8 @@ def train_plain(networks: Sequence["Module"], train: Train, round_count: int) ->
         states = [network.state_dict() for network in networks]
         mean = {name: sum(each[name] for each in states) / len(states) for name in state}
         for name in velocity:
-            velocity[name] = SERVER_MOMENTUM * velocity[name] + mean[name] - state[name]
+            velocity[name] *= get_server_momentum(round_index)
+            velocity[name] += mean[name] - state[name]
         state = mean | {name: state[name] + velocity[name] for name in velocity}
         yield state
 

@@ -22,6 +22,8 @@ their time; [docs/](../docs) has the current ones.
 | [adaptive-bound.md](adaptive-bound.md) | How the L2 bound follows the norms that banks report |
 | [weight-classes.md](weight-classes.md) | How to weight banks by size when the weights depend on who is accepted |
 | [statistics-encoding.md](statistics-encoding.md) | How to average running statistics under a bound |
+| [training-rules.md](training-rules.md) | How to protect the statistics and the bounds, when momentum helps, and how rules get a version |
+| [upload-bits.md](upload-bits.md) | How few bits the updates of a large roster need |
 | [model-files.md](model-files.md) | What a model file must record to load into each framework |
 | [replicated-state.md](replicated-state.md) | What goes through the log, and what stays outside it |
 | [version-1-state.md](version-1-state.md) | How the log of release 0.1 keeps its meaning |

@@ -69,7 +69,7 @@ pub struct TrainingSettings {
     pub optimizer: OptimizerKind,
     /// Server learning rate. Default: 1, or 0.01 for FedAdam.
     pub learning_rate: Option<f64>,
-    /// FedAvgM only. Default: 0.5.
+    /// FedAvgM only. Default: 0.5 from round 4 on, and 0 before.
     pub momentum: Option<f64>,
     /// FedAdam only. Default: 0.9.
     pub beta1: Option<f64>,
@@ -211,7 +211,7 @@ impl TrainingSettings {
             coordinate_bound,
             squared_norm_bound: compute_squared_norm_bound(l2_bound, scale)?,
             scale,
-            optimizer: self.resolve_optimizer()?,
+            optimizer: self.resolve_optimizer(inputs.round)?,
             statistics: self.resolve_statistics(profile)?,
             report: self.resolve_report(coordinate_bound, profile)?,
             step_bits: self.resolve_step_bits(inputs.model_length),
@@ -408,7 +408,7 @@ impl TrainingSettings {
         Ok((step_count as u16, scale))
     }
 
-    fn resolve_optimizer(&self) -> Result<Optimizer, SettingsError> {
+    fn resolve_optimizer(&self, round: u64) -> Result<Optimizer, SettingsError> {
         use OptimizerKind::{FedAdam, FedAvg, FedAvgM};
         for (parameter, value, kind, optimizer) in [
             ("momentum", self.momentum, FedAvgM, "fedavgm"),
@@ -423,15 +423,19 @@ impl TrainingSettings {
                 });
             }
         }
+        let default_momentum = match self.get_version() {
+            1 => 0.9,
+            // The first steps can be many times the later ones, and repeating half of one overshoots.
+            _ if round <= WARM_UP_ROUND_COUNT => 0.0,
+            _ => 0.5,
+        };
         Ok(match self.optimizer {
             FedAvg => Optimizer::FedAvg {
                 learning_rate: self.learning_rate.unwrap_or(1.0),
             },
             FedAvgM => Optimizer::FedAvgM {
                 learning_rate: self.learning_rate.unwrap_or(1.0),
-                momentum: self
-                    .momentum
-                    .unwrap_or(if self.get_version() > 1 { 0.5 } else { 0.9 }),
+                momentum: self.momentum.unwrap_or(default_momentum),
             },
             FedAdam => Optimizer::FedAdam {
                 learning_rate: self.learning_rate.unwrap_or(0.01),

@@ -42,6 +42,7 @@ pub struct DemoOptions {
 fn create_training_settings() -> TrainingSettings {
     TrainingSettings {
         metrics: [(METRIC_NAME.into(), [0.0, 1.0])].into(),
+        momentum: Some(0.5),
         ..TrainingSettings::default()
     }
 }

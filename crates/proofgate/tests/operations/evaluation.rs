@@ -55,7 +55,7 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
         ),
         (
             2,
-            9.0 + 0.5 * 1.0,
+            9.0,
             "0 of 2 clipped (0%) at L2 norm 14.25, median 9.5; auc 0.7 (2 reported)",
         ),
     ] {
