@@ -192,11 +192,7 @@ fn the_default_step_has_momentum_and_is_compact_for_a_large_model() {
         ("step_bits = 6", 4, (with_momentum(0.5), Some(6))),
         ("version = 1", 16_385, (with_momentum(0.9), None)),
     ] {
-        let inputs = PlanInputs {
-            round: 4,
-            ..PlanInputs::new(dimension)
-        };
-        let plan = parse_settings(text).resolve_round(&inputs).unwrap();
+        let plan = resolve_toml(text, dimension);
         assert_eq!((plan.optimizer, plan.step_bits), expected, "{text:?}");
     }
     for (text, expected) in [("", 0.0), ("momentum = 0.5", 0.5), ("version = 1", 0.9)] {

@@ -67,11 +67,15 @@ pub fn parse_settings(text: &str) -> TrainingSettings {
     toml::from_str(text).unwrap()
 }
 
-/// Returns the plan of the weights alone.
+/// Returns the plan of the weights alone, in the first round that has the default momentum.
 pub fn resolve_toml(text: &str, dimension: usize) -> TrainingPlan {
+    let inputs = PlanInputs {
+        round: 4,
+        ..PlanInputs::new(dimension)
+    };
     TrainingPlan {
         report: None,
-        ..parse_settings(text).resolve(dimension).unwrap()
+        ..parse_settings(text).resolve_round(&inputs).unwrap()
     }
 }
 
