@@ -25,16 +25,20 @@ is on time, from its advice and its bank's outages, and those three checks use i
 | Workload | Honest banks refused by 0.2, of 24 in each round | With the fixes |
 |---|---|---|
 | `bank_outages` | 18, 18 | 0, 0 |
-| `advised_banks` | 12, 14, 11 | 4, 2, 1; no promise covered them |
+| `advised_banks` | 12, 14, 11 | 4, 2, 1 |
 | `idle_connections` | 0, 6 | 0, 0 |
 | `unreachable_ingest` | 19, 0, 0 | 0, 0, 0 |
 
-Each is one run on a loaded 32-core machine.
+Each is one run on a loaded 32-core machine. No promise covered the remaining refusals of `advised_banks`. A second run showed why: its banks on 1 Mbit/s hold the
+model only 21 s into a round of 30 s, long after the advised time. That run, at a load average of 470, also refused two of them whose bodies should just have fit into the window.
+The checker reported both, and the cause was not found.
 
 ## Random rounds
 
 286 rounds ran, in 117 workloads with seeds from 0 to 114, with 7,702 honest on-time submissions, 1,691 advised ones and 2,227 outages of banks. The first
 11 workloads had the advice of 0.2. The machine had 32 cores and a load average of 150 to 600. 13 workloads had a violation. Nine more were only invalid, since banks fell behind their schedule.
+
+With the checker's final rule, 37 more workloads (94 rounds, from seed 120) had no violation. 15 of them were invalid for the same reason.
 
 No violation named an advised bank or a bank with an outage. The causes:
 
