@@ -1,0 +1,55 @@
+# Banks on ordinary networks
+
+Figures are from one shared 32-core machine with a development build and a load average of 30 to 600, so only outcomes are reliable. "Before" is release 0.2.
+
+## Problem
+
+Release 0.2 stopped waiting for a bank after 3 s of silence. That kept dead uploads cheap, and refused honest banks.
+
+| Trouble | Cause, from the code |
+|---|---|
+| Packet loss for 4 to 6 s, over before the deadline | TCP's retransmission timer had grown to the length of the outage, and every hedge used an old connection |
+| A pause of 6 s, although the bank then filled its link | The rate rule counted the samples of the pause, so the best rate was zero |
+| A restart just before the deadline | Its silence had passed 3 s, and the bodies expired at the deadline |
+| A bank on 1 Mbit/s that followed `training_seconds` | Only a receipt recorded an upload time, and the first guess was 25 Mbit/s |
+| No ingest node reachable | Hedges came after 1, 2 and 4 s, and coordinators refused bodies while ingest nodes were up |
+
+## The wait for a silent bank
+
+| Option | Cost of a dead upload | Why not |
+|---|---|---|
+| The whole body window | 19 s at 2,000,000 parameters | Every real round has one |
+| 1 s and four round trips, from the deadline or from the latest byte | 1 s | A bank needs 1 s just to notice a stall, and 1.75 s to reach a coordinator. It would refuse uploads that 0.2 accepted |
+| **The same from the deadline, and 3 s from the latest byte** | 1 s; up to 3 s if it dies within 2 s of the deadline | Chosen |
+
+`abandoned_uploads` is published 1.38 s after the deadline (one run, load 450). The 1 s is the price of the first promise.
+
+**The round trip** first came with the upload's request, measured on its handshake. `abandoned_uploads` then took 2.7 and 2.8 s, which is the wait at the cap of
+400 ms. Two things can give the cap: a handshake on a busy machine, and an upload that dies before any heartbeat shows it. We removed both without timing
+them apart: the header carries the round trip, and the bank reports the shortest call on its connection. The kernel's estimate is no substitute, since a proxy ends TCP.
+
+**Shared outages** were first detected from the banks' excused silence. A test showed the flaw: whatever excuses dead uploads together, such as the end of an outage or a
+new leader, makes them fall silent together again. The nodes now report the real time since the latest byte. Uploads on a fast link last less than a
+heartbeat, so three dead ones would look like a majority; each node therefore also reports a count of completed uploads.
+
+## The library
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Open a new connection beside a stalled one, and close the old one only if it is still stalled | Close it after a timeout | A full link or a busy server delays both alike, so no threshold has to tell them from an outage |
+| Statuses carry the time for which the node has waited for bytes | Treat any status as progress | After an outage, the two directions of TCP recover separately |
+| The node that has most of the body wins | The first to answer wins, as before | After the bank's own outage, that is chance, and the upload starts again from zero |
+| A node that is far behind gets no bytes for two dial intervals | Send at once | Resuming at 85% sent 166% of the body in a test, and 130% with the wait |
+| The first upload is assumed to run at `min_upload_rate` | 25 Mbit/s, as before | The second promise would not hold in a bank's first round |
+
+Without BBR, the library plans for 1% loss and warns. Sending one body over several connections would raise the rate itself; that was not built.
+
+## Open questions
+
+**Late failover in consecutive rounds.** One simulated run of 0.2 showed no failover for 4 s when one ingest node was unreachable in consecutive rounds. We dropped that
+node's packets to the banks for four rounds of 0.2. The machine's load hid any effect in three, and in the fourth the node's banks were 0.9 s slower than the others, as designed. The
+cause is not known. By reading, 0.2 started again at its first target whenever the list of targets changed, and its third hedge waited 4 s. Both are gone, and
+`unreachable_ingest` has its slowest receipt at 1.1 s in both rounds.
+
+**`upload_resumes_at_the_partner_of_a_killed_node`** failed once in 0.2 and never here. A partner that took over 1 s to answer lost to a node without any of the body,
+which sends the 170% that the test forbids. That was found by reading, and the partner now wins when it answers; whether it was the cause is not known.
