@@ -87,7 +87,7 @@ def add_adapters(base: Weights, rank: int, seed: int) -> Weights:
         input_count, output_count = base[name].shape
         adapters[f"{name}.lora_a"] = rng.uniform(-1, 1, (input_count, rank)) / input_count**0.5
         adapters[f"{name}.lora_b"] = np.zeros((rank, output_count))
-    return base | {name: array.astype("f4") for name, array in adapters.items()}
+    return dict(base) | {name: array.astype("f4") for name, array in adapters.items()}
 
 
 def list_frozen_names(weights: Weights) -> list[str]:
