@@ -63,3 +63,7 @@ modulus is as wide as the others.
 
 [docs/sizes.md](../docs/sizes.md#results) has the figures. The first runs with 100 banks had rounds of 7 s on a machine with a load average of 300, and 11,009 of 15,000 updates
 missed their rounds. They gave 0.809 against a reference of 0.857, which says nothing about the weights.
+Later runs held round time with a failpoint, but only one seed of 100 banks was completed on that machine. It matched a floating-point simulation of the rule to four digits, with and without attackers.
+
+The task of `examples/unequal_banks.py` is not the one on which the classes were chosen, and with 100 banks its gap to the reference is 0.037, not 0.017. Momentum 0.75 narrows it only to 0.033 in that simulation,
+and attackers that raise the median norm to 0.026. That points to the bound, not to the weights. Unrounded weights were not tried on this task.
