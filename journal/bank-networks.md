@@ -22,7 +22,8 @@ Release 0.2 stopped waiting for a bank after 3 s of silence. That kept dead uplo
 | 1 s and four round trips, from the deadline or from the latest byte | 1 s | A bank needs 1 s just to notice a stall, and 1.75 s to reach a coordinator. It would refuse uploads that 0.2 accepted |
 | **The same from the deadline, and 3 s from the latest byte** | 1 s; up to 3 s if it dies within 2 s of the deadline | Chosen |
 
-`abandoned_uploads` is published 1.38 s after the deadline (one run, load 450). The 1 s is the price of the first promise.
+In four runs at a load of 380 to 550, `abandoned_uploads` was published 1.34, 1.38, 2.32 and 10.6 s after the deadline, with a turnaround of 2.4, 2.5, 3.3 and 11.9 s.
+The leader waited 1,025 ms for the dead uploads in the best run, and 4,133 ms in the worst, where honest receipts took up to 4.8 s. The goal of 1.5 s still needs a quiet machine.
 
 **The round trip** first came with the upload's request, measured on its handshake. `abandoned_uploads` then took 2.7 and 2.8 s, which is the wait at the cap of
 400 ms. Two things can give the cap: a handshake on a busy machine, and an upload that dies before any heartbeat shows it. We removed both without timing
