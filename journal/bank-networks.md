@@ -54,3 +54,6 @@ cause is not known. By reading, 0.2 started again at its first target whenever t
 
 **`upload_resumes_at_the_partner_of_a_killed_node`** failed once in 0.2 and never here. A partner that took over 1 s to answer lost to a node without any of the body,
 which sends the 170% that the test forbids. That was found by reading, and the partner now wins when it answers; whether it was the cause is not known.
+
+**One refusal after a pause of 1 s.** At a load of about 300, a bank that was stopped from 1.5 to 0.5 s before the deadline was refused 2,412 ms after it. Its `upload.json` shows no status
+after the pause, so its process seems not to have run for over 3 s. Whether the machine starved it or the library hung is not known.
