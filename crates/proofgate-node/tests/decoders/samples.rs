@@ -120,7 +120,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         )+};
     }
     select_type! {
-        AbortReason, Acceptance, BankSizes, Certificate, Charter, CheckpointPolicy, Committee, Eviction, MaskClaim,
+        AbortReason, Acceptance, Certificate, Charter, CheckpointPolicy, Committee, Eviction, MaskClaim,
         Member, ModelState, Projection, Refusal, ReleaseKey, RoundReport, Seal, Vec<v1::Command>,
         BankSizes, BankSigned<Commitment>, BankSigned<Header>,
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,

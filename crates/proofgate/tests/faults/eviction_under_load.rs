@@ -4,11 +4,16 @@
 //! PROOFGATE_EVICTION_COUNT=100 cargo test --workspace --test faults eviction_under_load -- --ignored --nocapture
 //! ```
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use proofgate_client::{Bank, Error};
-use proofgate_core::{BankId, CoordinatorId, RoundSettings};
+use proofgate_core::{BankId, CoordinatorId, RoundResult, RoundSettings};
 use proofgate_model::TrainingSettings;
 use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
 use tokio::time::{Instant, sleep};
@@ -28,7 +33,7 @@ struct History {
     /// When each call for an outcome or a certificate started, and when it returned.
     calls: Vec<(Instant, Option<Instant>)>,
     opened_at: BTreeMap<u64, Instant>,
-    is_published: BTreeMap<u64, bool>,
+    results: BTreeMap<u64, RoundResult>,
 }
 
 /// The times from the start of the command.
@@ -63,11 +68,8 @@ async fn run_bank(bank: Bank, history: &RefCell<History>) {
             "{outcome:?}"
         );
         let certificate = record_call(history, bank.await_round_result(&round)).await;
-        let is_published = certificate.unwrap().statement.get_publication().is_some();
-        history
-            .borrow_mut()
-            .is_published
-            .insert(number, is_published);
+        let result = certificate.unwrap().statement.result.clone();
+        history.borrow_mut().results.insert(number, result);
     }
 }
 
@@ -89,10 +91,11 @@ async fn measure_eviction(cluster: &LocalCluster, history: &RefCell<History>) ->
     let end = Instant::now();
     let info = operator.get_session().await_round(0).await.unwrap();
     let number = info.current.unwrap().announcement.statement.round;
-    let find_result = async || history.borrow().is_published.get(&number).copied();
+    let find_result = async || history.borrow().results.get(&number).cloned();
+    let result = wait_for("the next round's end", find_result).await;
     assert!(
-        wait_for("the next round's end", find_result).await,
-        "round {number} is aborted"
+        matches!(result, RoundResult::Published(_)),
+        "round {number}: {result:?}"
     );
     let find_answers = async || {
         let calls = &history.borrow().calls;
@@ -146,15 +149,31 @@ async fn run_cluster() -> Measurement {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+/// Each cluster has a thread and a runtime, so that creating one never stalls the banks of another.
+fn run_clusters(count: usize) -> Vec<Measurement> {
+    let next_index = AtomicUsize::new(0);
+    let run_share = || {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).enable_all().build().unwrap();
+        let is_due = || next_index.fetch_add(1, Relaxed) < count;
+        Vec::from_iter(std::iter::from_fn(|| {
+            is_due().then(|| runtime.block_on(run_cluster()))
+        }))
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); CONCURRENT_CLUSTER_COUNT].map(|()| scope.spawn(run_share));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
+    })
+}
+
+#[test]
 #[ignore = "measures time, and takes minutes"]
-async fn every_eviction_answers_the_banks_and_opens_a_round_in_time() {
+fn every_eviction_answers_the_banks_and_opens_a_round_in_time() {
     let count = std::env::var("PROOFGATE_EVICTION_COUNT").map_or(100, |text| text.parse().unwrap());
-    let runs = stream::iter(0..count).map(|_| run_cluster());
-    let measurements: Vec<_> = runs
-        .buffer_unordered(CONCURRENT_CLUSTER_COUNT)
-        .collect()
-        .await;
+    let measurements = run_clusters(count);
     let report_maximum = |name: &str, select: fn(&Measurement) -> Duration| {
         let mut times = Vec::from_iter(measurements.iter().map(select));
         times.sort();
