@@ -43,7 +43,7 @@ A leader can still make the round unfinishable. The library's refusal to resend 
 - After a lost disk, two forks of the operators' chain were tied, and the one without the order of a signed committee change won. The new member then had no key in the registry. Chains are now ranked first by the
   signed statements that build on them.
 - With a liar, a lost disk and a replacement all at once, the last copy of a published round can be at the replaced member, which the eviction does not ask. Its banks get `expired`, and its model may be missing. This is not
-  fixed, and the simulation does not require the receipts in such seeds.
+  fixed, and the simulation does not require the receipts in such seeds. The order of the replacement can be lost in the same way, so the eviction registers a member that has no key.
 
 ## The refusal that stopped verifying
 

@@ -362,13 +362,20 @@ impl Driver {
     /// Appends one order per epoch up to this attempt's, and signs the state that follows.
     fn install_restart(&mut self) -> Step {
         let mut chain = self.state.operator_chain.clone();
-        for epoch in self.state.get_epoch()..self.epoch {
+        let evictions =
+            (self.state.get_epoch()..self.epoch).map(|_| Operation::Evict(self.evicted));
+        for (index, operation) in self
+            .register_members()
+            .into_iter()
+            .chain(evictions)
+            .enumerate()
+        {
             chain.push(Arc::new(self.sign(Order {
                 cluster_id: self.consortium.cluster_id,
-                id: Digest::compute(&encoding::encode(&(self.keys.nonce, epoch))),
+                id: Digest::compute(&encoding::encode(&(self.keys.nonce, index))),
                 previous: chain.get_head(),
                 unix_time_s: self.keys.unix_time_s,
-                operation: Operation::Evict(self.evicted),
+                operation,
             })));
         }
         self.own.orders = chain.get_orders().to_vec();
@@ -385,6 +392,27 @@ impl Driver {
             Phase::Install,
             Request::InstallRestart(Restart { order, state }),
         )
+    }
+
+    /// Returns the order that pins the key of each member whose own order is lost. Its last copy can be at
+    /// the member that it has replaced, which is not asked.
+    fn register_members(&self) -> Option<Operation> {
+        let (committees, registry) = (&self.state.committees, &self.state.registry);
+        let latest = committees.get_latest();
+        let previous = committees
+            .list_committees()
+            .nth(latest.version.checked_sub(1)? as usize)?;
+        let members = latest.members.iter().enumerate();
+        let unregistered =
+            members.filter(|(_, member)| registry.get_key(member.id.into()).is_none());
+        let nodes = Vec::from_iter(unregistered.map(|(index, member)| {
+            let replaced = previous.members.get(index).map(|old| old.id);
+            (
+                member.id.into(),
+                registry.derive_registration(member, replaced),
+            )
+        }));
+        (!nodes.is_empty()).then_some(Operation::Register(nodes))
     }
 
     fn list_remaining(&self) -> impl Iterator<Item = &Member> {
