@@ -88,7 +88,9 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
     let finishable = run.find_finishable_round().filter(|_| run.sent.is_empty());
     run.run_attempt(0.0).expect("eviction_completes");
     let state = run.resume_cluster();
-    if let Some(round) = finishable {
+    // The liar can hide an abort request to which the signers have consented.
+    let has_consented = run.world.oracle.events.contains("denied by KeepsConsent");
+    if let Some(round) = finishable.filter(|_| !has_consented) {
         let is_published = state.certificates[round as usize - 1]
             .statement
             .get_publication()
