@@ -19,8 +19,8 @@ use crate::{
     state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
     timeouts::{
         MAX_BACKLOG_PAUSE, MAX_CLIENT_ROUND_TRIP, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT,
-        RECONNECT_ROUND_TRIP_COUNT, RESUMPTION_ALLOWANCE, Timeouts, compute_lost_body_timeout,
-        compute_storage_outage_timeout,
+        NODE_LOST_TIMEOUT, RECONNECT_ROUND_TRIP_COUNT, RESUMPTION_ALLOWANCE, Timeouts,
+        compute_lost_body_timeout, compute_storage_outage_timeout,
     },
 };
 
@@ -50,6 +50,8 @@ pub(super) struct BodyWait {
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
     uncontended_time: Duration,
+    /// The time for which the holders' silence may still be due to an outage of the leader itself.
+    remaining_recovery_time: Duration,
     shared_outages: SharedOutages,
     incarnations: BTreeMap<Principal, u64>,
     /// Each failure excuses the banks' silence once per round, so a flapping node cannot stretch it.
@@ -112,6 +114,14 @@ enum BodyState {
 }
 
 impl BodyWait {
+    /// Records that the leader was paused, cut off or elected, and so has missed heartbeats. No further
+    /// body counts as lost until its holders have had the time to reach this leader.
+    pub fn record_leader_outage(&mut self) {
+        if self.time_since_deadline < MAX_BACKLOG_PAUSE {
+            self.remaining_recovery_time = NODE_LOST_TIMEOUT;
+        }
+    }
+
     /// Advances the timers of the missing bodies by one tick.
     pub fn advance(
         &mut self,
@@ -133,6 +143,7 @@ impl BodyWait {
         if round.phase != Phase::Open {
             self.time_since_deadline += elapsed;
         }
+        self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
         if !health.can_store_bodies {
             self.storage_outage_time += window_elapsed;
         }
@@ -248,7 +259,11 @@ impl BodyWait {
         let mut previous = std::mem::take(&mut self.bodies);
         let mut lost_banks = Vec::new();
         for attempt in round.list_needed_bodies() {
-            let is_lost = |holder: &Holder| health.is_lost(holder.node);
+            let is_known_lost = previous
+                .get(&attempt.id)
+                .is_some_and(|body| !body.holders.is_empty());
+            let is_silence_conclusive = is_known_lost || self.remaining_recovery_time.is_zero();
+            let is_lost = |holder: &Holder| is_silence_conclusive && health.is_lost(holder.node);
             if !attempt.holders.iter().all(is_lost) {
                 continue;
             }

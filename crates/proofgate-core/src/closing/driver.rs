@@ -93,6 +93,13 @@ impl RoundDriver {
         event: DriverEvent,
         now: Duration,
     ) -> DriverAction {
+        let is_tick_late = now.saturating_sub(self.last_tick_at) > health.timeouts.max_tick;
+        let live_count = list_coordinators(round)
+            .filter(|&node| health.is_up(node))
+            .count();
+        if self.is_new_term || is_tick_late || live_count < round.committee.get_majority() {
+            self.bodies.record_leader_outage();
+        }
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
             let tick = Tick {
                 extension_cause: self.deadline.evaluate_flush(round, health, &replies, now),

@@ -469,3 +469,40 @@ fn accepted_bodies_without_a_live_holder_raise_an_alarm_and_end_the_round() {
         RoundAlarm::BodiesLost { lost_count: 2, .. }
     );
 }
+
+#[test]
+fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
+    type Outage = fn(&mut TestLeader);
+    let outages: [Outage; 3] = [
+        |leader| leader.now += Duration::from_secs(5),
+        |leader| leader.driver = RoundDriver::take_over(leader.now),
+        |leader| {
+            let nodes = leader.health.nodes.iter_mut();
+            nodes.for_each(|node| node.silence = NODE_LOST_TIMEOUT);
+        },
+    ];
+    let count_alarms = |leader: &TestLeader| {
+        let alarms = leader.alarms.iter();
+        (alarms.filter(|alarm| alarm.get_kind() == "bodies_lost")).count()
+    };
+    for begin_outage in outages {
+        for has_lost_holders in [false, true] {
+            let mut cluster = start_cluster(DEADLINE_MS);
+            let mut leader = TestLeader::new(&cluster);
+            leader.run_for(&mut cluster, 400);
+            for id in 1..=3 {
+                leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
+            }
+            begin_outage(&mut leader);
+            leader.run_for(&mut cluster, 1_500);
+            assert_eq!(count_alarms(&leader), 0);
+            for node in &mut leader.health.nodes {
+                if !has_lost_holders || node.node.role == Role::Coordinator {
+                    node.silence = Duration::ZERO;
+                }
+            }
+            leader.run_for(&mut cluster, 3_500);
+            assert_eq!(count_alarms(&leader), usize::from(has_lost_holders));
+        }
+    }
+}
