@@ -32,8 +32,11 @@ pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
 /// The body window of an upload that has resumed after a stall is longer by this time. It covers the
 /// reconnection, and sending the unfinished block and the first bytes again at 1 Mbit/s.
 pub const RESUMPTION_ALLOWANCE: Duration = Duration::from_secs(4);
-/// The pause between two folds of accepted bodies into the durable sum, until the deadline is near.
-pub const FOLD_INTERVAL: Duration = Duration::from_secs(2);
+/// The longest pause between two folds of accepted bodies into the durable sum. A receipt that is twice
+/// as old must be folded.
+pub const FOLD_INTERVAL: Duration = Duration::from_secs(5);
+/// The most bytes of a sum that a coordinator requests at once. They fill 1 Gbit/s at a round trip of 250 ms.
+pub const SUM_WINDOW_BYTES: usize = 32 << 20;
 /// The interval at which each coordinator compares round time with its own clock.
 pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The mean time between the batches of one step of a node, under load.
@@ -71,6 +74,8 @@ const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
 const MIN_SUM_RATE: f64 = 50e6;
 const MIN_TRANSFER_RATE: f64 = 10e6;
+/// A healthy holder exceeds those rates by this factor.
+const HEALTHY_RATE_FACTOR: f64 = 10.0;
 /// The least wait for an ingest role that can store bodies, however short the rounds are.
 const MIN_STORAGE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -116,13 +121,23 @@ impl Timeouts {
         timeouts
     }
 
-    /// Returns the time that a holder gets to add `body_count` masked updates of `sum_length` bytes.
-    pub fn compute_share_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
-        let seconds_per_byte = body_count as f64 / MIN_SUM_RATE + 1.0 / MIN_TRANSFER_RATE;
+    /// Returns the time after which a holder that adds `body_count` masked updates of `sum_length` bytes
+    /// is replaced, if a range that was requested has not arrived.
+    pub fn compute_range_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
+        let window = compute_share_duration(body_count, sum_length.min(SUM_WINDOW_BYTES));
         // The call may have to open a connection.
-        NODE_DOWN_TIMEOUT
-            + self.round_trip * 4
-            + Duration::from_secs_f64(sum_length as f64 * seconds_per_byte)
+        self.node_suspect + self.round_trip * 3 + window.div_f64(HEALTHY_RATE_FACTOR)
+    }
+
+    /// Returns the time that a coordinator gets to fetch such shares and the previous fold, and to store their sum.
+    pub fn compute_fold_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
+        let share = compute_share_duration(body_count, sum_length);
+        (NODE_DOWN_TIMEOUT + self.round_trip * 4 + share) * 3
+    }
+
+    /// Returns the bytes that a healthy link carries in one round trip.
+    pub fn compute_round_trip_bytes(&self) -> usize {
+        (self.round_trip.as_secs_f64() * MIN_TRANSFER_RATE * HEALTHY_RATE_FACTOR) as usize
     }
 
     /// Returns the time that a holder waits for its site's verdict on a body of `body_length` bytes. The
@@ -195,6 +210,12 @@ impl Timeouts {
             "a bank must leave two silent coordinators before it counts as silent itself"
         );
     }
+}
+
+/// Returns the longest time to add `length` bytes of `body_count` bodies, and to send their sum.
+fn compute_share_duration(body_count: usize, length: usize) -> Duration {
+    let seconds_per_byte = body_count as f64 / MIN_SUM_RATE + 1.0 / MIN_TRANSFER_RATE;
+    Duration::from_secs_f64(length as f64 * seconds_per_byte)
 }
 
 /// The minimum of the recent round trips to one peer, which excludes the time spent in queues.

@@ -20,6 +20,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// Shares are balanced in steps of this many bodies.
 const SHARE_STEP: usize = 8;
+/// From this long before the deadline, folds follow each other closely.
+const NEAR_DEADLINE: Duration = Duration::from_secs(1);
 
 /// The folds of one round, on the leader.
 #[derive(Default)]
@@ -57,6 +59,8 @@ pub struct FoldInputs<'a> {
     pub classes: &'a WeightClasses,
     /// The number of failed audits in this round, if the sealed sum is the one that failed last.
     pub audit_failure_count: Option<usize>,
+    /// Whether the command of a [`FoldAction::Commit`] is still on its way. The next fold does not wait for it.
+    pub is_committing: bool,
 }
 
 /// One fold: `base` plus the bodies of `shares`.
@@ -70,7 +74,12 @@ pub struct FoldPlan {
     pub weights: FoldWeights,
     /// The number of acceptances in the result.
     pub participant_count: u32,
-    /// The time that a holder gets for its share.
+    /// Whether each coordinator fetches every share from its holder. That saves the round trip through
+    /// the reducers, and moves one sum per holder instead of one in all.
+    pub is_direct: bool,
+    /// The time that a holder gets for one range of its share.
+    pub range_timeout: Duration,
+    /// The time that a coordinator gets to store the result.
     pub timeout: Duration,
 }
 
@@ -92,7 +101,7 @@ pub enum FoldAction {
     Wait(Option<Duration>),
     /// Starts this fold, and cancels the running one.
     Start(FoldPlan),
-    /// Commits this command.
+    /// Starts to commit this command.
     Commit(RoundCommand),
 }
 
@@ -131,10 +140,12 @@ impl FoldScheduler {
             self.record_result(result, now);
             self.forget_logged_fold(round);
         }
-        if let Some(command) = self.find_command(round) {
+        if let Some(command) = self.find_command(round).filter(|_| !inputs.is_committing) {
             return FoldAction::Commit(command);
         }
-        let has_unfolded = round.ledger.get_accepted_count() > round.get_folded_count();
+        let durable = self.stored.or(round.fold);
+        let has_unfolded =
+            round.ledger.get_accepted_count() > durable.map_or(0, |fold| fold.participant_count);
         let has_work = match round.phase {
             Phase::Open | Phase::Closed => has_unfolded || self.needs_recount,
             Phase::Sealed => self.needs_recount,
@@ -235,15 +246,15 @@ impl FoldScheduler {
             let is_replaceable = is_final || running.has_suspect(health);
             return now + TICK_INTERVAL * u32::from(!is_replaceable);
         }
-        let is_near_deadline =
-            Duration::from_millis(round.clock.get_remaining_ms()) < FOLD_INTERVAL;
+        let remaining = Duration::from_millis(round.clock.get_remaining_ms());
         let due_at = match self.previous {
             Some(_) if is_final => Duration::ZERO,
             // Folds then take half of the time at most, and leave the last one little to add.
-            Some((ended_at, duration)) if is_near_deadline => {
-                ended_at + duration.clamp(TICK_INTERVAL, FOLD_INTERVAL)
+            Some((ended_at, duration)) if remaining < NEAR_DEADLINE => {
+                ended_at + duration.clamp(TICK_INTERVAL, NEAR_DEADLINE)
             }
-            Some((ended_at, _)) => ended_at + FOLD_INTERVAL,
+            // Much of a fold's cost is fixed, so before that each one halves the time to the deadline.
+            Some((ended_at, _)) => ended_at + remaining.min(FOLD_INTERVAL),
             None => Duration::ZERO,
         };
         due_at.max(self.retry_at)
@@ -257,7 +268,7 @@ impl FoldScheduler {
             classes,
             ..
         } = inputs;
-        let base = round.fold.filter(|_| !self.needs_recount);
+        let base = self.stored.or(round.fold).filter(|_| !self.needs_recount);
         let base_count = base.map_or(0, |fold| fold.participant_count);
         let avoided_site = self.select_avoided_site(round, registry);
         let ranks: BTreeMap<_, _> = health
@@ -299,15 +310,25 @@ impl FoldScheduler {
         let weights = FoldWeights::plan(classes, folded.map(|attempt| attempt.id.bank), added);
         let sum_length =
             round.to_context().parameters.get_masked_update_len() * (1 + weights.class_sums.len());
+        let (timeouts, backoff_factor) = (health.timeouts, self.get_backoff_factor());
+        // If every holder is slow, replacing one gains nothing.
+        let usual_duration = self
+            .previous
+            .map_or(Duration::ZERO, |(_, duration)| duration);
+        let range_timeout =
+            (timeouts.compute_range_timeout(largest_share, sum_length)).max(usual_duration * 2);
+        let extra_bytes = shares.len().saturating_sub(1) * sum_length;
         let plan = FoldPlan {
             base: base.map(|fold| fold.masked_sum),
             shares,
             weights,
             participant_count,
-            timeout: health
-                .timeouts
-                .compute_share_timeout(largest_share, sum_length)
-                * self.get_backoff_factor(),
+            is_direct: round.phase != Phase::Open
+                && extra_bytes <= timeouts.compute_round_trip_bytes(),
+            range_timeout: range_timeout * backoff_factor,
+            timeout: (timeouts.compute_fold_timeout(largest_share, sum_length))
+                .max(range_timeout * 2)
+                * backoff_factor,
         };
         (participant_count >= required_count).then_some(plan)
     }

@@ -16,6 +16,7 @@ struct Scenario {
     leader: TestLeader,
     scheduler: FoldScheduler,
     audit_failure_count: Option<usize>,
+    is_committing: bool,
 }
 
 impl Scenario {
@@ -26,6 +27,7 @@ impl Scenario {
             cluster,
             scheduler: FoldScheduler::default(),
             audit_failure_count: None,
+            is_committing: false,
         }
     }
 
@@ -37,6 +39,7 @@ impl Scenario {
                 registry: &self.cluster.state.registry,
                 classes: &self.cluster.state.derive_current_classes(),
                 audit_failure_count: self.audit_failure_count,
+                is_committing: self.is_committing,
             };
             let (round, now) = (self.cluster.get_round(), self.leader.now);
             match self.scheduler.step(round, inputs, result.take(), now) {
@@ -48,13 +51,17 @@ impl Scenario {
 
     /// Waits until the scheduler starts a fold, and returns its base, holders and body count.
     fn start_fold(&mut self) -> (Option<BlobRef>, Vec<Principal>, usize) {
+        describe_plan(&self.wait_for_plan())
+    }
+
+    fn wait_for_plan(&mut self) -> FoldPlan {
         let mut action = self.step(None);
         if let FoldAction::Wait(Some(time)) = action {
             self.leader.now = time;
             action = self.step(None);
         }
         match action {
-            FoldAction::Start(plan) => describe_plan(&plan),
+            FoldAction::Start(plan) => plan,
             action => panic!("expected a fold, found {action:?}"),
         }
     }
@@ -107,6 +114,39 @@ fn final_fold_replaces_a_running_one_only_if_that_is_incomplete() {
         let sum = scenario.complete_fold("sum");
         assert_eq!(scenario.cluster.get_round().masked_sum, Some(sum));
     }
+}
+
+#[test]
+fn final_fold_builds_on_a_durable_sum_whose_commit_has_not_returned() {
+    let mut scenario = Scenario::start();
+    assert!(!scenario.wait_for_plan().is_direct);
+    scenario.is_committing = true;
+    let first = scenario.complete_fold("first");
+    assert_eq!(scenario.cluster.get_round().fold, None);
+    scenario.cluster.accept_banks(2..3);
+    scenario.cluster.close();
+    let plan = scenario.wait_for_plan();
+    assert_eq!(describe_plan(&plan), (Some(first), vec![get_ingest(1)], 1));
+    assert!(plan.is_direct && scenario.leader.now.is_zero());
+    scenario.is_committing = false;
+    let last = scenario.complete_fold("last");
+    assert_eq!(scenario.cluster.get_round().masked_sum, Some(last));
+}
+
+#[test]
+fn range_timeout_is_short_until_folds_fail_or_take_longer() {
+    let mut scenario = Scenario::start();
+    let initial = scenario.wait_for_plan().range_timeout;
+    assert!(initial < Duration::from_secs(1), "{initial:?}");
+    scenario.step(Some(Err(FoldError::Holder(get_ingest(1)))));
+    assert_eq!(scenario.wait_for_plan().range_timeout, initial * 2);
+    scenario.leader.now += Duration::from_secs(3);
+    scenario.complete_fold("slow");
+    scenario.cluster.accept_banks(2..3);
+    assert_eq!(
+        scenario.wait_for_plan().range_timeout,
+        Duration::from_secs(6)
+    );
 }
 
 #[test]

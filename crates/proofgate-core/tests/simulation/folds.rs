@@ -10,6 +10,8 @@ use crate::world::*;
 
 /// The probability per step that the running fold ends.
 const END_PROBABILITY: f64 = 0.6;
+/// The probability per step that an earlier commit has not returned.
+const COMMITTING_PROBABILITY: f64 = 0.2;
 
 /// The folds of one leader in one round.
 #[derive(Default)]
@@ -28,6 +30,7 @@ impl World {
             registry: &self.head.registry,
             classes: &self.head.derive_current_classes(),
             audit_failure_count: None,
+            is_committing: self.rng.random_bool(COMMITTING_PROBABILITY),
         };
         let now = Duration::from_millis(self.now_ms);
         match folds.scheduler.step(round, inputs, result, now) {

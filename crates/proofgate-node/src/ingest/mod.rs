@@ -47,7 +47,6 @@ use crate::{
     raft::Replica,
     rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
-    sums::Reducer,
 };
 
 /// Bounds the reads that are in memory for verifiers.
@@ -130,15 +129,12 @@ impl Ingest {
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        let reducer = Reducer::new(self.node.client.clone(), self.leader_connection.clone());
-        router
+        partial_sum::add_routes(router, self)
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
             .route(self, proof_queue::handle_take)
             .route(self, reads::handle_read_proof)
-            .route(self, partial_sum::handle_sum)
-            .route(&reducer, Reducer::handle_reduce)
     }
 
     /// Has a coordinator's ingest role read and write the log through `replica`. Call it before serving.

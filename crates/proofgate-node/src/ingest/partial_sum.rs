@@ -3,19 +3,34 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use proofgate_proof::{MaskedSum, Multiplier};
-use proofgate_transport::{Peer, Status};
+use proofgate_transport::{Router, Status};
 
 use super::Ingest;
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
-    sums::{SumRange, check_blocks},
+    sums::{LocalHolder, Reducer, SumRange, check_blocks},
 };
 
-pub(super) async fn handle_sum(
+/// Adds the routes of a fold's holder, which is also a reducer.
+pub(super) fn add_routes(router: Router, ingest: &Arc<Ingest>) -> Router {
+    let holder = ingest.clone();
+    let local_holder: LocalHolder =
+        Box::new(move |request| sum_range(holder.clone(), request).boxed());
+    let reducer = Reducer::new(
+        ingest.node.clone(),
+        ingest.leader_connection.clone(),
+        local_holder,
+    );
+    router
+        .route(ingest, |ingest, _, request| sum_range(ingest, request))
+        .route(&reducer, Reducer::handle_reduce)
+}
+
+async fn sum_range(
     ingest: Arc<Ingest>,
-    _: Peer,
     SumRange {
         round,
         submissions,

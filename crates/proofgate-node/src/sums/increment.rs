@@ -6,18 +6,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join_all, stream};
 use proofgate_core::{
     BankId,
     closing::{ClassSum, FoldError},
+    timeouts::SUM_WINDOW_BYTES,
 };
 use proofgate_proof::{MaskedSum, Multiplier, Parameters};
 use proofgate_transport::Client;
 
-use super::{FoldJob, ReduceRange, StoreFold, select_error, split_blocks};
+use super::{
+    messages::{FoldJob, ReduceRange, StoreFold},
+    ranges::{RANGE_BYTES, add_parts, count_bytes, select_error, split_blocks},
+};
 use crate::node::run_computation;
 
-const MAX_CONCURRENT_RANGES: usize = 32;
+const MAX_CONCURRENT_RANGES: usize = SUM_WINDOW_BYTES / RANGE_BYTES.end;
 
 /// Returns the sum with `index` in the blob of a fold. The weighted sum has index 0.
 pub(crate) fn find_sum(parameters: &Parameters, blob: &Bytes, index: u32) -> Option<Bytes> {
@@ -34,6 +38,14 @@ pub(crate) async fn compute_fold(
     base: impl Future<Output = Result<Bytes, FoldError>>,
 ) -> Result<Vec<u8>, FoldError> {
     let base = base.shared();
+    let split_job = |job: Arc<FoldJob>| match request.is_direct {
+        true => Vec::from_iter(
+            job.shares
+                .iter()
+                .map(|share| Arc::new(job.select_share(share))),
+        ),
+        false => vec![job],
+    };
     let load_term = async |(index, multiplier): (u32, Multiplier)| {
         let sum = find_sum(&parameters, &base.clone().await?, index);
         Ok((sum.ok_or(FoldError::BaseMissing)?, multiplier))
@@ -49,15 +61,16 @@ pub(crate) async fn compute_fold(
         let terms = try_join_all(base_index.map(|index| load_term((index, Multiplier::ONE))));
         let job = select_banks(&request.job, banks);
         if !job.shares.is_empty() {
-            return compute_sum(client, parameters, &job.into(), terms)
+            return compute_sum(client, parameters, &split_job(job.into()), terms)
                 .await
                 .map(Bytes::from);
         }
         let (unchanged, _) = terms.await?.pop().ok_or(FoldError::BaseMissing)?;
         Ok(unchanged)
     };
+    let jobs = split_job(request.job.clone());
     let (mut blob, class_sums) = tokio::try_join!(
-        compute_sum(client, parameters, &request.job, terms),
+        compute_sum(client, parameters, &jobs, terms),
         try_join_all(request.class_sums.iter().map(compute_class_sum))
     )?;
     blob.reserve_exact(class_sums.iter().map(Bytes::len).sum());
@@ -85,35 +98,38 @@ fn select_banks(job: &FoldJob, banks: &BTreeSet<BankId>) -> FoldJob {
     }
 }
 
-/// Returns the encoding of the bodies of `job`, which has a share or more, plus multiples of the encoded
-/// sums in `base`. Only the ranges in flight are held unpacked.
+/// Returns the encoding of the bodies of `jobs`, each of which has a share or more, plus multiples of
+/// the encoded sums in `base`. Only the ranges in flight are held unpacked.
 async fn compute_sum(
     client: &Client,
     parameters: Parameters,
-    job: &Arc<FoldJob>,
+    jobs: &[Arc<FoldJob>],
     base: impl Future<Output = Result<Vec<(Bytes, Multiplier)>, FoldError>>,
 ) -> Result<Vec<u8>, FoldError> {
     let base = base.shared();
-    let reducers = job.shares.iter().map(|(holder, _)| holder).cycle();
     let mut calls = Vec::new();
-    for (blocks, reducer) in split_blocks(&parameters, job.shares.len())
-        .into_iter()
-        .zip(reducers)
-    {
+    let split = split_blocks(&parameters, jobs[0].shares.len());
+    for (index, blocks) in split.into_iter().enumerate() {
+        let mut fetches = Vec::new();
+        for job in jobs {
+            let (reducer, _) = &job.shares[index % job.shares.len()];
+            let error = FoldError::Holder(reducer.principal);
+            // A reducer outlasts the timeout of other holders, so that it can name the one that failed.
+            let timeout = match job.shares.len() {
+                1 => job.timeout,
+                _ => job.timeout * 3 / 2,
+            };
+            let (job, blocks) = (job.clone(), blocks.clone());
+            let response = client.call(reducer, ReduceRange { job, blocks }, timeout);
+            let part = response.unwrap_or_else(move |_| Err(error));
+            fetches.push(part.map_ok(move |part| (reducer.principal, part)));
+        }
         let base = base.clone();
         calls.push(async move {
-            let request = ReduceRange {
-                job: job.clone(),
-                blocks: blocks.clone(),
-            };
-            let error = FoldError::Holder(reducer.principal);
-            // The reducer outlasts its holders' timeout, so that it can name the one that failed.
-            let response = client.call(reducer, request, job.timeout * 3 / 2);
-            let (bytes, base) = tokio::join!(response, base);
-            let (base, bytes) = (base?, bytes.unwrap_or(Err(error))?);
-            run_computation(bytes.len(), move || {
-                let mut sum =
-                    MaskedSum::decode_range(&parameters, blocks, &bytes).or(Err(error))?;
+            let (parts, base) = tokio::join!(try_join_all(fetches), base);
+            let (base, parts) = (base?, parts?);
+            run_computation(count_bytes(&parts), move || {
+                let mut sum = add_parts(&parameters, blocks, &parts)?;
                 let merged = (base.iter())
                     .try_for_each(|(term, multiplier)| sum.merge_encoded(term, *multiplier));
                 merged.map(|()| sum).or(Err(FoldError::BaseMissing))
@@ -121,12 +137,13 @@ async fn compute_sum(
             .await
         });
     }
-    let mut ranges = stream::iter(calls).buffered(MAX_CONCURRENT_RANGES);
+    let window_length = MAX_CONCURRENT_RANGES.div_ceil(jobs.len());
+    let mut ranges = stream::iter(calls).buffered(window_length);
     let mut encoded = Vec::with_capacity(MaskedSum::get_encoded_len(&parameters));
     let (mut errors, mut count_since_error) = (Vec::new(), 0);
     // The ranges of one window show which holder has failed, so the later ones are not awaited.
     while let Some(range) = ranges.next().await
-        && count_since_error < MAX_CONCURRENT_RANGES
+        && count_since_error < window_length
     {
         match range {
             Ok(sum) => sum.extend_encoding(&mut encoded),

@@ -19,8 +19,20 @@ pub struct FoldJob {
     pub shares: Vec<(Endpoint, Vec<SubmissionId>)>,
     /// The weights of those bodies, except for those of 1.
     pub weights: BTreeMap<BankId, u32>,
-    /// The time that a holder gets for its share.
+    /// The time that a holder gets for one range of its share.
     pub timeout: Duration,
+}
+
+impl FoldJob {
+    /// Returns the job that adds only the bodies of `share`.
+    pub(super) fn select_share(&self, share: &(Endpoint, Vec<SubmissionId>)) -> Self {
+        let find_weight = |id: &SubmissionId| Some((id.bank, *self.weights.get(&id.bank)?));
+        Self {
+            weights: share.1.iter().filter_map(find_weight).collect(),
+            shares: vec![share.clone()],
+            ..*self
+        }
+    }
 }
 
 /// Asks a coordinator to make `base` plus the bodies of `job` durable. The response names the sum.
@@ -36,6 +48,8 @@ pub struct StoreFold {
     pub corrections: Vec<WeightCorrection>,
     /// The class sums that follow the weighted sum in the result.
     pub class_sums: Vec<ClassSum>,
+    /// Whether each holder is the reducer of its own share, in every range.
+    pub is_direct: bool,
 }
 
 /// Asks a reducer for some blocks of the sum of all bodies of `job`.

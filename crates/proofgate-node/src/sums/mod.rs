@@ -4,60 +4,15 @@
 //! range of every holder's share. Each coordinator then fetches every range from its reducer, adds the
 //! previous fold and stores the result. A node thus moves a few times the length of one sum, however
 //! many holders there are, and the ranges proceed in parallel.
+//!
+//! In a direct fold, each holder is the reducer of its own share alone, and the coordinators add the shares.
 
 mod increment;
 mod messages;
+mod ranges;
 mod reducer;
-
-use std::{collections::BTreeMap, ops::Range};
 
 pub(crate) use increment::{compute_fold, find_sum};
 pub use messages::{FoldJob, ReduceRange, StoreFold, SumRange};
-use proofgate_core::closing::FoldError;
-use proofgate_proof::Parameters;
-use proofgate_transport::Status;
-pub(crate) use reducer::Reducer;
-
-/// A shorter range costs more in calls than it saves in traffic; a longer one delays the pipeline.
-const RANGE_BYTES: Range<usize> = 256 << 10..1 << 20;
-/// Ranges have equal numbers of blocks, and the widths of segments differ by up to a factor of two.
-pub(crate) const MAX_RANGE_BYTES: usize = 4 * RANGE_BYTES.end;
-
-/// Splits the blocks of a sum into one range per holder, within the limits of [`RANGE_BYTES`].
-fn split_blocks(parameters: &Parameters, holder_count: usize) -> Vec<Range<usize>> {
-    let (byte_count, block_count) = (
-        parameters.get_masked_update_len(),
-        parameters.get_block_count(),
-    );
-    let range_count = holder_count
-        .min(byte_count / RANGE_BYTES.start)
-        .max(byte_count.div_ceil(RANGE_BYTES.end));
-    (0..range_count)
-        .map(|index| index * block_count / range_count..(index + 1) * block_count / range_count)
-        .collect()
-}
-
-/// Checks that `blocks` lie within a sum, and that their encoding fits into a response.
-pub(crate) fn check_blocks(parameters: &Parameters, blocks: &Range<usize>) -> Result<(), Status> {
-    let is_valid = !blocks.is_empty()
-        && blocks.end <= parameters.get_block_count()
-        && parameters.get_packed_range(blocks.clone()).len() < MAX_RANGE_BYTES;
-    is_valid.then_some(()).ok_or_else(|| {
-        Status::out_of_range(format!(
-            "blocks {blocks:?} are not a range of under {MAX_RANGE_BYTES} bytes of the {} blocks of a sum",
-            parameters.get_block_count()
-        ))
-    })
-}
-
-/// Returns the most frequent of `errors`. A slow reducer blames other holders, but all others blame it.
-pub(crate) fn select_error(errors: impl IntoIterator<Item = FoldError>) -> Option<FoldError> {
-    let mut counts = BTreeMap::new();
-    for error in errors {
-        *counts.entry(error).or_insert(0) += 1;
-    }
-    let ranked = counts.into_iter().rev();
-    ranked
-        .max_by_key(|&(_, count)| count)
-        .map(|(error, _)| error)
-}
+pub(crate) use ranges::{MAX_RANGE_BYTES, check_blocks, select_error};
+pub(crate) use reducer::{LocalHolder, Reducer};

@@ -9,29 +9,45 @@ use futures::{
 };
 use parking_lot::Mutex;
 use proofgate_core::{
-    Digest, SubmissionId, closing::FoldError, protobuf::Message, timeouts::FOLD_INTERVAL,
+    Digest, SubmissionId, closing::FoldError, protobuf::Message, timeouts::NODE_DOWN_TIMEOUT,
 };
-use proofgate_proof::{MaskedSum, Parameters};
-use proofgate_transport::{Client, Peer, Status};
-use tokio::time::sleep;
+use proofgate_proof::Parameters;
+use proofgate_transport::{Endpoint, Peer, Status};
+use tokio::time::{sleep, timeout};
 
-use super::{ReduceRange, SumRange, check_blocks};
-use crate::{leader_connection::LeaderConnection, node::run_computation, schema};
+use super::{
+    messages::{ReduceRange, SumRange},
+    ranges::{add_parts, check_blocks, count_bytes},
+};
+use crate::{
+    leader_connection::LeaderConnection,
+    node::{Node, run_computation, to_retry},
+    schema,
+};
 
 type Reduction = Shared<BoxFuture<'static, Result<Bytes, FoldError>>>;
+/// Answers a [`SumRange`] from this node's own bodies.
+pub(crate) type LocalHolder =
+    Box<dyn Fn(SumRange) -> BoxFuture<'static, Result<Bytes, Status>> + Send + Sync>;
 
 pub(crate) struct Reducer {
-    client: Client,
+    node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
+    local_holder: LocalHolder,
     /// The running and the recent reductions, by the digest of their requests.
     reductions: Mutex<HashMap<Digest, Reduction>>,
 }
 
 impl Reducer {
-    pub fn new(client: Client, leader_connection: Arc<LeaderConnection>) -> Arc<Self> {
+    pub fn new(
+        node: Arc<Node>,
+        leader_connection: Arc<LeaderConnection>,
+        local_holder: LocalHolder,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            client,
+            node,
             leader_connection,
+            local_holder,
             reductions: Mutex::default(),
         })
     }
@@ -41,6 +57,9 @@ impl Reducer {
         _: Peer,
         request: ReduceRange,
     ) -> Result<Result<Bytes, FoldError>, Status> {
+        if request.job.shares.is_empty() {
+            return Err(Status::invalid_argument("a fold needs a share"));
+        }
         let context = self
             .leader_connection
             .get_context(request.job.round)
@@ -49,12 +68,12 @@ impl Reducer {
         let key = Digest::compute(&schema::ReduceRange::encode_value(&request));
         let start_reduction = || {
             let reducer = self.clone();
-            let (client, parameters) = (self.client.clone(), context.parameters);
-            let reduction = reduce_range(client, parameters, request).boxed().shared();
+            let reduction = self.clone().reduce_range(context.parameters, request);
+            let reduction = reduction.boxed().shared();
             let running = reduction.clone();
             tokio::spawn(async move {
                 _ = running.await;
-                sleep(FOLD_INTERVAL).await;
+                sleep(NODE_DOWN_TIMEOUT).await;
                 reducer.reductions.lock().remove(&key);
             });
             reduction
@@ -64,40 +83,39 @@ impl Reducer {
             .clone();
         Ok(reduction.await)
     }
-}
 
-async fn reduce_range(
-    client: Client,
-    parameters: Parameters,
-    ReduceRange { job, blocks }: ReduceRange,
-) -> Result<Bytes, FoldError> {
-    let mut calls = Vec::new();
-    for (holder, submissions) in &job.shares {
-        let find_weight = |id: &SubmissionId| Some((id.bank, *job.weights.get(&id.bank)?));
-        let request = SumRange {
-            weights: submissions.iter().filter_map(find_weight).collect(),
-            round: job.round,
-            submissions: submissions.clone(),
-            blocks: blocks.clone(),
-        };
-        let call = client.call(holder, request, job.timeout);
-        calls.push(call.map(move |result| {
-            let part = result.map_err(|status| {
+    async fn reduce_range(
+        self: Arc<Self>,
+        parameters: Parameters,
+        ReduceRange { job, blocks }: ReduceRange,
+    ) -> Result<Bytes, FoldError> {
+        let fetch_part = async |share: &(Endpoint, Vec<SubmissionId>)| {
+            let (holder, submissions) = share;
+            let request = SumRange {
+                weights: job.select_share(share).weights,
+                round: job.round,
+                submissions: submissions.clone(),
+                blocks: blocks.clone(),
+            };
+            let part = if holder.principal == self.node.principal {
+                let part = timeout(job.timeout, (self.local_holder)(request)).await;
+                part.unwrap_or_else(|elapsed| Err(to_retry(elapsed)))
+            } else {
+                self.node.client.call(holder, request, job.timeout).await
+            };
+            let part = part.map_err(|status| {
                 tracing::warn!(%holder, cause = status.message(), "cannot fetch a share of a fold");
                 FoldError::Holder(holder.principal)
             })?;
             Ok((holder.principal, part))
-        }));
-    }
-    let parts: Vec<(_, Bytes)> = try_join_all(calls).await?;
-    let byte_count = parts.iter().map(|(_, part)| part.len()).sum();
-    run_computation(byte_count, move || {
-        let mut sum = MaskedSum::new_range(&parameters, blocks.clone());
-        for (holder, part) in parts {
-            let part = MaskedSum::decode_range(&parameters, blocks.clone(), &part);
-            sum.merge(&part.map_err(|_| FoldError::Holder(holder))?);
+        };
+        let parts = try_join_all(job.shares.iter().map(fetch_part)).await?;
+        if let [(_, part)] = &parts[..] {
+            return Ok(part.clone());
         }
-        Ok(sum.encode().into())
-    })
-    .await
+        run_computation(count_bytes(&parts), move || {
+            Ok(add_parts(&parameters, blocks, &parts)?.encode().into())
+        })
+        .await
+    }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use futures::{
     FutureExt, StreamExt,
-    future::{Fuse, OptionFuture},
+    future::{Fuse, FusedFuture, OptionFuture},
     stream::FuturesUnordered,
 };
 use proofgate_core::{
@@ -37,7 +37,9 @@ impl Leader {
         let mut scheduler = FoldScheduler::default();
         let classes = applied.read().derive_current_classes();
         let (mut running, mut result) = (Box::pin(Fuse::terminated()), None);
+        let mut commit = Box::pin(Fuse::terminated());
         loop {
+            let is_committing = !commit.is_terminated();
             let (health, failures) = (self.build_health(), *audit_failures.borrow_and_update());
             let registry = applied.read().registry.clone();
             let step = |round: &Round| {
@@ -48,6 +50,7 @@ impl Leader {
                     registry: &registry,
                     classes: &classes,
                     audit_failure_count: is_current.then_some(failures.count),
+                    is_committing,
                 };
                 let action = scheduler.step(round, inputs, result.take(), origin.elapsed());
                 (action, FoldScheduler::get_trigger(round))
@@ -62,9 +65,10 @@ impl Leader {
             };
             match action {
                 FoldAction::Start(plan) => running.set(self.run_fold(number, plan).fuse()),
-                FoldAction::Commit(command) => self.commit_sum(number, command).await,
+                FoldAction::Commit(command) => commit.set(self.commit_sum(number, command).fuse()),
                 FoldAction::Wait(time) => tokio::select! {
                     ended = &mut running => result = Some(ended),
+                    () = &mut commit => {}
                     () = applied.wait_for_ledger(find_change) => {}
                     Some(()) = OptionFuture::from(time.map(|time| sleep_until(origin + time))) => {}
                     _ = audit_failures.changed() => {}
@@ -108,6 +112,7 @@ impl Leader {
         let request = StoreFold {
             base: plan.base,
             participant_count: plan.participant_count,
+            is_direct: plan.is_direct,
             corrections: plan.weights.corrections,
             class_sums: plan.weights.class_sums,
             job: Arc::new(FoldJob {
@@ -115,7 +120,7 @@ impl Leader {
                 nonce: rand::random(),
                 shares: shares.collect::<Result<_, _>>()?,
                 weights: plan.weights.weights,
-                timeout: plan.timeout,
+                timeout: plan.range_timeout,
             }),
         };
         let committee = self
@@ -129,7 +134,7 @@ impl Leader {
         let client = &self.coordinator.node.client;
         let mut calls: FuturesUnordered<_> = (members.iter())
             .filter(|member| !view.is_abandoned(member.principal))
-            .map(|member| client.call(member, request.clone(), plan.timeout * 3))
+            .map(|member| client.call(member, request.clone(), plan.timeout))
             .collect();
         let (mut counts, mut errors) = (BTreeMap::new(), Vec::new());
         while let Some(response) = calls.next().await {
