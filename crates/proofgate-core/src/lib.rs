@@ -10,6 +10,7 @@ pub mod decision;
 pub mod duration;
 pub mod encoding;
 pub mod eviction;
+pub mod finalization;
 pub mod history;
 mod ids;
 pub mod pacing;

@@ -37,6 +37,16 @@ pub const RESUMPTION_ALLOWANCE: Duration = Duration::from_secs(4);
 pub const FOLD_INTERVAL: Duration = Duration::from_secs(5);
 /// The most bytes of a sum that a coordinator requests at once. They fill 1 Gbit/s at a round trip of 250 ms.
 pub const SUM_WINDOW_BYTES: usize = 32 << 20;
+/// A coordinator holds a poll for a signature or a key this long, and then answers that it has none.
+pub const POLL_DURATION: Duration = Duration::from_secs(2);
+/// The timeout of such a poll.
+pub const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_mul(2);
+/// The timeout of one shard of a mask sum, or of its key. Other holders are asked long before.
+pub const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least time between two starts of a finalizer's task.
+pub const TASK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// After a failed audit, the next one starts when the leader has replaced the sum, or after this long.
+pub const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The interval at which each coordinator compares round time with its own clock.
 pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The mean time between the batches of one step of a node, under load.
@@ -76,6 +86,9 @@ const MIN_SUM_RATE: f64 = 50e6;
 const MIN_TRANSFER_RATE: f64 = 10e6;
 /// A healthy holder exceeds those rates by this factor.
 const HEALTHY_RATE_FACTOR: f64 = 10.0;
+/// A mask sum that arrives at fewer bytes per second is hedged to other holders.
+const MIN_RELEASE_RATE: f64 = 30e6;
+const MIN_PREFETCH_DELAY: Duration = Duration::from_millis(100);
 /// The least wait for an ingest role that can store bodies, however short the rounds are.
 const MIN_STORAGE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -98,6 +111,10 @@ pub struct Timeouts {
     pub bank_failover: Duration,
     /// Replaces `bank_failover` after a failure of the service, since a bank may call failed nodes in turn.
     pub repeated_bank_failover: Duration,
+    /// The wait for the key of a mask sum, from the seal's majority on, if its holder has not signed the seal.
+    pub straggler_key: Duration,
+    /// A follower proposes a certificate if the log still lacks it this long after its majority.
+    pub certificate_commit: Duration,
 }
 
 impl Timeouts {
@@ -116,6 +133,8 @@ impl Timeouts {
             leader_search: derive(300, 1),
             bank_failover: derive(2_000, 2),
             repeated_bank_failover: derive(5_000, 4),
+            straggler_key: derive(25, 2),
+            certificate_commit: derive(100, 2),
         };
         timeouts.assert_relations();
         timeouts
@@ -133,6 +152,13 @@ impl Timeouts {
     pub fn compute_fold_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
         let share = compute_share_duration(body_count, sum_length);
         (NODE_DOWN_TIMEOUT + self.round_trip * 4 + share) * 3
+    }
+
+    /// Returns the time from the request for a mask sum of `sum_length` bytes until other holders are
+    /// asked too, if only `received_bytes` have arrived.
+    pub fn compute_release_timeout(&self, sum_length: usize, received_bytes: usize) -> Duration {
+        self.compute_range_timeout(0, sum_length)
+            + Duration::from_secs_f64(received_bytes as f64 / MIN_RELEASE_RATE)
     }
 
     /// Returns the bytes that a healthy link carries in one round trip.
@@ -210,6 +236,13 @@ impl Timeouts {
             "a bank must leave two silent coordinators before it counts as silent itself"
         );
     }
+}
+
+/// Returns the time for which the accepted set of a round with pending submissions must not grow before
+/// its mask sums of `sum_length` bytes are fetched. A further acceptance voids the transfer.
+pub fn compute_prefetch_delay(sum_length: usize) -> Duration {
+    let transfer = compute_share_duration(0, sum_length).div_f64(HEALTHY_RATE_FACTOR);
+    transfer.max(MIN_PREFETCH_DELAY)
 }
 
 /// Returns the longest time to add `length` bytes of `body_count` bodies, and to send their sum.

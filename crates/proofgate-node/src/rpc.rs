@@ -257,7 +257,7 @@ pub struct FetchedProof {
 pub enum PushResult {
     /// The caller has audited this aggregate. The node copies it, but serves none of it yet.
     Audited(BlobRef),
-    /// The log holds this certificate. The committee changes verify it.
+    /// The caller's log holds this certificate. The committee changes verify it.
     Certified(Vec<Endorsed<Committee>>, Arc<Endorsed<Certificate>>),
 }
 
@@ -314,7 +314,8 @@ pub struct EncryptMaskSum {
 /// Asks for the key of an [`EncryptMaskSum`] over the sealed set.
 #[derive(Clone, Debug)]
 pub struct ReleaseMaskSum {
-    /// The seal of the current round, which a majority must have signed.
+    /// The seal of the current round, which a majority must have signed. If it has no signature, the
+    /// holder waits briefly until it has collected them itself.
     pub seal: Endorsed<Seal>,
     /// The subsets.
     pub subsets: Vec<u32>,

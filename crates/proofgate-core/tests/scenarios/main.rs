@@ -6,6 +6,7 @@ mod body_wait;
 mod clock;
 mod closing;
 mod evidence;
+mod finalization;
 mod folding;
 mod forks;
 mod formats;

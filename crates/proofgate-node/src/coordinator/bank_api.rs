@@ -27,7 +27,6 @@ pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Rout
         .route(coordinator, get_outcomes)
         .route(coordinator, super::revocation::get_revocation)
         .route(coordinator, super::revocation::sign_revocation)
-        .route(coordinator, super::delivery::handle_push)
         .route(coordinator, get_announcement)
         .route(coordinator, await_certificate)
         .route(coordinator, list_certificates)
@@ -190,8 +189,8 @@ async fn await_certificate(
     };
     let certificate = loop {
         let changed = applied.watch_bank(bank);
-        if let Some(certificate) = applied.read().get_certificate(request.round) {
-            break certificate.clone();
+        if let Some(certificate) = coordinator.supply.find_certificate(request.round) {
+            break certificate;
         }
         let upload_targets = applied.inspect_round(request.round, |round| {
             let attempt = round
@@ -203,9 +202,9 @@ async fn await_certificate(
         if let Some(targets) = upload_targets.flatten() {
             return Ok(RoundEnd::NeedsBody(targets));
         }
-        let certified = applied.wait_for_round_numbers(|round_numbers| {
-            round_numbers.certified >= request.round.max(1)
-        });
+        let certified = coordinator
+            .supply
+            .wait_for_certificate(request.round.max(1));
         tokio::select! {
             () = changed => {}
             certified = timeout_at(wait_end, certified) => {
@@ -217,9 +216,10 @@ async fn await_certificate(
         }
     };
     let model = certificate.statement.state.model;
-    let is_inline = model.length <= MAX_INLINE_MODEL_BYTES as u64 && coordinator.is_public(model);
+    let is_inline =
+        model.length <= MAX_INLINE_MODEL_BYTES as u64 && coordinator.supply.is_public(model);
     let model = if is_inline {
-        coordinator.get_blob(model).await.ok()
+        coordinator.blobs.get_blob(model).await.ok()
     } else {
         None
     };

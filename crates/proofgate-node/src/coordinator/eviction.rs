@@ -37,7 +37,7 @@ use tokio::{
 };
 
 use super::{
-    blobs::get_blob_path,
+    blob_files::get_blob_path,
     signing::{LocalSigner, StoredSigner},
 };
 use crate::{

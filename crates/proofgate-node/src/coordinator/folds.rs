@@ -7,21 +7,28 @@ use parking_lot::Mutex;
 use proofgate_core::{
     BlobRef, CLASS_COUNT, Participants,
     closing::FoldError,
-    state::{ClusterState, Round},
+    state::{ClusterState, Fold, Round},
 };
 use proofgate_proof::{Aggregate, Parameters};
-use proofgate_transport::{Peer, Status};
+use proofgate_transport::{Client, Peer, Status};
 use tokio::sync::watch;
 
-use super::Coordinator;
+use super::blobs::BlobStore;
 use crate::{
     failpoint,
+    leader_connection::LeaderConnection,
     node::to_retry,
+    raft::AppliedState,
     sums::{StoreFold, compute_fold},
 };
 
 pub(super) struct FoldStore {
-    coordinator: Arc<Coordinator>,
+    client: Client,
+    applied: Arc<AppliedState>,
+    leader_connection: Arc<LeaderConnection>,
+    blobs: Arc<BlobStore>,
+    /// The latest fold on this coordinator's disk, with its round.
+    latest: watch::Sender<Option<(u64, Fold)>>,
     /// The sums that this process has stored and not yet deleted, each with its round and participant count.
     stored: Mutex<Vec<((u64, u32), BlobRef)>>,
     /// The round and the participant count of the latest request.
@@ -29,12 +36,25 @@ pub(super) struct FoldStore {
 }
 
 impl FoldStore {
-    pub fn new(coordinator: Arc<Coordinator>) -> Arc<Self> {
+    pub fn new(
+        client: Client,
+        applied: Arc<AppliedState>,
+        leader_connection: Arc<LeaderConnection>,
+        blobs: Arc<BlobStore>,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            coordinator,
+            client,
+            applied,
+            leader_connection,
+            blobs,
+            latest: watch::Sender::default(),
             stored: Mutex::default(),
             requested: watch::Sender::default(),
         })
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Option<(u64, Fold)>> {
+        self.latest.subscribe()
     }
 
     pub async fn handle_store(
@@ -50,7 +70,6 @@ impl FoldStore {
             return Err(Status::invalid_argument(message));
         }
         let context = self
-            .coordinator
             .leader_connection
             .get_context(request.job.round)
             .await?;
@@ -64,13 +83,12 @@ impl FoldStore {
         parameters: Parameters,
         request: StoreFold,
     ) -> Result<BlobRef, FoldError> {
-        let coordinator = &self.coordinator;
         let load_base = async {
             let bytes =
-                OptionFuture::from(request.base.map(|base| coordinator.get_blob(base))).await;
+                OptionFuture::from(request.base.map(|base| self.blobs.get_blob(base))).await;
             (bytes.transpose().map(Option::unwrap_or_default)).map_err(|_| FoldError::BaseMissing)
         };
-        let fold = compute_fold(&coordinator.node.client, parameters, &request, load_base);
+        let fold = compute_fold(&self.client, parameters, &request, load_base);
         let position = (request.job.round, request.participant_count);
         self.requested.send_replace(position);
         let mut requests = self.requested.subscribe();
@@ -85,12 +103,16 @@ impl FoldStore {
         {
             return Err(FoldError::NoMajority);
         }
-        let stored = coordinator.store_blob(encoded.into()).await;
+        let stored = self.blobs.store_blob(encoded.into()).await;
         let blob = stored.map_err(|_| FoldError::NoMajority)?;
         self.stored.lock().push((position, blob));
-        coordinator.results.stored_sum.send_modify(|latest| {
-            if latest.is_none_or(|(known, _)| known <= position) {
-                *latest = Some((position, blob));
+        let fold = Fold {
+            participant_count: request.participant_count,
+            masked_sum: blob,
+        };
+        self.latest.send_modify(|latest| {
+            if latest.is_none_or(|(round, known)| (round, known.participant_count) <= position) {
+                *latest = Some((request.job.round, fold));
             }
         });
         failpoint::trigger("fold_stored");
@@ -111,14 +133,14 @@ impl FoldStore {
                 let position = (number, state.round.as_ref().map_or(0, count_summed));
                 (position > latest).then_some(position)
             };
-            latest = self.coordinator.applied.wait_for_ledger(find_later).await;
+            latest = self.applied.wait_for_ledger(find_later).await;
             let superseded: Vec<_> = (self.stored.lock())
                 .extract_if(.., |(position, _)| *position < latest)
                 .collect();
             // A forged fold can also equal a result of an earlier round.
             for (_, blob) in superseded {
-                if !self.coordinator.is_public(blob) {
-                    self.coordinator.blobs.clone().remove_blob(blob).await;
+                if !self.blobs.is_public(blob) {
+                    self.blobs.remove_blob(blob).await;
                 }
             }
         }

@@ -8,6 +8,7 @@ use proofgate_core::{
     Endorsed, Principal,
     signer::{AdditionError, ReleaseKey, RoundKeys, RunningSums, Seal, SealedSums},
     state::{ClusterState, Phase},
+    timeouts::POLL_DURATION,
 };
 use proofgate_proof::prepare_verifier;
 use proofgate_transport::{Peer, Status};
@@ -46,6 +47,8 @@ pub(super) struct MaskSums {
     applied: Arc<AppliedState>,
     signer: LocalSigner,
     latest: watch::Sender<Option<ClosedSums>>,
+    /// The latest seal on which this coordinator has collected a majority's signatures.
+    seal: watch::Sender<Option<Endorsed<Seal>>>,
     recount: Notify,
 }
 
@@ -56,6 +59,7 @@ impl MaskSums {
             applied,
             signer,
             latest: watch::Sender::new(None),
+            seal: watch::Sender::new(None),
             recount: Notify::new(),
         })
     }
@@ -88,6 +92,22 @@ impl MaskSums {
     pub fn recount(&self) {
         self.latest.send_replace(None);
         self.recount.notify_waiters();
+    }
+
+    /// Answers the requests for keys that wait for `seal`.
+    pub fn share_seal(&self, seal: Endorsed<Seal>) {
+        self.seal.send_replace(Some(seal));
+    }
+
+    async fn wait_for_seal(&self, statement: Seal) -> Result<Endorsed<Seal>, Status> {
+        let mut seals = self.seal.subscribe();
+        let is_found = |seal: &Endorsed<Seal>| seal.statement == statement;
+        let found = seals.wait_for(|seal| seal.as_ref().is_some_and(is_found));
+        let seal = timeout(POLL_DURATION, found)
+            .await
+            .ok()
+            .and_then(|seal| seal.ok()?.clone());
+        seal.ok_or_else(|| to_retry("this coordinator has no majority on that seal yet"))
     }
 
     /// Returns the sums of `seal` if the signer permits it.
@@ -132,7 +152,11 @@ impl MaskSums {
         peer: Peer,
         request: ReleaseMaskSum,
     ) -> Result<ReleaseKey, Status> {
-        let sums = self.open_sums(peer.principal, &request.seal).await?;
+        let seal = match request.seal.signatures.is_empty() {
+            true => self.wait_for_seal(request.seal.statement).await?,
+            false => request.seal,
+        };
+        let sums = self.open_sums(peer.principal, &seal).await?;
         failpoint::trigger("mask_release");
         sums.release_key(&request.subsets)
             .ok_or_else(|| to_retry(MISSING_KEY))

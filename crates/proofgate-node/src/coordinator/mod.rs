@@ -2,6 +2,7 @@
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
 mod bank_api;
+mod blob_files;
 mod blobs;
 mod claim_checks;
 mod claim_review;
@@ -21,6 +22,7 @@ mod revocation;
 mod signing;
 mod stand_in;
 mod status;
+mod supply;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -28,19 +30,20 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use parking_lot::RwLock;
 use proofgate_core::{CoordinatorId, Member, PublicKey, Role};
-use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Router};
 use tokio::sync::watch;
 
 use self::{
     blobs::BlobStore,
     claim_checks::KeyHolder,
-    exchange::Results,
+    exchange::OwnSignatures,
+    finalizer::{AuditFailures, Components, FinalizerDriver},
     folds::FoldStore,
     header_queue::HeaderQueue,
     leader::Leader,
     mask_sums::MaskSums,
     signing::{LocalSigner, StoredSigner},
+    supply::ResultSupply,
 };
 pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
@@ -97,20 +100,20 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let local_key_holder = key_holder.clone();
     let check_claims = move |request| local_key_holder.clone().check_claims(request).boxed();
     _ = ingest.claim_client.local.set(Box::new(check_claims));
+    let finalizer = create_finalizer(&node, &replica, &leader_connection, &signer)?;
     let coordinator = Arc::new(Coordinator {
         id,
         node: node.clone(),
         leader_connection: leader_connection.clone(),
         applied: replica.applied.clone(),
         replica: replica.clone(),
-        blobs: BlobStore::open(&node.config.data_directory, node.monitor.clone())?,
+        blobs: finalizer.components.blobs.clone(),
+        supply: finalizer.components.supply.clone(),
         headers: HeaderQueue::default(),
         history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
         ingest: ingest.clone(),
-        mask_sums: MaskSums::new(node.clone(), replica.applied.clone(), signer.clone()),
         signer,
-        results: Arc::default(),
-        audit_failures: watch::Sender::default(),
+        audit_failures: finalizer.audit_failures.subscribe(),
         leader: RwLock::default(),
     });
     let monitored = Arc::downgrade(&coordinator);
@@ -127,21 +130,14 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(coordinator.clone().offer_subset_keys());
-    tasks.spawn(coordinator.mask_sums.clone().sum_rounds());
-    tasks.spawn(finalizer::finalize_rounds(coordinator.clone()));
-    tasks.spawn(coordinator.clone().maintain_blobs());
-    tasks.spawn(delivery::push_certificates(coordinator.clone()));
     tasks.spawn(coordinator.clone().supervise_stand_in());
     tasks.spawn(coordinator.history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),
         leader_connection.clone(),
-        coordinator.audit_failures.subscribe(),
+        coordinator.audit_failures.clone(),
     ));
-    let folds = FoldStore::new(coordinator.clone());
-    tasks.spawn(folds.clone().delete_superseded());
-    let router = Router::new()
-        .route(&folds, FoldStore::handle_store)
+    let router = start_finalizer(finalizer, &mut tasks)
         .route(&key_holder, |holder: Arc<KeyHolder>, _, request| {
             holder.check_claims(request)
         });
@@ -168,6 +164,66 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
     Ok(())
+}
+
+/// Creates the components that take a round from its acceptances to its result.
+fn create_finalizer(
+    node: &Arc<Node>,
+    replica: &Arc<Replica>,
+    leader_connection: &Arc<LeaderConnection>,
+    signer: &LocalSigner,
+) -> anyhow::Result<FinalizerDriver> {
+    let applied = &replica.applied;
+    let blobs = BlobStore::open(node.clone(), replica.clone(), leader_connection.clone())?;
+    let components = Components {
+        node: node.clone(),
+        replica: replica.clone(),
+        leader_connection: leader_connection.clone(),
+        signer: signer.clone(),
+        signatures: Arc::<OwnSignatures>::default(),
+        folds: FoldStore::new(
+            node.client.clone(),
+            applied.clone(),
+            leader_connection.clone(),
+            blobs.clone(),
+        ),
+        mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
+        supply: ResultSupply::new(
+            node.clone(),
+            applied.clone(),
+            leader_connection.clone(),
+            blobs.clone(),
+        ),
+        blobs,
+    };
+    Ok(FinalizerDriver {
+        components,
+        audit_failures: watch::Sender::default(),
+    })
+}
+
+/// Starts the tasks of `finalizer` and of its components, and returns their routes.
+fn start_finalizer(finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
+    let Components {
+        signatures,
+        blobs,
+        folds,
+        mask_sums,
+        supply,
+        ..
+    } = &finalizer.components;
+    tasks.spawn(blobs.clone().maintain_blobs());
+    tasks.spawn(folds.clone().delete_superseded());
+    tasks.spawn(mask_sums.clone().sum_rounds());
+    tasks.spawn(supply.clone().push_certificates());
+    let router = (signatures.add_routes(Router::new()))
+        .route(blobs, BlobStore::handle_store)
+        .route(folds, FoldStore::handle_store)
+        .route(mask_sums, MaskSums::encrypt_sum)
+        .route(mask_sums, MaskSums::release_sum)
+        .route(supply, ResultSupply::handle_push);
+    tasks.spawn(finalizer.finalize_rounds());
+    router
 }
 
 /// Checks that the keys of this coordinator are those that the committee lists for it.
@@ -197,9 +253,8 @@ struct Coordinator {
     headers: HeaderQueue,
     history: Arc<History>,
     ingest: Arc<Ingest>,
-    mask_sums: Arc<MaskSums>,
-    results: Arc<Results>,
-    audit_failures: watch::Sender<finalizer::AuditFailures>,
+    supply: Arc<ResultSupply>,
+    audit_failures: watch::Receiver<AuditFailures>,
     /// Set while this coordinator leads.
     leader: RwLock<Option<Arc<Leader>>>,
 }
@@ -214,12 +269,9 @@ impl Coordinator {
             .route(self, intake::handle_submit)
             .route(self, header_queue::handle_flush)
             .route(&self.history, History::handle_sync)
-            .route(&self.mask_sums, MaskSums::encrypt_sum)
-            .route(&self.mask_sums, MaskSums::release_sum)
-            .route_download(self, blobs::handle_read)
-            .route_download(self, delivery::handle_subscription)
-            .route(self, blobs::handle_store);
-        let router = self.results.add_routes(self.signer.add_routes(router));
+            .route_download(self, delivery::handle_read)
+            .route_download(self, delivery::handle_subscription);
+        let router = self.signer.add_routes(router);
         let router = bank_api::add_routes(router, self);
         let router = operator_api::add_routes(router, self);
         leader::add_routes(router, self)
@@ -227,25 +279,6 @@ impl Coordinator {
 
     /// Lists the other members of the latest committee.
     fn list_peers(&self) -> Vec<Endpoint> {
-        self.applied
-            .read()
-            .committees
-            .get_latest()
-            .members
-            .iter()
-            .filter(|member| member.id != self.id)
-            .map(get_endpoint)
-            .collect()
-    }
-
-    /// Orders `members` by whether they are up, and otherwise from index `rotation` on.
-    fn order_members(&self, members: &[&Member], rotation: usize) -> Vec<Endpoint> {
-        let mut endpoints: Vec<_> = members.iter().copied().map(get_endpoint).collect();
-        endpoints.rotate_left(rotation % members.len());
-        self.leader_connection
-            .get_state()
-            .view
-            .sort_live_first(&mut endpoints);
-        endpoints
+        self.applied.list_peers(self.node.principal)
     }
 }

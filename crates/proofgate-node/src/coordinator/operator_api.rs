@@ -241,8 +241,8 @@ async fn load_model(
         Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
     }
     tokio::try_join!(
-        coordinator.replicate_blob(model_bytes),
-        coordinator.replicate_blob(state_bytes)
+        coordinator.blobs.replicate_blob(model_bytes),
+        coordinator.blobs.replicate_blob(state_bytes)
     )?;
     coordinator.replica.catch_up().await?;
     log_order(&coordinator, order).await

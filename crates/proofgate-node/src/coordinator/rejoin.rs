@@ -108,7 +108,7 @@ impl Coordinator {
         if has_log && is_newcomer && !is_awaited {
             return Ok(());
         }
-        let has_caught_up = has_log && self.restore_blobs().await.is_ok();
+        let has_caught_up = has_log && self.blobs.restore_blobs().await.is_ok();
         let result = if has_caught_up && is_awaited {
             failpoint::wait_while_armed("report_ready").await;
             let cluster_id = self.node.consortium.cluster_id;

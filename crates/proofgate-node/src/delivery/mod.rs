@@ -4,25 +4,36 @@
 //! |---|---|---|---|
 //! | Before the deadline | Assigns each bank a node | | Subscribes there |
 //! | The audit has passed | Names the aggregate to all nodes | Fetches it, from its own site if that is as fast | |
-//! | The certificate is logged | Sends it to all ingest nodes; streams to its banks | Streams to its banks | Receives |
+//! | The certificate is logged | Sends it to all nodes; streams to its banks | Streams to its banks | Receives |
 
+mod certificate;
 mod relay;
 mod sources;
 
 use std::time::Duration;
 
+pub(crate) use certificate::LatestCertificate;
+use proofgate_core::BlobRef;
 use proofgate_dataplane::blob::ChunkedBlob;
 use proofgate_transport::{Client, Endpoint};
 pub(crate) use relay::Relay;
 pub(crate) use sources::{list_live_sources, list_sources};
+use tokio::{sync::watch, time::timeout};
 
 /// The usual time between the first audit and the last. With less, most nodes would fetch from the first auditor.
 const AUDIT_SKEW: Duration = Duration::from_millis(80);
 
-/// Gives this site's coordinator the time in which the first of `holders` could supply an aggregate.
-pub(crate) async fn wait_for_own_site(client: &Client, holders: &[Endpoint]) {
+/// Waits until `own`, the latest aggregate that this site's coordinator has audited, is `aggregate`, for
+/// at most the time in which the first of `holders` could supply it.
+pub(crate) async fn wait_for_own_site(
+    client: &Client,
+    holders: &[Endpoint],
+    own: &watch::Sender<Option<BlobRef>>,
+    aggregate: BlobRef,
+) {
     let round_trip = holders.first().map(|holder| client.get_round_trip(holder));
-    tokio::time::sleep(AUDIT_SKEW + round_trip.unwrap_or_default()).await;
+    let (limit, mut own) = (AUDIT_SKEW + round_trip.unwrap_or_default(), own.subscribe());
+    _ = timeout(limit, own.wait_for(|&own| own == Some(aggregate))).await;
 }
 
 /// Returns the stream of a subscription whose result is `blob`.

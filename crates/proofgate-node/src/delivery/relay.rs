@@ -3,14 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use proofgate_core::{BlobRef, Certificate, CommitteeChain, Endorsed, Principal};
+use proofgate_core::{BlobRef, Certificate, Endorsed, Principal};
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::{sync::watch, time::sleep};
 
-use super::{sources::list_suppliers, stream_result, wait_for_own_site};
+use super::{LatestCertificate, sources::list_suppliers, stream_result, wait_for_own_site};
 use crate::{
     leader_connection::{LeaderConnection, ReceivedView},
     node::{Node, relay_status, run_blocking, to_retry},
@@ -28,9 +27,9 @@ pub(crate) struct Relay {
     leader_connection: Arc<LeaderConnection>,
     blobs: BlobCache,
     load: StreamLoad,
-    committees: Mutex<CommitteeChain>,
-    /// The newest verified certificate.
-    certificate: watch::Sender<Option<Arc<Endorsed<Certificate>>>>,
+    certificate: LatestCertificate,
+    /// The latest aggregate that the first of this node's suppliers has audited.
+    own_site_aggregate: watch::Sender<Option<BlobRef>>,
 }
 
 impl Relay {
@@ -39,14 +38,13 @@ impl Relay {
         node: &Arc<Node>,
         leader_connection: &Arc<LeaderConnection>,
     ) -> Router {
-        let committees = node.consortium.to_chain();
         let relay = Arc::new(Self {
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             blobs: BlobCache::default(),
             load: StreamLoad::default(),
-            committees: Mutex::new(committees.expect("load_consortium has validated the chain")),
-            certificate: watch::Sender::default(),
+            certificate: LatestCertificate::new(node),
+            own_site_aggregate: watch::Sender::default(),
         });
         router
             .route(&relay, Self::handle_push)
@@ -63,35 +61,20 @@ impl Relay {
                 (committee_changes, certificate)
             }
         };
-        {
-            let mut committees = self.committees.lock();
-            (committee_changes
-                .into_iter()
-                .try_for_each(|change| committees.extend(change)))
-            .and_then(|()| committees.verify_certificate(&certificate))
-            .map_err(|error| Status::invalid_argument(format!("invalid certificate: {error}")))?;
-        }
         let Certificate { round, state, .. } = certificate.statement;
-        let is_new = self.certificate.send_if_modified(|latest| {
-            let is_newer = latest
-                .as_ref()
-                .is_none_or(|latest| latest.statement.round < round);
-            if is_newer {
-                *latest = Some(certificate);
-            }
-            is_newer
-        });
-        if is_new {
-            let mut certificates = self.certificate.subscribe();
+        if self
+            .certificate
+            .verify_and_set(committee_changes, certificate)?
+        {
             tokio::spawn(async move {
                 tokio::select! {
                     () = sleep(MODEL_FETCH_DELAY) => {}
-                    _ = certificates.changed() => return,
+                    _ = self.certificate.wait_for_round(round + 1) => return,
                 }
                 // The previous model supplies the frozen tensors, so it is evicted afterwards.
                 _ = self.clone().fetch_blob(state.model, &[]).await;
                 let view = &self.leader_connection.get_state().view;
-                if let Some(latest) = &*certificates.borrow() {
+                if let Some(latest) = self.certificate.get() {
                     self.blobs
                         .evict_superseded(&view.public_blobs, &latest.statement);
                 }
@@ -109,13 +92,21 @@ impl Relay {
             &self.leader_connection.get_state().view,
             self.node.principal,
         );
-        if let Some(index @ 1..) = suppliers
+        let own = &self.own_site_aggregate;
+        let mut holders = vec![holder];
+        match suppliers
             .iter()
             .position(|supplier| supplier.principal == holder)
         {
-            wait_for_own_site(&self.node.client, &suppliers[index..]).await;
+            Some(index @ 1..) => {
+                wait_for_own_site(&self.node.client, &suppliers[index..], own, aggregate).await
+            }
+            _ => _ = own.send_replace(Some(aggregate)),
         }
-        self.fetch_blob(aggregate, &[holder]).await.map(drop)
+        if *own.borrow() == Some(aggregate) {
+            holders.extend(suppliers.first().map(|supplier| supplier.principal));
+        }
+        self.fetch_blob(aggregate, &holders).await.map(drop)
     }
 
     async fn handle_subscription(
@@ -129,17 +120,13 @@ impl Relay {
         ),
         Status,
     > {
-        let mut certificates = self.certificate.subscribe();
-        let has_ended = certificates.wait_for(|latest| {
-            latest
-                .as_ref()
-                .is_some_and(|latest| latest.statement.round >= request.round)
-        });
-        let latest = has_ended.await.expect("self holds the sender").clone();
-        let certificate = (latest.filter(|latest| latest.statement.round == request.round))
-            .ok_or_else(|| {
-                Status::not_found(format!("round {} is not the latest", request.round))
-            })?;
+        let certificate = self.certificate.wait_for_round(request.round).await;
+        if certificate.statement.round != request.round {
+            return Err(Status::not_found(format!(
+                "round {} is not the latest",
+                request.round
+            )));
+        }
         if certificate.statement.announcement != request.announcement {
             return Err(Status::permission_denied(
                 "the caller does not know the announcement of the round",
@@ -165,7 +152,7 @@ impl Relay {
         self.load.admit_read(&request)?;
         let blob = request.get_blob();
         let is_in_view = |state: &ReceivedView| state.view.public_blobs.contains(&blob);
-        if !self.is_latest_result(blob)
+        if !self.certificate.is_result(blob)
             && self
                 .leader_connection
                 .wait_for_state(is_in_view)
@@ -181,20 +168,10 @@ impl Relay {
         Ok(((), self.load.track_stream(stored.answer_read(request))))
     }
 
-    fn is_latest_result(&self, blob: BlobRef) -> bool {
-        self.certificate.borrow().as_ref().is_some_and(|latest| {
-            let input = latest
-                .statement
-                .get_publication()
-                .map(|publication| publication.get_derivation_input());
-            blob == latest.statement.state.model || Some(blob) == input
-        })
-    }
-
     /// Returns a cached model whose frozen tensors `blob` shares, if it is the model of the latest
     /// certificate and much larger than its aggregate.
     fn find_previous_model(&self, blob: BlobRef) -> Option<ChunkedBlob> {
-        let latest = self.certificate.borrow().clone()?;
+        let latest = self.certificate.get()?;
         let aggregate = latest.statement.get_publication()?.aggregate;
         let is_mostly_frozen = blob == latest.statement.state.model
             && blob.length > MAX_TRAINED_RATIO * aggregate.length;

@@ -11,7 +11,8 @@ use proofgate_core::{
     state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
     timeouts::Timeouts,
 };
-use proofgate_transport::Status;
+use proofgate_proto::get_endpoint;
+use proofgate_transport::{Endpoint, Status};
 use tokio::{
     sync::{Notify, futures::Notified, watch},
     time::{Instant, timeout},
@@ -68,6 +69,16 @@ impl AppliedState {
             .as_ref()
             .filter(|round| round.get_number() == number)
             .map(inspect)
+    }
+
+    /// Lists the members of the latest committee, except for `own`.
+    pub fn list_peers(&self, own: Principal) -> Vec<Endpoint> {
+        let state = self.read();
+        let members = state.committees.get_latest().members.iter();
+        members
+            .map(get_endpoint)
+            .filter(|peer| peer.principal != own)
+            .collect()
     }
 
     pub fn get_index(&self) -> u64 {

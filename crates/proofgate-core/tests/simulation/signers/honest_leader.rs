@@ -1,14 +1,20 @@
 //! One log. Replicas lag, crash, replay it and lose their data disks; signatures are lost, repeated
 //! and reordered; aborts race with the seal and the certificate; and a follower may lie.
 
+use std::time::Duration;
+
 use proofgate_core::state::*;
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::world::World;
+use super::{
+    finalization::{Finalization, Step},
+    world::World,
+};
 use crate::support::cluster::Cluster;
 
 /// Without faults, the round in progress and the next one end within this many steps per coordinator.
 const LIVENESS_STEP_COUNT: usize = 600;
+const STEP_DURATION: Duration = Duration::from_millis(20);
 
 pub struct HonestLeader {
     world: World,
@@ -19,7 +25,9 @@ pub struct HonestLeader {
     applied: Vec<usize>,
     /// The nodes that are up.
     live: Vec<usize>,
+    finalizations: Vec<Option<Finalization>>,
     in_flight: Vec<Command>,
+    now: Duration,
 }
 
 impl HonestLeader {
@@ -29,7 +37,9 @@ impl HonestLeader {
             history: vec![cluster.state.clone()],
             applied: vec![0; node_count],
             live: (0..node_count).collect(),
+            finalizations: (0..node_count).map(|_| None).collect(),
             in_flight: Vec::new(),
+            now: Duration::ZERO,
             world,
             cluster,
         };
@@ -91,6 +101,7 @@ impl HonestLeader {
         } else {
             self.applied[index] = rng.random_range(self.applied[index]..self.history.len());
         }
+        self.now += STEP_DURATION;
         self.run_tasks(index);
         while !self.in_flight.is_empty() && self.world.rng.random_bool(0.6) {
             let arrived = self.world.rng.random_range(0..self.in_flight.len());
@@ -112,35 +123,16 @@ impl HonestLeader {
         if rng.random_bool(0.7) && !state.list_unsigned(node.id).is_empty() {
             self.in_flight.push(node.sign_logged(state, oracle));
         }
-        let number = state.round.as_ref()?.get_number();
-        node.sum_masks(state, oracle)?;
-        // The masked sum is durable on this node before the log says so.
-        if rng.random_bool(0.6)
-            && node
-                .seal
-                .as_ref()
-                .is_none_or(|own| own.statement.round != number)
-        {
-            node.sign_seal(state, oracle);
-        }
-        if rng.random_bool(0.5)
-            && node
-                .certificate
-                .as_ref()
-                .is_none_or(|own| own.statement.round != number)
-        {
-            node.sign_publication(state, oracle);
-        }
-        if let Some(certificate) = world.collect_certificate(&self.live, number) {
-            self.in_flight.push(Command::Round(
-                number,
-                RoundCommand::Publish(certificate.into()),
-            ));
-        }
-        let seal = world.collect_seal(&self.live, number)?;
-        world.audit_result((index, &self.live), &seal, |holder| {
-            &history[applied[holder]]
-        })
+        let step = Step {
+            world,
+            index,
+            states: applied.iter().map(|&index| &history[index]).collect(),
+            finalizations: &mut self.finalizations,
+            live: &self.live,
+            proposals: &mut self.in_flight,
+            now: self.now,
+        };
+        step.run()
     }
 
     fn inject_fault(&mut self) {
@@ -161,6 +153,7 @@ impl HonestLeader {
                     rng.random_range(0..=self.applied[index])
                 };
                 self.world.nodes[index].crash();
+                self.finalizations[index] = None;
                 self.world.oracle.count_event(if has_lost_disk {
                     "data disk lost"
                 } else {

@@ -1,6 +1,7 @@
 //! The real signers against one liar, as leader and as follower, and without one.
 
 mod eviction;
+mod finalization;
 mod honest_leader;
 mod lying_leader;
 mod node;
@@ -92,7 +93,7 @@ impl Mutation {
             Self::IgnoreRule(ExtendsHead | Frozen) => 11,
             Self::IgnoreRule(NoEarlierRound | SignedSeal) => 6,
             Self::IgnoreRule(NoEarlierCommittee) => 7,
-            Self::IgnoreRule(KeepsConsent) => 8,
+            Self::IgnoreRule(KeepsConsent) => 1,
             Self::IgnoreRule(AbortKeepsModel) => 13,
             Self::IgnoreRule(OneAcceptancePerBank) => 14,
             Self::IgnoreRule(BatchContent) => 19,

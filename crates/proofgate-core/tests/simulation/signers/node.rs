@@ -104,6 +104,13 @@ impl Node {
         Some(())
     }
 
+    pub fn describe_sums(&self) -> Option<finalization::SummedSet> {
+        self.sums.as_ref().map(|sums| finalization::SummedSet {
+            seal: sums.to_seal(),
+            foreign_subsets: sums.list_foreign_subsets(),
+        })
+    }
+
     pub fn sign_seal(&mut self, state: &ClusterState, oracle: &mut Oracle) -> Option<()> {
         oracle.observe_state(state);
         let unsynced = oracle.filter_denial(self.signer.sign_seal(state))?;

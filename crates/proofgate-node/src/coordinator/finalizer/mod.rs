@@ -1,186 +1,164 @@
-//! Turns a complete accepted set into a certificate, with no log entry in between. Every coordinator
-//! does this by itself: it signs the seal, collects a majority's signatures and the mask sums that it
-//! lacks, unmasks, audits, takes the server step, stores the result and signs it.
+//! Drives the [`Finalizer`] of each round: it runs the tasks that the machine lists, and reports their results.
 
-mod masked_sum;
-mod releases;
 mod result;
+mod tasks;
 
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+};
 
-use futures::FutureExt;
-pub(super) use masked_sum::AuditFailures;
+use futures::{
+    FutureExt, StreamExt,
+    future::{AbortHandle, OptionFuture, abortable},
+    stream::FuturesUnordered,
+};
 use proofgate_core::{
-    Announcement, BlobRef, Committee, Endorsed,
-    state::{ClusterState, Command, Round, RoundCommand},
+    BlobRef, CoordinatorId,
+    finalization::{Finalizer, FinalizerAction, FinalizerInputs, SummedSet, Task, TaskEvent},
+    state::{ClusterState, Round},
 };
-use proofgate_model::TrainingSettings;
-use proofgate_proof::Parameters;
-use proofgate_transport::Status;
-use tokio::time::sleep;
-
-use self::releases::Releases;
-use super::{Coordinator, RETRY_DELAY};
-use crate::{
-    failpoint,
-    rpc::{AwaitCertificateSignature, AwaitSealSignature},
+pub(super) use tasks::Components;
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
 };
 
-/// The leader logs the certificate. A follower proposes it if the log still lacks it after this long.
-const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
+use self::tasks::{Outputs, TaskRunner};
 
-enum Failure {
-    /// A blob or a peer is not reachable yet.
-    Unavailable(Status),
-    /// This masked sum or the mask sums are wrong, or no model follows from them.
-    Audit(BlobRef, anyhow::Error),
+/// The failed audits of the latest round that had one on this coordinator.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AuditFailures {
+    pub round: u64,
+    pub count: usize,
+    /// The sum that failed last.
+    pub masked_sum: Option<BlobRef>,
 }
 
-impl From<Status> for Failure {
-    fn from(status: Status) -> Self {
-        Self::Unavailable(status)
-    }
+pub(super) struct FinalizerDriver {
+    pub components: Components,
+    /// The leader recounts the masked sum after each of its own failed audits.
+    pub audit_failures: watch::Sender<AuditFailures>,
 }
 
-pub(super) async fn finalize_rounds(coordinator: Arc<Coordinator>) -> Infallible {
-    let releases = Releases::new(&coordinator);
-    tokio::select! {
-        never = releases.prefetch_ciphertexts() => never,
-        never = run_finalizers(&coordinator, &releases) => never,
-    }
+fn find_ending_round(state: &ClusterState) -> Option<&Round> {
+    (state.round.as_ref()).filter(|round| Finalizer::is_needed(round))
 }
 
-async fn run_finalizers(coordinator: &Coordinator, releases: &Releases<'_>) -> Infallible {
-    fn find_complete(state: &ClusterState) -> Option<&Round> {
-        state.round.as_ref().filter(|round| round.is_complete())
-    }
-    let applied = &coordinator.applied;
-    loop {
-        let create_finalizer = |state: &ClusterState| {
-            find_complete(state).map(|round| Finalizer {
-                coordinator,
-                releases,
-                number: round.get_number(),
-                participant_count: round.ledger.get_accepted_count(),
-                announcement: round.announcement.clone(),
-                settings: round.settings.training.clone(),
-                committee: round.committee.clone(),
-                parameters: round.to_context().parameters,
-            })
-        };
-        let finalizer = applied.wait_for(create_finalizer).await;
-        let has_ended = |state: &ClusterState| {
-            (find_complete(state).map(Round::get_number) != Some(finalizer.number)).then_some(())
-        };
-        // Once the log has the certificate, a coordinator without the result downloads its blobs.
-        tokio::select! {
-            biased;
-            () = applied.wait_for(has_ended) => {}
-            never = finalizer.sign_seal() => match never {},
-            never = finalizer.rescue_masked_sum() => match never {},
-            never = finalizer.sign_result() => match never {},
-            never = finalizer.publish_certificate() => match never {},
+fn find_round(state: &ClusterState, number: u64) -> Option<&Round> {
+    find_ending_round(state).filter(|round| round.get_number() == number)
+}
+
+impl FinalizerDriver {
+    pub async fn finalize_rounds(self) -> Infallible {
+        loop {
+            let create_runner = |state: &ClusterState| {
+                find_ending_round(state).map(|round| TaskRunner::new(&self.components, round))
+            };
+            let applied = &self.components.replica.applied;
+            let runner = applied.wait_for_ledger(create_runner).await;
+            // Once the log has the certificate, a coordinator without the result downloads its blobs.
+            self.finalize_round(&runner).await;
         }
-        releases.clear_cache();
-    }
-}
-
-struct Finalizer<'a> {
-    coordinator: &'a Coordinator,
-    releases: &'a Releases<'a>,
-    number: u64,
-    participant_count: u32,
-    announcement: Arc<Endorsed<Announcement>>,
-    settings: TrainingSettings,
-    committee: Arc<Committee>,
-    parameters: Parameters,
-}
-
-impl Finalizer<'_> {
-    /// Signs the seal once this coordinator can release its mask sums, so that the signers of a
-    /// seal are the holders to ask.
-    async fn sign_seal(&self) -> Infallible {
-        let coordinator = self.coordinator;
-        self.wait_for_masked_sum(None).await;
-        failpoint::wait_while_armed("seal").await;
-        failpoint::trigger("seal_applied");
-        coordinator.mask_sums.wait_for_complete(self.number).await;
-        let signed = loop {
-            let sign = coordinator
-                .signer
-                .commit_step(|signer, state| signer.sign_seal(state));
-            match sign.await {
-                Ok(signed) => break signed,
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
-        };
-        failpoint::trigger("sign_seal");
-        coordinator
-            .results
-            .seal
-            .share_own(signed.statement.round, signed);
-        pending().await
     }
 
-    async fn sign_result(&self) -> Infallible {
-        let (coordinator, number) = (self.coordinator, self.number);
-        let (slot, request) = (&coordinator.results.seal, AwaitSealSignature(number));
-        let seal = slot
-            .collect_majority(&coordinator.node, &self.committee, number, request)
-            .shared();
-        let (audit, certificate) = loop {
-            match self.compute_result(seal.clone()).await {
-                Ok(result) => break result,
-                Err(Failure::Unavailable(status)) => {
-                    let cause = status.message();
-                    tracing::warn!(round = number, cause, "cannot finalize the round yet");
-                    sleep(RETRY_DELAY).await;
-                }
-                Err(Failure::Audit(masked_sum, error)) => self.reject_sums(masked_sum, error).await,
-            }
-        };
-        failpoint::wait_while_armed("result_stored").await;
-        let signed = loop {
-            let sign = coordinator.signer.commit_step(|signer, state| {
-                signer.sign_publication(state, audit, certificate.clone())
+    /// Steps a finalizer until the round of `runner` no longer needs it.
+    async fn finalize_round(&self, runner: &TaskRunner<'_>) {
+        let Components {
+            node,
+            replica,
+            leader_connection,
+            mask_sums,
+            folds,
+            ..
+        } = &self.components;
+        let (number, origin) = (runner.get_number(), Instant::now());
+        let mut finalizer = Finalizer::new(CoordinatorId(node.principal.id));
+        let (mut sums, mut stored_folds) = (mask_sums.subscribe(), folds.subscribe());
+        let (progress_sender, mut progress) = mpsc::unbounded_channel();
+        let (mut running, mut outputs) = (FuturesUnordered::new(), Outputs::default());
+        let (mut handles, mut event) = (BTreeMap::<Task, AbortHandle>::new(), None);
+        loop {
+            let summed = (sums.borrow_and_update().as_ref()).map(|closed| SummedSet {
+                seal: closed.sums.to_seal(),
+                foreign_subsets: closed.sums.list_foreign_subsets(),
             });
-            match sign.await {
-                Ok(signed) => break signed,
-                Err(_) => sleep(RETRY_DELAY).await,
+            let stored_fold = *stored_folds.borrow_and_update();
+            let view = &leader_connection.get_state().view;
+            let down_members: BTreeSet<_> = (runner.committee.members.iter())
+                .map(|member| member.id)
+                .filter(|&id| view.find_live_ingest(id.into()).is_none())
+                .collect();
+            let inputs = FinalizerInputs {
+                sums: summed.as_ref().filter(|summed| summed.seal.round == number),
+                stored_fold: stored_fold
+                    .and_then(|(round, fold)| (round == number).then_some(fold)),
+                down_members: &down_members,
+                timeouts: view.get_timeouts(),
+            };
+            let step = |round: &Round| {
+                let actions = finalizer.step(round, inputs, event.take(), origin.elapsed());
+                (actions, Finalizer::get_trigger(round))
+            };
+            let Some((actions, trigger)) = find_round(&replica.applied.read(), number).map(step)
+            else {
+                return;
+            };
+            for action in actions {
+                match action {
+                    FinalizerAction::Start(task) => {
+                        let (own_task, sender) = (task.clone(), progress_sender.clone());
+                        let report_bytes = move |count| _ = sender.send((own_task.clone(), count));
+                        let work = runner.start_task(&task, &finalizer, &mut outputs, report_bytes);
+                        let own_task = task.clone();
+                        let (work, handle) = abortable(work.map(|result| (own_task, result)));
+                        running.push(work);
+                        handles.insert(task, handle);
+                    }
+                    FinalizerAction::Discard(task) => {
+                        handles.remove(&task).inspect(AbortHandle::abort);
+                        outputs.discard(&task);
+                    }
+                    FinalizerAction::ShareSeal(seal) => {
+                        tracing::debug!(round = number, "a majority has signed the seal");
+                        mask_sums.share_seal(seal);
+                    }
+                    FinalizerAction::RejectSums {
+                        masked_sum,
+                        failure_count,
+                    } => {
+                        self.audit_failures.send_replace(AuditFailures {
+                            round: number,
+                            count: failure_count,
+                            masked_sum: Some(masked_sum),
+                        });
+                        mask_sums.recount();
+                    }
+                    FinalizerAction::RaiseAlarm(alarm) => {
+                        (node.monitor)
+                            .raise_alarm(alarm.get_kind(), format!("round {number}: {alarm}"));
+                    }
+                }
             }
-        };
-        failpoint::wait_while_armed("sign_certificate").await;
-        coordinator.results.certificate.share_own(number, signed);
-        pending().await
-    }
-
-    async fn publish_certificate(&self) -> Infallible {
-        let (coordinator, number) = (self.coordinator, self.number);
-        let (results, request) = (&coordinator.results, AwaitCertificateSignature(number));
-        let certificate = results
-            .certificate
-            .collect_majority(&coordinator.node, &self.committee, number, request)
-            .await;
-        tracing::debug!(round = number, "a majority has signed the certificate");
-        let own = results.certificate.find_own(number);
-        if own.is_some_and(|own| own.statement != certificate.statement) {
-            coordinator.node.monitor.raise_alarm(
-                "result_mismatch",
-                format!(
-                    "this coordinator computed another result for round {number} than the majority"
-                ),
-            );
+            let find_change = |state: &ClusterState| {
+                let current = find_round(state, number).map(Finalizer::get_trigger);
+                (current.as_ref() != Some(&trigger)).then_some(())
+            };
+            let wake = finalizer
+                .get_wake_time()
+                .map(|time| sleep_until(origin + time));
+            event = tokio::select! {
+                biased;
+                () = replica.applied.wait_for_ledger(find_change) => None,
+                Some((task, count)) = progress.recv() => Some((task, TaskEvent::Received(count))),
+                Some(ended) = running.next() => ended.ok().map(|(task, result)| {
+                    let event = outputs.record_result(number, &task, result);
+                    (task, event)
+                }),
+                _ = sums.changed() => None,
+                _ = stored_folds.changed() => None,
+                Some(()) = OptionFuture::from(wake) => None,
+            };
         }
-        failpoint::wait_while_armed("certificate_collected").await;
-        let commands = vec![Command::Round(
-            number,
-            RoundCommand::Publish(Box::new(certificate)),
-        )];
-        let mut result = coordinator.replica.commit_as_leader(commands.clone()).await;
-        while result.is_err() {
-            sleep(PROPOSAL_DELAY).await;
-            result = coordinator.replica.propose(commands.clone()).await;
-        }
-        pending().await
     }
 }

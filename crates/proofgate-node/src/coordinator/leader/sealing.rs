@@ -33,7 +33,7 @@ impl Leader {
     /// Steps the scheduler until round `number` has ended.
     async fn seal_round(&self, number: u64) {
         let (applied, origin) = (&self.coordinator.applied, Instant::now());
-        let mut audit_failures = self.coordinator.audit_failures.subscribe();
+        let mut audit_failures = self.coordinator.audit_failures.clone();
         let mut scheduler = FoldScheduler::default();
         let classes = applied.read().derive_current_classes();
         let (mut running, mut result) = (Box::pin(Fuse::terminated()), None);

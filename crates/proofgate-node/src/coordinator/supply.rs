@@ -1,0 +1,196 @@
+//! A coordinator's part in [delivery](crate::delivery) toward the other nodes: it supplies them with
+//! each result, and takes from them what it lacks itself.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use proofgate_core::{BlobRef, Certificate, Endorsed, Role};
+use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
+use proofgate_transport::{Endpoint, Peer, Status};
+use tokio::{sync::watch, task::JoinHandle, time::sleep};
+
+use super::blobs::BlobStore;
+use crate::{
+    delivery::{LatestCertificate, wait_for_own_site},
+    leader_connection::LeaderConnection,
+    node::Node,
+    raft::AppliedState,
+    rpc::PushResult,
+};
+
+/// A push is not repeated: every coordinator sends it, and a bank soon leaves a silent node.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that banks wait, after the certificate, for this coordinator to supply the other nodes.
+/// Among the banks' streams, a node's copy would take as long as the whole delivery.
+const MAX_SUPPLY_DELAY: Duration = Duration::from_millis(200);
+
+pub(super) struct ResultSupply {
+    node: Arc<Node>,
+    applied: Arc<AppliedState>,
+    leader_connection: Arc<LeaderConnection>,
+    blobs: Arc<BlobStore>,
+    /// The latest aggregate that this coordinator has audited.
+    aggregate: watch::Sender<Option<BlobRef>>,
+    is_supplying: watch::Sender<bool>,
+    /// The latest certificate in another coordinator's log. A slow disk or link delays this one's log.
+    pushed: LatestCertificate,
+}
+
+impl ResultSupply {
+    pub fn new(
+        node: Arc<Node>,
+        applied: Arc<AppliedState>,
+        leader_connection: Arc<LeaderConnection>,
+        blobs: Arc<BlobStore>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            pushed: LatestCertificate::new(&node),
+            node,
+            applied,
+            leader_connection,
+            blobs,
+            aggregate: watch::Sender::default(),
+            is_supplying: watch::Sender::default(),
+        })
+    }
+
+    /// Returns whether ingest nodes may read `blob` although it is not certified.
+    pub fn is_supplied(&self, blob: BlobRef) -> bool {
+        *self.aggregate.borrow() == Some(blob)
+    }
+
+    /// Returns whether banks may read `blob`.
+    pub fn is_public(&self, blob: BlobRef) -> bool {
+        let is_ahead = |latest: &Endorsed<Certificate>| {
+            latest.statement.round > self.applied.read().certificates.len() as u64
+        };
+        self.blobs.is_public(blob)
+            || (self.pushed.is_result(blob)
+                && self.pushed.get().is_some_and(|latest| is_ahead(&latest)))
+    }
+
+    /// Returns the certificate of `round` from the log, or from another coordinator's.
+    pub fn find_certificate(&self, round: u64) -> Option<Arc<Endorsed<Certificate>>> {
+        let logged = self.applied.read().get_certificate(round).cloned();
+        logged.or(self
+            .pushed
+            .get()
+            .filter(|latest| latest.statement.round == round))
+    }
+
+    /// Waits until [`Self::find_certificate`] knows whether `round` has a certificate.
+    pub async fn wait_for_certificate(&self, round: u64) {
+        let wait_for_push = async {
+            if self.pushed.wait_for_round(round).await.statement.round > round {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            _ = self.applied.wait_for_round_numbers(|numbers| numbers.certified >= round) => {}
+            () = wait_for_push => {}
+        }
+    }
+
+    /// Waits until the other nodes have the latest aggregate, or have had their time to fetch it.
+    pub async fn wait_until_supplied(&self) {
+        _ = self
+            .is_supplying
+            .subscribe()
+            .wait_for(|is_supplying| !is_supplying)
+            .await;
+    }
+
+    /// Makes the audited aggregate of `round` durable. Meanwhile, and while its certificate is being
+    /// signed, the other nodes fetch it.
+    pub async fn store_aggregate(
+        self: &Arc<Self>,
+        round: u64,
+        bytes: Bytes,
+    ) -> Result<BlobRef, Status> {
+        let aggregate = self.blobs.cache_blob(bytes.clone()).await;
+        if aggregate.length > MAX_INLINE_MODEL_BYTES as u64 {
+            self.aggregate.send_replace(Some(aggregate));
+            self.is_supplying.send_replace(true);
+            let view = &self.leader_connection.get_state().view;
+            let is_up = |node: &Endpoint| view.find_live_ingest(node.principal).is_some();
+            let (pushes, supply) = (
+                self.send_push(is_up, &PushResult::Audited(aggregate)),
+                self.clone(),
+            );
+            tokio::spawn(async move {
+                let expire = async {
+                    supply.wait_for_certificate(round).await;
+                    sleep(MAX_SUPPLY_DELAY).await;
+                };
+                tokio::select! {
+                    _ = join_all(pushes) => {}
+                    () = expire => {}
+                }
+                supply.is_supplying.send_replace(false);
+            });
+        }
+        self.blobs
+            .write_blob(aggregate, bytes)
+            .await
+            .map(|()| aggregate)
+    }
+
+    /// Takes a certificate, or fetches the aggregate that another coordinator has audited unless this
+    /// one computes it in time.
+    pub async fn handle_push(self: Arc<Self>, peer: Peer, push: PushResult) -> Result<(), Status> {
+        match push {
+            PushResult::Certified(committee_changes, certificate) => self
+                .pushed
+                .verify_and_set(committee_changes, certificate)
+                .map(drop),
+            PushResult::Audited(aggregate) => {
+                let sources = self.blobs.list_sources(peer.principal);
+                wait_for_own_site(&self.node.client, &sources, &self.aggregate, aggregate).await;
+                self.blobs.get_blob_from(aggregate, sources).await.map(drop)
+            }
+        }
+    }
+
+    /// Sends each new certificate in the log to the other nodes. Only coordinators serve a model that
+    /// is small enough to come with it.
+    pub async fn push_certificates(self: Arc<Self>) -> Infallible {
+        let mut round = 0;
+        loop {
+            let advanced = self
+                .applied
+                .wait_for_round_numbers(|numbers| numbers.certified > round);
+            round = advanced.await.certified;
+            let state = self.applied.read();
+            if let Some(certificate) = state.get_certificate(round) {
+                let is_large =
+                    certificate.statement.state.model.length > MAX_INLINE_MODEL_BYTES as u64;
+                let committee_changes = state.committees.get_changes_after(0).to_vec();
+                let push = PushResult::Certified(committee_changes, certificate.clone());
+                self.send_push(
+                    |node| is_large || node.principal.role == Role::Coordinator,
+                    &push,
+                );
+            }
+        }
+    }
+
+    fn send_push(
+        &self,
+        is_receiver: impl Fn(&Endpoint) -> bool,
+        push: &PushResult,
+    ) -> Vec<JoinHandle<()>> {
+        let view = &self.leader_connection.get_state().view;
+        let nodes = view.ingest.iter().map(|ingest| ingest.endpoint.clone());
+        let send = |node: Endpoint| {
+            let (client, push) = (self.node.client.clone(), push.clone());
+            tokio::spawn(async move {
+                if let Err(status) = client.call(&node, push, PUSH_TIMEOUT).await {
+                    tracing::debug!(%node, cause = status.message(), "cannot push a result");
+                }
+            })
+        };
+        let others = nodes.filter(|node| node.principal != self.node.principal);
+        others.filter(is_receiver).map(send).collect()
+    }
+}
