@@ -9,10 +9,12 @@ use crate::view::View;
 /// Lists the nodes that are up, for the bank at `rank` in the roster, best first.
 ///
 /// The first ones divide the roster evenly. The second is a random node of another site, so that the
-/// banks of a lost site spread over all the others.
+/// banks of a lost site spread over all the others. The leader comes last: if streams overflowed the queue
+/// of its link, its followers would miss Raft's heartbeats and elect another.
 pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
     let upload_targets = view.list_upload_targets();
     let is_healthy = |endpoint: &Endpoint| match endpoint.principal.role {
+        Role::Coordinator if Some(endpoint.principal) == view.leader => false,
         Role::Coordinator => {
             (view.find_ingest(endpoint.principal)).is_some_and(|own| !own.is_drained)
         }

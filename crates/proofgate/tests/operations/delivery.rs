@@ -76,12 +76,12 @@ async fn frozen_tensors_cross_the_network_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_node_streams_the_certified_result_to_its_share_of_the_banks() {
+async fn every_node_but_the_leader_streams_the_certified_result_to_its_share_of_the_banks() {
     let cluster = start_cluster().await;
     cluster.open_round().await;
     let banks = cluster.open_banks();
     let mut first_sources = BTreeMap::new();
-    let has_one_bank_per_node = async || {
+    let has_banks_on_each_node = async || {
         first_sources.clear();
         for bank in &banks {
             let source = bank
@@ -93,11 +93,13 @@ async fn every_node_streams_the_certified_result_to_its_share_of_the_banks() {
                 .remove(0);
             first_sources.insert(source.principal, source);
         }
-        first_sources.len() == BANK_COUNT as usize
+        let leader = cluster.operator.get_status().await.unwrap().leader;
+        first_sources.len() == BANK_COUNT as usize - 1
+            && leader.is_some_and(|leader| !first_sources.contains_key(&leader.into()))
     };
     wait_until(
-        "each node is the first source of one bank",
-        has_one_bank_per_node,
+        "each node but the leader is the first source of a bank",
+        has_banks_on_each_node,
     )
     .await;
 
