@@ -51,6 +51,7 @@ define_rpcs! {
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
+    HasSignedModel -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
     ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -257,7 +258,7 @@ pub struct FetchedProof {
 pub enum PushResult {
     /// The caller has audited this aggregate. The node copies it, but serves none of it yet.
     Audited(BlobRef),
-    /// The caller's log holds this certificate. The committee changes verify it.
+    /// Banks may get this certificate. The committee changes verify it.
     Certified(Vec<Endorsed<Committee>>, Arc<Endorsed<Certificate>>),
 }
 
@@ -299,6 +300,10 @@ pub struct AwaitSealSignature(pub u64);
 /// Waits briefly for a coordinator's signature on the model of this round.
 #[derive(Clone, Copy, Debug)]
 pub struct AwaitCertificateSignature(pub u64);
+
+/// Asks whether a coordinator's signature on a model of this round may have left it.
+#[derive(Clone, Copy, Debug)]
+pub struct HasSignedModel(pub u64);
 
 /// Asks a holder of subset keys for one shard of the encrypted total of their masks.
 #[derive(Clone, Debug)]

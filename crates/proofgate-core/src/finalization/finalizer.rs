@@ -191,7 +191,11 @@ impl Finalizer {
                 if sender == self.id {
                     self.own_certificate = Some(signed.statement.clone());
                 }
-                (self.certificate).add(committee, (sender, *signed), now, &mut alarms);
+                let endorsed =
+                    (self.certificate).add(committee, (sender, *signed), now, &mut alarms);
+                actions.extend(
+                    endorsed.map(|it| FinalizerAction::ShareCertificate(it.clone().into())),
+                );
                 let both = self.own_certificate.as_ref().zip(self.get_certificate());
                 if both.is_some_and(|(own, endorsed)| *own != endorsed.statement) {
                     alarms.push(FinalizerAlarm::OwnResultDiffers);

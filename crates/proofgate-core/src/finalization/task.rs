@@ -91,6 +91,8 @@ pub enum FinalizerAction {
     Discard(Task),
     /// Answers the other coordinators' requests for keys with this seal.
     ShareSeal(Endorsed<Seal>),
+    /// Has the serving nodes send this certificate to the banks. No later event can revoke it.
+    ShareCertificate(Box<Endorsed<Certificate>>),
     /// Has every sum computed again, since an audit cannot tell which one is wrong.
     RejectSums {
         /// The masked sum of the failed audit.

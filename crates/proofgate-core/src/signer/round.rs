@@ -108,6 +108,13 @@ impl Signer {
         Ok(self.issue(self.sign(certificate)))
     }
 
+    /// Returns the round from which on the signer has signed no model.
+    pub fn get_first_unsigned_round(&self) -> u64 {
+        let promises = &self.record.promises;
+        let has_signed = promises.certificate.is_some_and(|signed| !signed.is_abort);
+        promises.round.saturating_add(has_signed.into())
+    }
+
     /// Accepts the announcement in `state` as the only one of its round.
     pub(super) fn enter_round<'a>(
         &mut self,

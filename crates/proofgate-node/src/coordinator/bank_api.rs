@@ -8,7 +8,7 @@ use proofgate_core::{
 };
 use proofgate_proto::bank::{
     AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
-    MAX_CERTIFICATE_COUNT, MAX_INLINE_MODEL_BYTES, RoundEnd, RoundInfo,
+    MAX_CERTIFICATE_COUNT, RoundEnd, RoundInfo,
 };
 use proofgate_proto::link_probe::{GetRoundRequirements, RoundRequirements};
 use proofgate_transport::{Peer, Router, Status};
@@ -16,7 +16,7 @@ use tokio::time::timeout_at;
 
 use super::{Coordinator, delivery::get_roster_rank, intake::get_wait_end};
 use crate::{
-    delivery::{list_live_sources, list_sources},
+    delivery::{is_streamed, list_live_sources, list_sources},
     node::to_retry,
 };
 
@@ -42,7 +42,7 @@ async fn get_round(
         .applied
         .wait_for_round_numbers(|round_numbers| round_numbers.announced >= request.min_round);
     _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
-    coordinator.replica.catch_up().await?;
+    coordinator.round_reads.catch_up().await?;
     let rank = get_roster_rank(&coordinator, &peer);
     let sources = list_sources(&coordinator.leader_connection.get_state().view, rank);
     let state = coordinator.applied.read();
@@ -155,7 +155,7 @@ async fn list_certificates(
     request: ListCertificates,
 ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
     coordinator.check_member(&peer).await?;
-    coordinator.replica.catch_up().await?;
+    coordinator.round_reads.catch_up().await?;
     let skipped_count = request.first_round.saturating_sub(1) as usize;
     Ok(coordinator
         .applied
@@ -187,6 +187,13 @@ async fn await_certificate(
             get_roster_rank(&coordinator, &peer),
         )
     };
+    if peer.principal.role != Role::Bank {
+        // An operator goes on to read the status, which follows the log.
+        let logged = applied.wait_for_round_numbers(|numbers| numbers.certified >= request.round);
+        if timeout_at(wait_end, logged).await.is_err() {
+            coordinator.round_reads.catch_up().await?;
+        }
+    }
     let certificate = loop {
         let changed = applied.watch_bank(bank);
         if let Some(certificate) = coordinator.supply.find_certificate(request.round) {
@@ -216,8 +223,7 @@ async fn await_certificate(
         }
     };
     let model = certificate.statement.state.model;
-    let is_inline =
-        model.length <= MAX_INLINE_MODEL_BYTES as u64 && coordinator.supply.is_public(model);
+    let is_inline = !is_streamed(model) && coordinator.supply.is_public(model);
     let model = if is_inline {
         coordinator.blobs.get_blob(model).await.ok()
     } else {

@@ -31,7 +31,7 @@ pub(super) async fn handle_read(
     } else {
         coordinator.check_member(&peer).await?;
         if !coordinator.supply.is_public(blob) {
-            coordinator.replica.catch_up().await?;
+            coordinator.round_reads.catch_up().await?;
         }
         if coordinator.supply.is_public(blob) {
             coordinator.blobs.get_chunked_blob(blob).await?

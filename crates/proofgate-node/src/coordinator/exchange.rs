@@ -10,19 +10,41 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{
     node::to_retry,
-    rpc::{AwaitCertificateSignature, AwaitSealSignature},
+    rpc::{AwaitCertificateSignature, AwaitSealSignature, HasSignedModel},
 };
 
 /// The signatures of this coordinator on the latest seal and the latest model.
-#[derive(Default)]
 pub(super) struct OwnSignatures {
+    /// No earlier process has signed a model of this round or of a later one.
+    first_unsigned_round: u64,
     pub seal: SignatureSlot<Seal>,
     pub certificate: SignatureSlot<Certificate>,
 }
 
 impl OwnSignatures {
+    pub fn new(first_unsigned_round: u64) -> Arc<Self> {
+        Arc::new(Self {
+            first_unsigned_round,
+            seal: SignatureSlot::default(),
+            certificate: SignatureSlot::default(),
+        })
+    }
+
+    /// Returns whether a signature on a model of `round` may have left this coordinator.
+    pub fn may_have_shared_model(&self, round: u64) -> bool {
+        let latest = self.certificate.0.borrow();
+        round < self.first_unsigned_round
+            || latest.as_ref().is_some_and(|(number, _)| *number >= round)
+    }
+
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
+            .route(
+                self,
+                |own: Arc<Self>, _, HasSignedModel(round)| async move {
+                    Ok(own.may_have_shared_model(round))
+                },
+            )
             .route(
                 self,
                 |own: Arc<Self>, _, AwaitSealSignature(round)| async move {

@@ -19,6 +19,7 @@ mod mask_sums;
 mod operator_api;
 mod rejoin;
 mod revocation;
+mod round_reads;
 mod signing;
 mod stand_in;
 mod status;
@@ -42,6 +43,7 @@ use self::{
     header_queue::HeaderQueue,
     leader::Leader,
     mask_sums::MaskSums,
+    round_reads::RoundReads,
     signing::{LocalSigner, StoredSigner},
     supply::ResultSupply,
 };
@@ -112,6 +114,11 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         headers: HeaderQueue::default(),
         history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
         ingest: ingest.clone(),
+        round_reads: RoundReads {
+            node: node.clone(),
+            replica: replica.clone(),
+            signatures: finalizer.components.signatures.clone(),
+        },
         signer,
         audit_failures: finalizer.audit_failures.subscribe(),
         leader: RwLock::default(),
@@ -180,7 +187,9 @@ fn create_finalizer(
         replica: replica.clone(),
         leader_connection: leader_connection.clone(),
         signer: signer.clone(),
-        signatures: Arc::<OwnSignatures>::default(),
+        signatures: OwnSignatures::new(
+            signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
+        ),
         folds: FoldStore::new(
             node.client.clone(),
             applied.clone(),
@@ -253,6 +262,7 @@ struct Coordinator {
     headers: HeaderQueue,
     history: Arc<History>,
     ingest: Arc<Ingest>,
+    round_reads: RoundReads,
     supply: Arc<ResultSupply>,
     audit_failures: watch::Receiver<AuditFailures>,
     /// Set while this coordinator leads.

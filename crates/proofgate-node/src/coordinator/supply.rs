@@ -5,14 +5,13 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use proofgate_core::{BlobRef, Certificate, Endorsed, Role};
-use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
+use proofgate_core::{BlobRef, Certificate, Endorsed, Principal, Role, state::Round};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::{sync::watch, task::JoinHandle, time::sleep};
 
 use super::blobs::BlobStore;
 use crate::{
-    delivery::{LatestCertificate, wait_for_own_site},
+    delivery::{LatestCertificate, is_streamed, list_suppliers, wait_for_own_site},
     leader_connection::LeaderConnection,
     node::Node,
     raft::AppliedState,
@@ -33,7 +32,8 @@ pub(super) struct ResultSupply {
     /// The latest aggregate that this coordinator has audited.
     aggregate: watch::Sender<Option<BlobRef>>,
     is_supplying: watch::Sender<bool>,
-    /// The latest certificate in another coordinator's log. A slow disk or link delays this one's log.
+    /// The latest certificate that banks may have. This coordinator's log gets it a commit later, or
+    /// much later if its disk or its link is slow.
     pushed: LatestCertificate,
 }
 
@@ -70,7 +70,7 @@ impl ResultSupply {
                 && self.pushed.get().is_some_and(|latest| is_ahead(&latest)))
     }
 
-    /// Returns the certificate of `round` from the log, or from another coordinator's.
+    /// Returns the certificate of `round` that banks may have, in the log or not.
     pub fn find_certificate(&self, round: u64) -> Option<Arc<Endorsed<Certificate>>> {
         let logged = self.applied.read().get_certificate(round).cloned();
         logged.or(self
@@ -109,15 +109,24 @@ impl ResultSupply {
         bytes: Bytes,
     ) -> Result<BlobRef, Status> {
         let aggregate = self.blobs.cache_blob(bytes.clone()).await;
-        if aggregate.length > MAX_INLINE_MODEL_BYTES as u64 {
+        if is_streamed(aggregate) {
             self.aggregate.send_replace(Some(aggregate));
             self.is_supplying.send_replace(true);
             let view = &self.leader_connection.get_state().view;
             let is_up = |node: &Endpoint| view.find_live_ingest(node.principal).is_some();
-            let (pushes, supply) = (
-                self.send_push(is_up, &PushResult::Audited(aggregate)),
-                self.clone(),
+            // Banks wait only for the nodes that have no nearer supplier.
+            let is_dependent = |node: Principal| {
+                let first = list_suppliers(view, node).into_iter().next();
+                node.role == Role::Ingest
+                    && first.is_some_and(|it| it.principal == self.node.principal)
+            };
+            let pushes = self
+                .send_push(is_up, &PushResult::Audited(aggregate))
+                .into_iter();
+            let pushes = Vec::from_iter(
+                pushes.filter_map(|(node, push)| is_dependent(node).then_some(push)),
             );
+            let supply = self.clone();
             tokio::spawn(async move {
                 let expire = async {
                     supply.wait_for_certificate(round).await;
@@ -152,8 +161,20 @@ impl ResultSupply {
         }
     }
 
-    /// Sends each new certificate in the log to the other nodes. Only coordinators serve a model that
-    /// is small enough to come with it.
+    /// Starts the delivery of `certificate`, which a majority has signed, if its model is streamed. Any
+    /// other one waits for the log, so that reads of its round need no [query](super::round_reads).
+    pub fn share_unlogged(&self, certificate: Arc<Endorsed<Certificate>>) {
+        let is_base_streamed = |round: &Round| is_streamed(round.announcement.statement.base.model);
+        if self
+            .applied
+            .inspect_round(certificate.statement.round, is_base_streamed)
+            == Some(true)
+        {
+            self.push_certificate(certificate);
+        }
+    }
+
+    /// Sends each new certificate in the log to the other nodes.
     pub async fn push_certificates(self: Arc<Self>) -> Infallible {
         let mut round = 0;
         loop {
@@ -161,34 +182,43 @@ impl ResultSupply {
                 .applied
                 .wait_for_round_numbers(|numbers| numbers.certified > round);
             round = advanced.await.certified;
-            let state = self.applied.read();
-            if let Some(certificate) = state.get_certificate(round) {
-                let is_large =
-                    certificate.statement.state.model.length > MAX_INLINE_MODEL_BYTES as u64;
-                let committee_changes = state.committees.get_changes_after(0).to_vec();
-                let push = PushResult::Certified(committee_changes, certificate.clone());
-                self.send_push(
-                    |node| is_large || node.principal.role == Role::Coordinator,
-                    &push,
-                );
+            let certificate = self.applied.read().get_certificate(round).cloned();
+            if let Some(certificate) = certificate {
+                self.push_certificate(certificate);
             }
         }
+    }
+
+    /// Only coordinators serve a model that is small enough to come with its certificate.
+    fn push_certificate(&self, certificate: Arc<Endorsed<Certificate>>) {
+        let committee_changes = self.applied.read().committees.get_changes_after(0).to_vec();
+        _ = self
+            .pushed
+            .verify_and_set(committee_changes.clone(), certificate.clone());
+        let is_for_all = is_streamed(certificate.statement.state.model);
+        let push = PushResult::Certified(committee_changes, certificate);
+        self.send_push(
+            |node| is_for_all || node.principal.role == Role::Coordinator,
+            &push,
+        );
     }
 
     fn send_push(
         &self,
         is_receiver: impl Fn(&Endpoint) -> bool,
         push: &PushResult,
-    ) -> Vec<JoinHandle<()>> {
+    ) -> Vec<(Principal, JoinHandle<()>)> {
         let view = &self.leader_connection.get_state().view;
         let nodes = view.ingest.iter().map(|ingest| ingest.endpoint.clone());
         let send = |node: Endpoint| {
             let (client, push) = (self.node.client.clone(), push.clone());
-            tokio::spawn(async move {
+            let receiver = node.principal;
+            let call = tokio::spawn(async move {
                 if let Err(status) = client.call(&node, push, PUSH_TIMEOUT).await {
                     tracing::debug!(%node, cause = status.message(), "cannot push a result");
                 }
-            })
+            });
+            (receiver, call)
         };
         let others = nodes.filter(|node| node.principal != self.node.principal);
         others.filter(is_receiver).map(send).collect()

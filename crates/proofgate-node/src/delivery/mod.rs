@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Before the deadline | Assigns each bank a node | | Subscribes there |
 //! | The audit has passed | Names the aggregate to all nodes | Fetches it, from its own site if that is as fast | |
-//! | The certificate is logged | Sends it to all nodes; streams to its banks | Streams to its banks | Receives |
+//! | A majority has signed the certificate | Sends it to all nodes; streams to its banks | Streams to its banks | Receives |
 
 mod certificate;
 mod relay;
@@ -15,9 +15,10 @@ use std::time::Duration;
 pub(crate) use certificate::LatestCertificate;
 use proofgate_core::BlobRef;
 use proofgate_dataplane::blob::ChunkedBlob;
+use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::{Client, Endpoint};
 pub(crate) use relay::Relay;
-pub(crate) use sources::{list_live_sources, list_sources};
+pub(crate) use sources::{list_live_sources, list_sources, list_suppliers};
 use tokio::{sync::watch, time::timeout};
 
 /// The usual time between the first audit and the last. With less, most nodes would fetch from the first auditor.
@@ -34,6 +35,11 @@ pub(crate) async fn wait_for_own_site(
     let round_trip = holders.first().map(|holder| client.get_round_trip(holder));
     let (limit, mut own) = (AUDIT_SKEW + round_trip.unwrap_or_default(), own.subscribe());
     _ = timeout(limit, own.wait_for(|&own| own == Some(aggregate))).await;
+}
+
+/// Returns whether `blob` is too large to come with a certificate.
+pub(crate) fn is_streamed(blob: BlobRef) -> bool {
+    blob.length > MAX_INLINE_MODEL_BYTES as u64
 }
 
 /// Returns the stream of a subscription whose result is `blob`.

@@ -54,7 +54,7 @@ pub(crate) fn list_sources(view: &View, rank: usize) -> Vec<Endpoint> {
 }
 
 /// Lists the coordinators from which `relay` fetches blobs: those that are up, its own site's first.
-pub(super) fn list_suppliers(view: &View, relay: Principal) -> Vec<Endpoint> {
+pub(crate) fn list_suppliers(view: &View, relay: Principal) -> Vec<Endpoint> {
     let mut suppliers = view.coordinators.clone();
     let is_up = |supplier: &Endpoint| view.find_live_ingest(supplier.principal).is_some();
     view.sort_live_first(&mut suppliers);

@@ -222,3 +222,42 @@ async fn no_byte_of_a_result_reaches_a_bank_before_its_certificate() {
     let certificate = bank.await_round_end(&round).await.unwrap().certificate;
     assert!(blobs.contains(&certificate.statement.get_publication().unwrap().aggregate));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn result_precedes_its_log_entry_and_no_read_misses_it() {
+    let cluster = start_cluster().await;
+    let arm_failpoint = |name| {
+        let path = cluster.get_directory().get_path().join(name);
+        fs::write(&path, "fail").unwrap();
+        path
+    };
+    let (signing, logging) = (
+        arm_failpoint("result_stored"),
+        arm_failpoint("certificate_collected"),
+    );
+    cluster.open_round().await;
+    let banks = cluster.open_banks();
+    let reader = banks[1].get_session();
+    let read_before_signatures = async {
+        let is_stored = async || signing.with_extension("fired").exists();
+        wait_until("the result is stored", is_stored).await;
+        assert!(
+            reader
+                .get_round()
+                .await
+                .unwrap()
+                .latest_certificate
+                .is_none()
+        );
+        fs::remove_file(&signing).unwrap();
+    };
+    let (weights, ()) = tokio::join!(take_part(&banks[0]), read_before_signatures);
+    assert!(weights == vec![STEP; TRAINED_COUNT]);
+
+    let mut read = std::pin::pin!(reader.get_round());
+    let early = tokio::time::timeout(Duration::from_millis(500), &mut read).await;
+    assert!(early.is_err(), "the read did not wait for the certificate");
+    fs::remove_file(logging).unwrap();
+    let latest = read.await.unwrap().latest_certificate;
+    assert_eq!(latest.unwrap().statement.round, 1);
+}

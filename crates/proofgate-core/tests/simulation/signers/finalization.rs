@@ -103,6 +103,10 @@ impl Step<'_> {
                     self.world.nodes.len() < self.world.committee.members.len(),
                     "no_false_alarm: {alarm}"
                 ),
+                FinalizerAction::ShareCertificate(endorsed) => {
+                    let certified = self.world.oracle.get_certificate(own.round);
+                    assert_eq!(certified, Some(&endorsed.statement), "one_model");
+                }
                 FinalizerAction::ShareSeal(_) | FinalizerAction::RejectSums { .. } => {}
             }
         }

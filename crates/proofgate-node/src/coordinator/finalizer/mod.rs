@@ -70,6 +70,7 @@ impl FinalizerDriver {
             leader_connection,
             mask_sums,
             folds,
+            supply,
             ..
         } = &self.components;
         let (number, origin) = (runner.get_number(), Instant::now());
@@ -122,6 +123,10 @@ impl FinalizerDriver {
                     FinalizerAction::ShareSeal(seal) => {
                         tracing::debug!(round = number, "a majority has signed the seal");
                         mask_sums.share_seal(seal);
+                    }
+                    FinalizerAction::ShareCertificate(certificate) => {
+                        tracing::debug!(round = number, "a majority has signed the certificate");
+                        supply.share_unlogged(certificate.into());
                     }
                     FinalizerAction::RejectSums {
                         masked_sum,

@@ -35,7 +35,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestart,
     operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
-    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature,
+    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
     operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };
 
