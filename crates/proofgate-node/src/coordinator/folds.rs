@@ -8,6 +8,7 @@ use proofgate_core::{
     BlobRef, CLASS_COUNT, Participants,
     closing::FoldError,
     state::{ClusterState, Fold, Round},
+    timeouts::NODE_LOST_TIMEOUT,
 };
 use proofgate_proof::{Aggregate, Parameters};
 use proofgate_transport::{Client, Peer, Status};
@@ -20,6 +21,7 @@ use crate::{
     node::to_retry,
     raft::AppliedState,
     sums::{StoreFold, compute_fold},
+    view::is_up,
 };
 
 pub(super) struct FoldStore {
@@ -55,6 +57,15 @@ impl FoldStore {
 
     pub fn subscribe(&self) -> watch::Receiver<Option<(u64, Fold)>> {
         self.latest.subscribe()
+    }
+
+    /// Connects to every holder that is up, so that no handshake delays the last fold.
+    pub fn connect_to_holders(&self) {
+        let view = &self.leader_connection.get_state().view;
+        for holder in view.ingest.iter().filter(|holder| is_up(holder.silent_ms)) {
+            let (client, endpoint) = (self.client.clone(), holder.endpoint.clone());
+            tokio::spawn(async move { client.connect(&endpoint, NODE_LOST_TIMEOUT).await });
+        }
     }
 
     pub async fn handle_store(
