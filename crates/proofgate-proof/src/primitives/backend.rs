@@ -1,8 +1,6 @@
 //! The choice between the portable arithmetic and that for AVX-512 IFMA.
 
-use crate::arithmetic::modulus::{
-    CHUNK_LEN, Modulus, TILE_HEIGHT, TileProducts, multiply_residues,
-};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TileProducts, multiply_residues};
 #[cfg(target_arch = "x86_64")]
 use crate::primitives::ifma::Ifma;
 
@@ -25,14 +23,13 @@ impl Backend {
         Self::Portable
     }
 
-    /// Returns the unreduced inner products of one or two `factors` with the start of the first
-    /// `row_count` chunks. The other products are unspecified. The factors have the same length,
-    /// which is a multiple of 16.
+    /// Returns the unreduced inner products of one or two `factors` with the start of 1 to 4 `chunks`.
+    /// The other products are unspecified. The factors have the same length, which is a multiple of 16.
     #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
     pub fn multiply_tile(
         self,
         modulus: Modulus,
-        (chunks, row_count): (&[[u32; CHUNK_LEN]; TILE_HEIGHT], usize),
+        chunks: &[[u32; CHUNK_LEN]],
         factors: &[&[u32]],
     ) -> TileProducts {
         #[cfg(target_arch = "x86_64")]
@@ -44,7 +41,7 @@ impl Backend {
         }
         let mut products = TileProducts::default();
         for (products, factors) in products.iter_mut().zip(factors) {
-            for (product, chunk) in products.iter_mut().zip(&chunks[..row_count]) {
+            for (product, chunk) in products.iter_mut().zip(chunks) {
                 *product = multiply_residues(factors, chunk);
             }
         }

@@ -115,7 +115,7 @@ impl LinkTests {
                         [0, tests.len() - 1].map(|test| &tests[test].columns[column..][..width]);
                     let products = backend.multiply_tile(
                         modulus,
-                        (chunks, tile_rows.len()),
+                        &chunks[..tile_rows.len()],
                         &factors[..tests.len()],
                     );
                     for ((sum, test), products) in sums.iter_mut().zip(tests).zip(products) {

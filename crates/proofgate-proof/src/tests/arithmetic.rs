@@ -219,7 +219,11 @@ fn all_backends_multiply_tiles_exactly_with_every_modulus() {
         let residue_count = (TILE_HEIGHT + 2) * CHUNK_LEN;
         let random = create_stream_key(9).generate_residues(modulus, residue_count);
         for residues in [random, vec![modulus.value - 1; residue_count]] {
-            let (chunks, factors) = residues.as_chunks().0.split_first_chunk().unwrap();
+            let (chunks, factors) = residues
+                .as_chunks()
+                .0
+                .split_first_chunk::<TILE_HEIGHT>()
+                .unwrap();
             for (backend, len) in [Backend::Portable, Backend::detect()]
                 .into_iter()
                 .flat_map(|backend| [(backend, 256), (backend, CHUNK_LEN)])
@@ -233,8 +237,13 @@ fn all_backends_multiply_tiles_exactly_with_every_modulus() {
                             .sum::<u128>()
                     })
                 });
-                let products = backend.multiply_tile(modulus, (chunks, TILE_HEIGHT), &factors);
-                assert_eq!(products, expected, "{backend:?} with {bit_len} bits");
+                for row_count in 1..=TILE_HEIGHT {
+                    let products = backend.multiply_tile(modulus, &chunks[..row_count], &factors);
+                    for (products, expected) in products.iter().zip(expected) {
+                        let label = format!("{backend:?} with {bit_len} bits");
+                        assert_eq!(products[..row_count], expected[..row_count], "{label}");
+                    }
+                }
             }
         }
     }

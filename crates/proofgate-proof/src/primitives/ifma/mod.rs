@@ -16,7 +16,7 @@ mod multiscalar;
 mod residues;
 
 use crate::arithmetic::field::Scalar;
-use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TILE_HEIGHT, TileProducts};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TileProducts};
 pub use curve::{AffinePoints, Points};
 use field::LANE_COUNT;
 pub use masks::{GROUP_LEN, RoundKeys};
@@ -84,16 +84,11 @@ impl Ifma {
     pub fn multiply_tile(
         self,
         modulus: Modulus,
-        chunks: &[[u32; CHUNK_LEN]; TILE_HEIGHT],
+        chunks: &[[u32; CHUNK_LEN]],
         factors: [&[u32]; 2],
     ) -> Option<TileProducts> {
-        let multiply = match modulus.get_bit_len() {
-            ..=residues::MAX_FUSED_BIT_LEN => residues::multiply_tile::<true>,
-            bit_len if bit_len <= residues::MAX_BIT_LEN => residues::multiply_tile::<false>,
-            _ => return None,
-        };
         // SAFETY: `self` proves the target feature.
-        Some(unsafe { multiply(chunks, factors) })
+        unsafe { residues::multiply_tile(modulus, chunks, factors) }
     }
 
     /// Returns the encoding of the sum of `scalar * point` over all lists.

@@ -4,19 +4,47 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use crate::arithmetic::modulus::{CHUNK_LEN, TILE_HEIGHT, TileProducts};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TILE_HEIGHT, TileProducts};
 
 /// The product of two such residues fits the 52 bits of one fused multiplication and addition.
-pub const MAX_FUSED_BIT_LEN: u32 = 26;
+const MAX_FUSED_BIT_LEN: u32 = 26;
 /// A 64-bit lane holds the sum of its `CHUNK_LEN / 8` products of such residues.
-pub const MAX_BIT_LEN: u32 = (u64::BITS - (CHUNK_LEN / 8).ilog2()) / 2;
+const MAX_BIT_LEN: u32 = (u64::BITS - (CHUNK_LEN / 8).ilog2()) / 2;
 
-/// Both `factors` have the same length, which is a multiple of 16. The sums stay in registers.
+/// Returns `None` if `modulus` is too large. Both `factors` have the same length, which is a multiple of 16.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn multiply_tile<const IS_FUSED: bool>(
-    chunks: &[[u32; CHUNK_LEN]; TILE_HEIGHT],
+pub fn multiply_tile(
+    modulus: Modulus,
+    chunks: &[[u32; CHUNK_LEN]],
+    factors: [&[u32]; 2],
+) -> Option<TileProducts> {
+    let bit_len = modulus.get_bit_len();
+    (bit_len <= MAX_BIT_LEN).then(|| match bit_len <= MAX_FUSED_BIT_LEN {
+        true => select_row_count::<true>(chunks, factors),
+        false => select_row_count::<false>(chunks, factors),
+    })
+}
+
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn select_row_count<const IS_FUSED: bool>(
+    chunks: &[[u32; CHUNK_LEN]],
     factors: [&[u32]; 2],
 ) -> TileProducts {
+    match chunks.len() {
+        1 => multiply_rows::<IS_FUSED, 1>(chunks, factors),
+        2 => multiply_rows::<IS_FUSED, 2>(chunks, factors),
+        3 => multiply_rows::<IS_FUSED, 3>(chunks, factors),
+        _ => multiply_rows::<IS_FUSED, TILE_HEIGHT>(chunks, factors),
+    }
+}
+
+/// With a constant `ROW_COUNT`, the sums stay in registers.
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn multiply_rows<const IS_FUSED: bool, const ROW_COUNT: usize>(
+    chunks: &[[u32; CHUNK_LEN]],
+    factors: [&[u32]; 2],
+) -> TileProducts {
+    let chunks: &[_; ROW_COUNT] = chunks.try_into().expect("a tile has 1 to 4 rows");
     // Returns the residues of even and of odd index, one per lane.
     let split = |residues: &[u32; 16]| {
         let vector: __m512i = cast(*residues);
@@ -31,7 +59,7 @@ pub fn multiply_tile<const IS_FUSED: bool>(
         false => _mm512_add_epi64(sum, _mm512_mul_epu32(left, right)),
     };
     let [first, second] = factors.map(|factors| factors.as_chunks().0);
-    let mut sums = [[_mm512_setzero_si512(); TILE_HEIGHT]; 2];
+    let mut sums = [[_mm512_setzero_si512(); ROW_COUNT]; 2];
     for index in 0..first.len().min(second.len()).min(CHUNK_LEN / 16) {
         let factors = [split(&first[index]), split(&second[index])];
         for (row, chunk) in chunks.iter().enumerate() {
@@ -43,11 +71,13 @@ pub fn multiply_tile<const IS_FUSED: bool>(
         }
     }
     let mut products = TileProducts::default();
-    for (product, &sum) in (products.as_flattened_mut().iter_mut()).zip(sums.as_flattened()) {
-        *product = match IS_FUSED {
-            true => _mm512_reduce_add_epi64(sum).cast_unsigned().into(),
-            false => cast::<_, [u64; 8]>(sum).into_iter().map(u128::from).sum(),
-        };
+    for (products, sums) in products.iter_mut().zip(&sums) {
+        for (product, &sum) in products.iter_mut().zip(sums) {
+            *product = match IS_FUSED {
+                true => _mm512_reduce_add_epi64(sum).cast_unsigned().into(),
+                false => cast::<_, [u64; 8]>(sum).into_iter().map(u128::from).sum(),
+            };
+        }
     }
     products
 }
