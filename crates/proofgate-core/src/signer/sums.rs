@@ -20,9 +20,9 @@ use super::{Head, ReleaseKey, RoundKeys, Rule, Seal, rule::Rules};
 use crate::{Committee, CoordinatorId, Digest, Participant, Participants, Weights};
 
 /// A decapsulation takes about as long as masking this many coordinates.
-const DECAPSULATION_WORK: usize = 1 << 15;
+const DECAPSULATION_WORK: usize = 1 << 17;
 /// Below this many coordinates in all, the thread pool spends more time on waking and spinning than it saves.
-const MIN_PARALLEL_WORK: usize = 1 << 20;
+const MIN_PARALLEL_WORK: usize = 1 << 23;
 
 /// Verified acceptances that [`RunningSums`] lacks.
 pub struct Additions {
