@@ -2,11 +2,7 @@
 
 use std::{fs::File, io, path::Path};
 
-use bytes::{Buf, BufMut, BytesMut};
 use tokio::task::{JoinError, spawn_blocking};
-
-/// Direct I/O needs offsets, lengths and addresses that are multiples of this.
-pub(crate) const PAGE_BYTES: usize = 4_096;
 
 /// Syncs `file` and evicts its pages, so that later reads return what the disk holds.
 ///
@@ -17,15 +13,6 @@ pub fn drop_cached_pages(file: &File) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     Ok(())
-}
-
-/// Returns an empty buffer that holds `capacity` bytes at an address that direct I/O accepts.
-pub(crate) fn allocate_aligned(capacity: usize) -> BytesMut {
-    let mut buffer = BytesMut::with_capacity(capacity + PAGE_BYTES);
-    let padding = buffer.as_ptr().align_offset(PAGE_BYTES);
-    buffer.put_bytes(0, padding);
-    buffer.advance(padding);
-    buffer
 }
 
 /// Makes the creation of `path` durable.

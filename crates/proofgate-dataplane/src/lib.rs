@@ -3,5 +3,6 @@
 pub mod blob;
 pub mod body;
 mod disk;
+mod pages;
 
 pub use disk::{drop_cached_pages, run_blocking};

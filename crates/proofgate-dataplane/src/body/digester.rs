@@ -54,13 +54,15 @@ impl Digester {
             let projector = Projector::new(&self.context, self.header.bank.0, commitment, proof);
             self.projector = Some(projector.map_err(Refusal::from));
         }
-        if let Some(Ok(projector)) = &mut self.projector {
-            projector.update(bytes);
-        }
+        // The hash reads sequentially, and so loads the bytes into the cache for the projection.
+        let masked_bytes = bytes;
         if self.buffer.is_empty() || fill_buffer(&mut self.buffer, HASH_STEP_BYTES, &mut bytes) {
             let (steps, remainder) = bytes.split_at(bytes.len() - bytes.len() % HASH_STEP_BYTES);
             self.hasher.update(&self.buffer).update(steps);
             remainder.clone_into(&mut self.buffer);
+        }
+        if let Some(Ok(projector)) = &mut self.projector {
+            projector.update(masked_bytes);
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::disk::PAGE_BYTES;
+use crate::pages::PAGE_BYTES;
 
 /// The unit in which a body is written, forwarded, checked and resumed.
 pub const BLOCK_BYTES: usize = 256 * 1_024;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use proofgate_core::{Body, Header};
 use proofgate_proto::upload::{Credit, EAGER_BYTES};
 use proofgate_transport::{ChunkReader, Status};
@@ -15,10 +15,7 @@ use super::{
     BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer, budget::Reservation,
     layout::PREFIX_BYTES, round::CheckedBody,
 };
-use crate::{
-    disk::{PAGE_BYTES, allocate_aligned},
-    run_blocking,
-};
+use crate::{pages::PAGE_BYTES, run_blocking};
 
 /// A bank's upload ends after this long without a byte. It can be resumed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -225,9 +222,11 @@ impl Receiver {
             }
             let payload_offset = if index == 0 { PREFIX_BYTES } else { 0 };
             let payload_end = payload_offset + range.len();
-            let mut pages = allocate_aligned(payload_end.next_multiple_of(PAGE_BYTES));
-            pages.resize(payload_offset, 0);
-            while pages.len() < payload_end {
+            let mut pages = bodies.segment.pool.take_pages(payload_end);
+            pages[..payload_offset].fill(0);
+            pages[payload_end..].fill(0);
+            let mut unfilled = &mut pages[payload_offset..payload_end];
+            while !unfilled.is_empty() {
                 if unread.is_empty() {
                     transfer.begin_read();
                     unread = self.read_piece(&bodies, chunks).await?;
@@ -236,12 +235,9 @@ impl Receiver {
                     duplicate_count -= skipped_count;
                     transfer.end_read(unread.len());
                 }
-                pages.extend_from_slice(
-                    &unread.split_to(unread.len().min(payload_end - pages.len())),
-                );
+                unfilled.put((&mut unread).take(unfilled.len()));
             }
-            pages.resize(payload_end.next_multiple_of(PAGE_BYTES), 0);
-            let pages = pages.freeze();
+            let pages = Bytes::from_owner(pages);
             let payload = pages.slice(payload_offset..payload_end);
             self.record.offer_block(&payload, window);
             let result = if layout.count_blocks() == 1 {

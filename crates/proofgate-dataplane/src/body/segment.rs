@@ -25,7 +25,10 @@ use super::{
     StoreObserver,
     layout::{Layout, PREFIX_BYTES},
 };
-use crate::disk::{PAGE_BYTES, allocate_aligned, drop_cached_pages, sync_parent};
+use crate::{
+    disk::{drop_cached_pages, sync_parent},
+    pages::{PAGE_BYTES, PagePool, Pages},
+};
 
 const FORMAT_VERSION: u8 = 1;
 /// Records of at least this size bypass the page cache, which a round of them would only fill and evict.
@@ -35,6 +38,7 @@ const MIN_DIRECT_BYTES: usize = 1 << 20;
 pub(super) struct Segment {
     pub path: PathBuf,
     pub layout: Layout,
+    pub pool: Arc<PagePool>,
     file: File,
     /// The slot of each durable record.
     slots: RwLock<BTreeMap<SubmissionId, u64>>,
@@ -61,6 +65,7 @@ impl Segment {
     pub fn open(
         path: &Path,
         payload_length: usize,
+        pool: Arc<PagePool>,
         observer: Arc<dyn StoreObserver>,
     ) -> io::Result<Self> {
         let file = File::options()
@@ -82,6 +87,7 @@ impl Segment {
         let segment = Self {
             path: path.to_owned(),
             layout,
+            pool,
             file,
             slots: RwLock::default(),
             next_slot: slot_count.into(),
@@ -135,7 +141,7 @@ impl Segment {
     /// Completes the records of `commits` with one sync, and returns whether each is durable and readable.
     pub fn commit_records(&self, commits: &[Commit]) -> io::Result<Vec<bool>> {
         for commit in commits {
-            self.write_pages(commit.slot, 0, &encode_start(commit))?;
+            self.write_pages(commit.slot, 0, &encode_start(&self.pool, commit))?;
         }
         let failed_sync_count = self.sync_file()?;
         let index_if_durable = |commit: &Commit| {
@@ -170,12 +176,10 @@ impl Segment {
 
     fn read_record(&self, slot: u64, range: Range<usize>) -> io::Result<Bytes> {
         let start = range.start - range.start % PAGE_BYTES;
-        let length = range.end.next_multiple_of(PAGE_BYTES) - start;
-        let mut pages = allocate_aligned(length);
-        pages.resize(length, 0);
+        let mut pages = self.pool.take_pages(range.end - start);
         self.file
             .read_exact_at(&mut pages, self.get_position(slot, start))?;
-        Ok(pages.freeze().slice(range.start - start..range.end - start))
+        Ok(Bytes::from_owner(pages).slice(range.start - start..range.end - start))
     }
 
     fn get_position(&self, slot: u64, offset: usize) -> u64 {
@@ -184,14 +188,14 @@ impl Segment {
 }
 
 /// Returns the first pages of the record of `commit`.
-fn encode_start(commit: &Commit) -> Bytes {
+fn encode_start(pool: &PagePool, commit: &Commit) -> Pages {
     let header = encoding::encode_versioned(FORMAT_VERSION, &commit.header);
-    let length = (PREFIX_BYTES + commit.payload_start.len()).next_multiple_of(PAGE_BYTES);
-    let mut pages = allocate_aligned(length);
-    pages.put_u8(header.len() as u8);
-    pages.put_slice(&header);
-    pages.resize(PREFIX_BYTES, 0);
-    pages.put_slice(&commit.payload_start);
-    pages.resize(length, 0);
-    pages.freeze()
+    let mut pages = pool.take_pages(PREFIX_BYTES + commit.payload_start.len());
+    let mut unwritten = &mut pages[..];
+    unwritten.put_u8(header.len() as u8);
+    unwritten.put_slice(&header);
+    unwritten.put_bytes(0, PREFIX_BYTES - 1 - header.len());
+    unwritten.put_slice(&commit.payload_start);
+    unwritten.fill(0);
+    pages
 }

@@ -21,7 +21,7 @@ use super::{
     budget::Budget,
     segment::{Commit, Segment},
 };
-use crate::{disk::sync_parent, run_blocking};
+use crate::{disk::sync_parent, pages::PagePool, run_blocking};
 
 /// Enough to keep a network disk busy, without a thread for every transfer.
 const MAX_CONCURRENT_WRITES: usize = 32;
@@ -46,6 +46,7 @@ pub struct BodyStore {
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
     resources: Arc<Resources>,
+    pool: Arc<PagePool>,
     _lock: File,
 }
 
@@ -100,6 +101,7 @@ impl BodyStore {
                 observer,
                 failed_at: Mutex::default(),
             }),
+            pool: Arc::default(),
             _lock: lock,
         };
         for entry in fs::read_dir(directory)? {
@@ -180,6 +182,7 @@ impl BodyStore {
             if let Err(error) = run_blocking(delete).await {
                 self.resources.report_disk_error(&error);
             }
+            self.pool.clear();
         }
     }
 
@@ -231,7 +234,12 @@ impl BodyStore {
             self.directory.join(name.to_file_name()),
             &self.resources.observer,
         );
-        let segment = Arc::new(Segment::open(&path, name.payload_length, observer.clone())?);
+        let segment = Arc::new(Segment::open(
+            &path,
+            name.payload_length,
+            self.pool.clone(),
+            observer.clone(),
+        )?);
         Ok(self.segments.lock().entry(name).or_insert(segment).clone())
     }
 }
