@@ -67,7 +67,9 @@ impl UploadTargets {
         is_small_body: bool,
     ) -> Self {
         let mut targets = Vec::<Target>::new();
-        let holders = holders.iter().map(|(node, bytes)| (node, *bytes, false));
+        // A node without a byte may be why the previous upload ended. Only a restarted bank knows no other.
+        let holders = holders.iter().filter(|it| it.1 > 0 || assigned.is_empty());
+        let holders = holders.map(|(node, bytes)| (node, *bytes, false));
         let assigned = assigned.iter().map(|node| (node, 0, false));
         let fallbacks = fallbacks.iter().map(|node| (node, 0, true));
         for (endpoint, held_bytes, is_fallback) in holders.chain(assigned).chain(fallbacks) {
@@ -336,6 +338,17 @@ mod tests {
         assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
         targets.record_status(holder, create_credit(800_000), &[], end);
         assert!(targets.is_running(holder) && !targets.is_running(other));
+    }
+
+    #[test]
+    fn node_without_a_byte_is_called_first_only_if_none_is_assigned() {
+        let (nodes, _) = create_targets();
+        let holders = [(nodes[4].clone(), 0)];
+        for (assigned, expected) in [(&nodes[5..], &nodes[5]), (&[], &nodes[4])] {
+            let mut targets = UploadTargets::new(&holders, assigned, &[], true);
+            let step = targets.choose_next_step(nodes[5].principal, Instant::now());
+            assert_eq!(step, NextStep::Call(expected.clone()));
+        }
     }
 
     #[test]
