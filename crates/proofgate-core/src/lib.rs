@@ -19,6 +19,7 @@ pub mod protobuf;
 mod receipt;
 mod refusal;
 mod registry;
+pub mod responsiveness;
 pub mod retention;
 mod settings;
 mod signed;

@@ -6,11 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{BankId, Principal, Role, SiteId};
+use crate::{BankId, Principal, Role, SiteId, timeouts::SLOW_COPY_DELAY};
 
-/// A node is slow if copies reach it this many times later than the median, and at least by the minimum.
-const SLOW_FACTOR: u32 = 4;
-const MIN_SLOW_DELAY_MS: u32 = 1_000;
+/// A node is slow if copies reach it this many times later than the median, and at least by [`SLOW_COPY_DELAY`].
+pub const SLOW_FACTOR: u32 = 4;
 
 /// An ingest role that is up and not drained.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +18,8 @@ pub struct Candidate<'a> {
     pub node: Principal,
     /// Its site.
     pub site: SiteId,
+    /// Whether it is known to be slow, whatever the copies show.
+    pub is_slow: bool,
     /// For each node that it has recently copied to, by how many milliseconds that node was behind it.
     pub copy_delays: &'a [(Principal, u32)],
 }
@@ -31,19 +32,24 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Places bodies of `copy_count` copies on `candidates`. Coordinators and slow nodes are left out if
-    /// the others have a node to spare and enough sites.
+    /// Places bodies of `copy_count` copies on `candidates`. Slow nodes are left out if the others can store
+    /// those at different sites, and coordinators if the others also have a node to spare.
     pub fn new(mut candidates: Vec<Candidate>, copy_count: usize) -> Self {
         let mut slow_nodes = find_slow_nodes(&candidates);
+        slow_nodes.extend((candidates.iter().filter(|it| it.is_slow)).map(|it| it.node));
         let site_count = count_sites(&candidates).min(copy_count);
-        let mut retain_if_spare = |is_preferred: &dyn Fn(&Candidate) -> bool| {
+        let mut retain_if_enough = |min_count, is_preferred: &dyn Fn(&Candidate) -> bool| {
             let preferred: Vec<_> = candidates.iter().copied().filter(is_preferred).collect();
-            if preferred.len() > copy_count && count_sites(&preferred) >= site_count {
+            if preferred.len() >= min_count && count_sites(&preferred) >= site_count {
                 candidates = preferred;
             }
         };
-        retain_if_spare(&|candidate| !slow_nodes.contains(&candidate.node));
-        retain_if_spare(&|candidate| candidate.node.role == Role::Ingest);
+        retain_if_enough(copy_count, &|candidate| {
+            !slow_nodes.contains(&candidate.node)
+        });
+        retain_if_enough(copy_count + 1, &|candidate| {
+            candidate.node.role == Role::Ingest
+        });
         let mut ring: Vec<_> = (candidates.iter().map(|it| (it.node, it.site))).collect();
         ring.sort_unstable();
         let mut node_counts = BTreeMap::new();
@@ -110,8 +116,8 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
         let mut own_ms: Vec<_> = candidate.copy_delays.iter().map(|delay| delay.1).collect();
         delays_ms.push(find_median(&mut own_ms));
     }
-    let threshold_ms =
-        (find_median(&mut delays_ms).saturating_mul(SLOW_FACTOR)).max(MIN_SLOW_DELAY_MS);
+    let threshold_ms = (find_median(&mut delays_ms).saturating_mul(SLOW_FACTOR))
+        .max(SLOW_COPY_DELAY.as_millis() as u32);
     let mut late_copies = BTreeSet::new();
     for sender in candidates {
         let late = (sender.copy_delays.iter()).filter(|delay| delay.1 > threshold_ms);
@@ -155,6 +161,7 @@ mod tests {
         let create_candidate = |(node, site)| Candidate {
             node,
             site: SiteId(site),
+            is_slow: false,
             copy_delays: &[],
         };
         (coordinators.chain(ingest_nodes).map(create_candidate)).collect()

@@ -9,6 +9,24 @@ use crate::RoundSettings;
 pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause between the answer to a node's heartbeat and its next one.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Until this long before the deadline, nothing is urgent, and ticks and heartbeats are rarer.
+pub const QUIET_MARGIN: Duration = Duration::from_secs(5);
+/// The interval between ticks until [`QUIET_MARGIN`].
+pub const QUIET_TICK_INTERVAL: Duration = Duration::from_millis(800);
+/// The pause between the heartbeats of a node without uploads, until [`QUIET_MARGIN`].
+pub const QUIET_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(350);
+/// The interval at which a node polls each coordinator while it has uploads, or the deadline is near.
+pub const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// The interval of those polls at other times.
+pub const QUIET_COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A coordinator whose answers are later than usual by this much is slow, unless all are.
+pub const SLOW_COORDINATOR_DELAY: Duration = Duration::from_millis(200);
+/// A leader hands over once it has been slow for this long.
+pub const HANDOVER_DELAY: Duration = Duration::from_millis(500);
+/// No leader hands over earlier after its election, in case leading is what makes it slow.
+pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
+/// A holder whose copies are behind by this much is slow, unless most are.
+pub const SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
 /// A node that has been silent for this long is down, and gets no new work.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of
@@ -218,6 +236,11 @@ impl Timeouts {
         assert!(
             heartbeat_period < self.leader_search.min(self.node_suspect),
             "a healthy node must not be suspected between two heartbeats"
+        );
+        assert!(
+            QUIET_HEARTBEAT_INTERVAL + self.round_trip < self.node_suspect
+                && QUIET_TICK_INTERVAL + commit < self.max_tick,
+            "a quiet cluster must not look like a failed one"
         );
         assert!(
             self.node_suspect < NODE_DOWN_TIMEOUT && NODE_DOWN_TIMEOUT < NODE_LOST_TIMEOUT,

@@ -1,6 +1,7 @@
 //! A node's connection to the leader: it finds the leader, sends heartbeats and holds the latest view.
 
 mod committee_watch;
+mod delays;
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
@@ -12,7 +13,8 @@ use proofgate_core::{
     retention::Retention,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
+        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_MARGIN,
+        RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proof::RoundContext;
@@ -23,6 +25,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+use self::delays::DelayMeter;
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
@@ -96,6 +99,9 @@ pub(crate) struct LeaderConnection {
     retention: watch::Sender<Retention>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
+    delays: DelayMeter,
+    /// Whether the deadline is far, and this node has had no upload since its previous heartbeat.
+    is_quiet: watch::Sender<bool>,
 }
 
 impl LeaderConnection {
@@ -128,6 +134,8 @@ impl LeaderConnection {
             retention: watch::Sender::default(),
             refresh: Notify::new(),
             round_trip: Mutex::default(),
+            delays: DelayMeter::default(),
+            is_quiet: watch::Sender::default(),
         })
     }
 
@@ -244,7 +252,9 @@ impl LeaderConnection {
     ) -> Infallible {
         loop {
             let (ingest, is_overloaded) = get_load();
+            let is_busy = ingest.as_ref().is_some_and(|load| load.upload_count > 0);
             let heartbeat = Heartbeat {
+                coordinator_delays: self.delays.list_delays(),
                 incarnation: self.node.incarnation,
                 ingest,
                 is_overloaded,
@@ -263,12 +273,19 @@ impl LeaderConnection {
                 },
                 () = self.wait_for_committee_change() => continue,
             }
-            sleep(MIN_HEARTBEAT_INTERVAL).await;
-            _ = timeout(
-                HEARTBEAT_INTERVAL - MIN_HEARTBEAT_INTERVAL,
-                self.refresh.notified(),
-            )
-            .await;
+            let (state, answered_at) = (self.get_state(), Instant::now());
+            let is_quiet = !is_busy
+                && state.is_fresh()
+                && Duration::from_millis(state.view.remaining_ms) > QUIET_MARGIN;
+            (self.is_quiet)
+                .send_if_modified(|known| std::mem::replace(known, is_quiet) != is_quiet);
+            let interval = if is_quiet {
+                QUIET_HEARTBEAT_INTERVAL
+            } else {
+                HEARTBEAT_INTERVAL
+            };
+            _ = timeout(interval, self.refresh.notified()).await;
+            sleep_until(answered_at + MIN_HEARTBEAT_INTERVAL).await;
         }
     }
 

@@ -22,6 +22,7 @@ impl View {
             Some(Candidate {
                 node: ingest.endpoint.principal,
                 site: self.registry.get_site(ingest.endpoint.principal)?,
+                is_slow: ingest.is_slow,
                 copy_delays: &ingest.copy_delays,
             })
         });

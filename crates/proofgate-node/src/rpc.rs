@@ -81,6 +81,8 @@ pub struct Heartbeat {
     pub alarms: Vec<Alarm>,
     /// The version of the exclusions that the sender holds.
     pub exclusions_version: u64,
+    /// The milliseconds by which each coordinator has answered the sender later than usual.
+    pub coordinator_delays: Vec<(proofgate_core::CoordinatorId, u32)>,
 }
 
 /// Asks any coordinator for the committee changes after this version.
@@ -121,6 +123,8 @@ pub struct IngestLoad {
     pub bank_round_trips: Vec<(SubmissionId, u32)>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
+    /// Whether its disk has stalled recently.
+    pub is_disk_slow: bool,
     /// The milliseconds by which each node that it copies to has recently been behind it.
     pub copy_delays: Vec<(Principal, u32)>,
 }

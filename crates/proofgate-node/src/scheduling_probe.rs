@@ -7,9 +7,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::recent_event::RecentEvent;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A runtime that takes this long to run the probe again is overloaded.
-const SLOW_PROBE: Duration = Duration::from_millis(300);
+const SLOW_PROBE: Duration = Duration::from_millis(350);
 /// An overload is reported for this long after its latest sign.
 pub(crate) const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
 

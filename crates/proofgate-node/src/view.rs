@@ -20,8 +20,8 @@ pub struct View {
     pub voters: BTreeSet<u64>,
     /// The announcement of the round that is not yet certified.
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
-    /// Whether the deadline of that round has passed.
-    pub is_closed: bool,
+    /// The time until the deadline of that round; `u64::MAX` without one.
+    pub remaining_ms: u64,
     /// The number of independent verdicts that must agree in that round.
     pub verdict_site_count: u32,
     /// The number of certified rounds.
@@ -63,6 +63,8 @@ pub struct IngestView {
     pub silent_ms: u64,
     /// Whether it gets no new bodies, because it is drained or its disk is failing.
     pub is_drained: bool,
+    /// Whether it is a coordinator that answers late, or its disk has stalled recently.
+    pub is_slow: bool,
 }
 
 /// Returns whether a node that has been silent for `silent_ms` counts as up.

@@ -69,7 +69,7 @@ const INTERNAL: Profile = Profile {
         interval: Duration::from_millis(250),
         retire_after: 4,
         close_after: 16,
-        idle_pause: Duration::ZERO,
+        idle_pause: Duration::from_secs(1),
         is_link_shared: false,
     },
     server_keepalive: KeepalivePolicy {

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Principal,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
-    timeouts::{TICK_INTERVAL, compute_stall_timeout},
+    timeouts::{QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout},
 };
 
 /// Waits go to every node with every view, so only the first ones are listed.
@@ -121,7 +121,11 @@ impl RoundDriver {
             self.bodies
                 .get_remaining_reconnect_time(round, &health.timeouts)
         });
-        let tick_at = self.last_tick_at + next_event.unwrap_or(TICK_INTERVAL).min(TICK_INTERVAL);
+        let interval = match remaining > Some(QUIET_MARGIN) {
+            true => QUIET_TICK_INTERVAL,
+            false => TICK_INTERVAL,
+        };
+        let tick_at = self.last_tick_at + next_event.unwrap_or(interval).min(interval);
         if now < tick_at && !self.is_new_term {
             return DriverAction::SleepUntil(tick_at);
         }

@@ -1,7 +1,7 @@
 //! Sends a body to a number of nodes, and replaces those that fail. A holder uses it for its copies.
 //!
 //! A node sends a status every [`STATUS_INTERVAL`](proofgate_proto::upload::STATUS_INTERVAL), however slowly
-//! the bytes reach it. Only its silence starts a hedge, so a slow link of the sender never does. A hedge
+//! the bytes reach it. Its silence starts a hedge, and so does a lag that the plan finds to be its own. A hedge
 //! sends no more than the eager bytes until its node answers, and that answer cancels the silent call:
 //! two calls never share the sender's link for one copy.
 
@@ -46,12 +46,13 @@ pub trait UploadPlan: Sync {
     fn get_first_status_timeout(&self, target: Principal) -> Duration;
 
     /// Is told each status of the call to `target` that began at `started_at`, and why the call failed if it did.
+    /// Returns whether the call should be replaced although its node answers.
     fn observe_call(
         &self,
         target: &Endpoint,
         started_at: Instant,
         status: Result<&UploadStatus, &Status>,
-    );
+    ) -> bool;
 }
 
 /// Sends a body until `copy_count` nodes have stored it, and returns the result of each.
@@ -130,11 +131,11 @@ impl Calls {
     }
 
     /// Notes a status of call `index`. Once enough nodes answer, the other calls are cancelled.
-    fn record_status(&mut self, index: usize, status: &UploadStatus) {
+    fn record_status(&mut self, index: usize, status: &UploadStatus, is_lagging: bool) {
         let now = Instant::now();
         let is_stored = !matches!(status, UploadStatus::InProgress { .. });
         let call = &mut self.calls[index];
-        call.stalls_at = (!is_stored).then(|| now + call.stall_timeout);
+        call.stalls_at = (!is_stored).then(|| now + call.stall_timeout * u32::from(!is_lagging));
         call.has_status = true;
         let is_answering = |call: &Call| call.has_status && call.is_healthy(now);
         if self.calls.iter().filter(|call| is_answering(call)).count() >= self.copy_count {
@@ -153,8 +154,8 @@ async fn run_call<P: UploadPlan>(
 ) -> Result<P::Output, Status> {
     let ((request, reader), started_at) = (plan.start_call(), Instant::now());
     let observe = |status: &UploadStatus| {
-        calls.lock().record_status(index, status);
-        plan.observe_call(&target, started_at, Ok(status));
+        let is_lagging = plan.observe_call(&target, started_at, Ok(status));
+        calls.lock().record_status(index, status, is_lagging);
     };
     let result = tokio::select! {
         biased;

@@ -83,6 +83,13 @@ impl Transfer {
         self.state.lock().partners = partners;
     }
 
+    /// Tells the sender that all `length` bytes are durable, so that a later result is no lag of the copy.
+    pub fn mark_stored(&self, length: u64) {
+        if let Some(credit) = &mut self.state.lock().credit {
+            credit.written_bytes = length;
+        }
+    }
+
     /// Returns the number of bytes of the body that this node has.
     pub fn count_received_bytes(&self) -> u64 {
         self.state.lock().received_bytes

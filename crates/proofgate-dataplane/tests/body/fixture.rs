@@ -299,7 +299,9 @@ impl<R: BodyReader, F: Fn() -> R + Sync> UploadPlan for Plan<F> {
         Duration::from_secs(3)
     }
 
-    fn observe_call(&self, _: &Endpoint, _: Instant, _: Result<&UploadStatus, &Status>) {}
+    fn observe_call(&self, _: &Endpoint, _: Instant, _: Result<&UploadStatus, &Status>) -> bool {
+        false
+    }
 }
 
 impl GatedBody {

@@ -15,9 +15,8 @@ pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
     let upload_targets = view.list_upload_targets();
     let is_healthy = |endpoint: &Endpoint| match endpoint.principal.role {
         Role::Coordinator if Some(endpoint.principal) == view.leader => false,
-        Role::Coordinator => {
-            (view.find_ingest(endpoint.principal)).is_some_and(|own| !own.is_drained)
-        }
+        Role::Coordinator => (view.find_ingest(endpoint.principal))
+            .is_some_and(|own| !own.is_drained && !own.is_slow),
         _ => upload_targets
             .iter()
             .any(|target| target.endpoint == *endpoint),

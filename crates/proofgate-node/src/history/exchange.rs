@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::History;
 
-const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each exchange covers this many of the latest rounds, and the next this many of all kept rounds.
 const BATCH_ROUND_COUNT: u64 = 16;

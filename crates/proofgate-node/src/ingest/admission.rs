@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use proofgate_core::state::{Attempt, AttemptStatus, ClusterState, Holder, Round};
 use proofgate_transport::{Status, call_hedged};
 use rand::seq::SliceRandom;
@@ -23,7 +22,7 @@ use crate::{
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// One check waits this long for the header.
 const HEADER_WAIT: Duration = Duration::from_secs(1);
-/// Any coordinator can answer, and the others are asked when the leader takes this long.
+/// Any coordinator can answer, and the others are asked when that of the same site takes this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -126,21 +125,18 @@ impl Ingest {
     }
 
     async fn ask_coordinators(&self, request: &AdmitUpload) -> Result<Admission, Status> {
-        let mut coordinators = self.leader_connection.get_state().view.coordinators.clone();
+        let view = &self.leader_connection.get_state().view;
+        let mut coordinators = view.coordinators.clone();
         coordinators.shuffle(&mut rand::rng());
-        let mut attempts = vec![
-            self.leader_connection
-                .call_leader(request.clone(), ADMISSION_TIMEOUT)
-                .boxed(),
-        ];
-        for endpoint in &coordinators {
-            attempts.push(
-                self.node
-                    .client
-                    .call(endpoint, request.clone(), ADMISSION_TIMEOUT)
-                    .boxed(),
-            );
-        }
+        coordinators.sort_by_key(|coordinator| {
+            let ingest = view.find_live_ingest(coordinator.principal);
+            let site_count = view
+                .registry
+                .count_sites([self.node.principal, coordinator.principal]);
+            (ingest.is_none_or(|ingest| ingest.is_slow), site_count)
+        });
+        let call = |endpoint| (self.node.client).call(endpoint, request.clone(), ADMISSION_TIMEOUT);
+        let attempts: Vec<_> = coordinators.iter().map(call).collect();
         Ok(call_hedged(attempts, 1, HEDGE_DELAY).await?.remove(0))
     }
 }

@@ -45,6 +45,7 @@ use crate::{
     monitor::Monitor,
     node::{Node, Tasks},
     raft::Replica,
+    recent_event::RecentEvent,
     rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
 };
@@ -92,6 +93,7 @@ pub(crate) struct Ingest {
     pub bank_round_trips: BankRoundTrips,
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
+    disk_stall: RecentEvent,
     readers: Arc<Semaphore>,
 }
 
@@ -122,6 +124,7 @@ impl Ingest {
             bank_round_trips: BankRoundTrips::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
+            disk_stall: RecentEvent::default(),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
@@ -155,6 +158,7 @@ impl Ingest {
             }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),
+            is_disk_slow: self.disk_stall.is_within(replication::DELAY_WINDOW),
             is_disk_failing: self.store.is_disk_failing(),
         }
     }

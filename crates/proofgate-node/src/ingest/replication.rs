@@ -10,7 +10,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{Principal, Signed, decision::Verdicts, state::BodyReport};
+use proofgate_core::{
+    Principal, Signed, decision::Verdicts, placement::SLOW_FACTOR, state::BodyReport,
+    timeouts::SLOW_COPY_DELAY,
+};
 use proofgate_dataplane::body::{
     BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
 };
@@ -19,7 +22,7 @@ use proofgate_transport::{Client, Code, Endpoint, Status};
 use tokio::time::Instant;
 
 use super::{Ingest, reports::SignedReports};
-use crate::node::Node;
+use crate::{node::Node, view::View};
 
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
 const CONNECTIONS_PER_PARTNER: usize = 4;
@@ -28,7 +31,7 @@ const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
 /// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
 const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// A node that gets no copies because it is slow is tried again after this long.
-const DELAY_WINDOW: Duration = Duration::from_secs(30);
+pub(super) const DELAY_WINDOW: Duration = Duration::from_secs(30);
 /// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
 const FAILURE_WINDOW: Duration = Duration::from_secs(2);
 
@@ -68,11 +71,14 @@ impl Partners {
         (self.delays.lock().get(&node)).map_or(Duration::ZERO, |&(delay, _)| delay)
     }
 
-    fn record_delay(&self, node: Principal, delay: Duration) {
+    /// The sample with which a copy is given up is its last, and replaces the mean.
+    fn record_delay(&self, node: Principal, delay: Duration, is_final: bool) {
         let (mut delays, now) = (self.delays.lock(), Instant::now());
         let (mean, measured_at) = delays.entry(node).or_insert((Duration::ZERO, now));
         let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
-        let weight = interval.div_duration_f64(DELAY_TIME_CONSTANT);
+        let weight = interval
+            .div_duration_f64(DELAY_TIME_CONSTANT)
+            .max(is_final.into());
         *mean = mean.mul_f64(1.0 - weight) + delay.mul_f64(weight);
     }
 
@@ -202,9 +208,14 @@ impl UploadPlan for CopyPlan {
         MIN_FIRST_STATUS_TIMEOUT.max(3 * self.ingest.partners.get_delay(target))
     }
 
-    fn observe_call(&self, target: &Endpoint, _: Instant, status: Result<&UploadStatus, &Status>) {
+    fn observe_call(
+        &self,
+        target: &Endpoint,
+        _: Instant,
+        status: Result<&UploadStatus, &Status>,
+    ) -> bool {
         let written_bytes = match status {
-            Ok(UploadStatus::InProgress { credit: None, .. }) => return,
+            Ok(UploadStatus::InProgress { credit: None, .. }) => return false,
             Ok(UploadStatus::InProgress {
                 credit: Some(credit),
                 ..
@@ -212,15 +223,33 @@ impl UploadPlan for CopyPlan {
             Ok(UploadStatus::Stored { .. } | UploadStatus::Copied { .. }) => self.upload.length,
             Err(status) => {
                 (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
-                return;
+                return false;
             }
         };
-        let credited_at =
-            *(self.credited_at.lock().entry(target.principal)).or_insert_with(Instant::now);
-        let delay = self
+        let (target, partners) = (target.principal, &self.ingest.partners);
+        let credited_at = *(self.credited_at.lock().entry(target)).or_insert_with(Instant::now);
+        let view = &self.ingest.leader_connection.get_state().view;
+        // A status describes the partner as it was half a round trip ago, and so do the bytes on their way.
+        let delay = (self
             .record
             .get_age(written_bytes)
-            .min(credited_at.elapsed());
-        self.ingest.partners.record_delay(target.principal, delay);
+            .min(credited_at.elapsed()))
+        .saturating_sub(view.get_timeouts().round_trip);
+        let is_lagging = delay > SLOW_COPY_DELAY && self.has_faster_partner(view, delay);
+        partners.record_delay(target, delay, is_lagging);
+        is_lagging
+    }
+}
+
+impl CopyPlan {
+    /// Returns whether a node at another site, which this body has not gone to, has been far less behind than `delay`.
+    fn has_faster_partner(&self, view: &View, delay: Duration) -> bool {
+        let (own, tried) = (self.ingest.node.principal, self.credited_at.lock());
+        view.to_placement().list_nodes().any(|node| {
+            !tried.contains_key(&node)
+                && view.registry.count_sites([own, node]) > 1
+                && !self.ingest.partners.has_failed(node)
+                && self.ingest.partners.get_delay(node) * SLOW_FACTOR < delay
+        })
     }
 }

@@ -166,8 +166,9 @@ impl OpenUpload {
             {
                 return to_retry("this node is slower than the others");
             }
-            if !ingest.store.is_disk_stalled() {
-                self.transfer.send_status();
+            match ingest.store.is_disk_stalled() {
+                true => ingest.disk_stall.record_occurrence(),
+                false => self.transfer.send_status(),
             }
         }
     }
@@ -284,6 +285,7 @@ impl OpenUpload {
 
     async fn report_copy(&self, bodies: &Arc<RoundBodies>) -> UploadStatus {
         let (ingest, header) = (&self.ingest, self.upload.header.clone());
+        self.transfer.mark_stored(self.upload.length);
         let verdict = match self.upload.needs_verdict {
             true => ingest.request_verdict(bodies, header, true).await,
             false => None,

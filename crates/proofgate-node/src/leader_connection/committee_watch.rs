@@ -4,20 +4,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
+    timeouts::{COORDINATOR_POLL_INTERVAL, QUIET_COORDINATOR_POLL_INTERVAL},
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use super::{HEARTBEAT_TIMEOUT, LeaderConnection};
 use crate::rpc::GetCommitteeChanges;
-
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl LeaderConnection {
     pub fn subscribe_to_retention(&self) -> watch::Receiver<Retention> {
@@ -25,9 +26,17 @@ impl LeaderConnection {
     }
 
     pub(super) async fn watch_committee(&self) -> Infallible {
+        let mut is_quiet = self.is_quiet.subscribe();
         loop {
+            let start = Instant::now();
             self.poll_committee().await;
-            sleep(POLL_INTERVAL).await;
+            // The polls also measure each coordinator's delay, which matters only under load.
+            _ = timeout(
+                QUIET_COORDINATOR_POLL_INTERVAL,
+                is_quiet.wait_for(|is_quiet| !is_quiet),
+            )
+            .await;
+            sleep_until(start + COORDINATOR_POLL_INTERVAL).await;
         }
     }
 
@@ -45,8 +54,9 @@ impl LeaderConnection {
         let coordinators = self.list_coordinators();
         let calls = coordinators.iter().map(async |endpoint| {
             let request = GetCommitteeChanges(committee.version);
-            let response = self.node.client.call(endpoint, request, HEARTBEAT_TIMEOUT);
-            (CoordinatorId(endpoint.principal.id), response.await)
+            let call = self.node.client.call(endpoint, request, HEARTBEAT_TIMEOUT);
+            let id = CoordinatorId(endpoint.principal.id);
+            (id, self.delays.measure_call(id, call).await)
         });
         let mut responses: FuturesUnordered<_> = calls.collect();
         let mut witnesses = BTreeMap::<_, BTreeSet<_>>::new();

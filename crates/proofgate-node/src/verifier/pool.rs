@@ -40,7 +40,10 @@ impl ProofPool {
         let leader_connection = leader_connection.clone();
         let get_interval = move || {
             let state = leader_connection.get_state();
-            let open = state.context.as_ref().filter(|_| !state.view.is_closed);
+            let open = state
+                .context
+                .as_ref()
+                .filter(|_| state.view.remaining_ms > 0);
             compute_verification_interval(open.map_or(0, |it| it.parameters.get_dimension()))
         };
         let node = node.clone();

@@ -242,12 +242,8 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
         age_s: 0,
     };
     let heartbeat = Heartbeat {
-        incarnation: 0,
-        ingest: None,
-        is_overloaded: false,
-        round_trip_ms: 0,
         alarms: vec![alarm],
-        exclusions_version: 0,
+        ..Heartbeat::default()
     };
     let view = wait_for("a view", async || {
         client

@@ -3,6 +3,7 @@
 
 mod claims;
 mod endorsements;
+mod handover;
 mod pool;
 mod sealing;
 mod ticker;
@@ -77,6 +78,7 @@ impl Coordinator {
         });
         let mut tasks = Tasks::default();
         tasks.spawn(leader.clone().drive_rounds());
+        tasks.spawn(leader.clone().hand_over_when_slow());
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
         tasks.spawn(endorsements::collect_signatures(self.clone()));

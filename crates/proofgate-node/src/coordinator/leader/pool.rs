@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
-    Principal, Role,
+    CoordinatorId, Principal, Role,
     closing::{ClusterHealth, NodeHealth},
-    state::Phase,
+    responsiveness::CoordinatorDelays,
     timeouts::Timeouts,
 };
 use proofgate_proto::get_endpoint;
@@ -23,6 +23,7 @@ use crate::{
 const FORGET_AFTER: Duration = Duration::from_secs(3_600);
 /// Alarms go to every node with every view, so one node must not be able to inflate them.
 const MAX_ALARMS_PER_NODE: usize = 16;
+const MAX_DELAYS_PER_NODE: usize = 32;
 const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
@@ -81,6 +82,7 @@ impl Pool {
 
     pub fn record_heartbeat(&mut self, node: Principal, mut heartbeat: Heartbeat) {
         heartbeat.alarms.truncate(MAX_ALARMS_PER_NODE);
+        heartbeat.coordinator_delays.truncate(MAX_DELAYS_PER_NODE);
         for alarm in &mut heartbeat.alarms {
             alarm.node = node;
             for text in [&mut alarm.kind, &mut alarm.message] {
@@ -134,7 +136,8 @@ impl Leader {
             voters,
             registry: state.registry.clone(),
             announcement: state.round.as_ref().map(|round| round.announcement.clone()),
-            is_closed: (state.round.as_ref()).is_some_and(|round| round.phase != Phase::Open),
+            remaining_ms: (state.round.as_ref())
+                .map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
             certified_count: state.certificates.len() as u64,
             public_blobs: state.list_public_blobs().collect(),
             leader: Some(self.coordinator.node.principal),
@@ -142,6 +145,11 @@ impl Leader {
             waits,
             ..View::default()
         };
+        let live =
+            (pool.nodes.iter()).filter(|(_, (heard_at, _))| is_up(get_elapsed_ms(*heard_at)));
+        let reports =
+            live.map(|((node, _), (_, heartbeat))| (*node, &heartbeat.coordinator_delays[..]));
+        let delays = CoordinatorDelays::combine(&state.registry, reports);
         for (&(node, kind), (heard_at, heartbeat)) in pool
             .nodes
             .iter()
@@ -176,6 +184,9 @@ impl Leader {
                         copy_delays: load.copy_delays.clone(),
                         silent_ms,
                         is_drained,
+                        is_slow: load.is_disk_slow
+                            || (node.role == Role::Coordinator
+                                && delays.is_slow(CoordinatorId(node.id))),
                     }));
                 }
                 _ if node.role == Role::Verifier => view.verifiers.push((node, silent_ms)),
