@@ -88,9 +88,7 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
     let finishable = run.find_finishable_round().filter(|_| run.sent.is_empty());
     run.run_attempt(0.0).expect("eviction_completes");
     let state = run.resume_cluster();
-    // The liar can hide an abort request to which the signers have consented.
-    let has_consented = run.world.oracle.events.contains("denied by KeepsConsent");
-    if let Some(round) = finishable.filter(|_| !has_consented) {
+    if let Some(round) = finishable {
         let is_published = state.certificates[round as usize - 1]
             .statement
             .get_publication()
@@ -136,7 +134,18 @@ impl Run {
         // A signer refuses if the liar has replaced batches that it has signed.
         let seal = |&index: &usize| nodes[index].sign_seal(&self.replicas[index].state, oracle);
         members.iter().map(seal).collect::<Option<()>>()?;
-        Some(round.get_number())
+        // If it has replaced them by as many others, each signer seals those of its own fork.
+        let batches = (0..).map_while(|index| round.ledger.get_batch(index));
+        let head = batches.fold(signer::Head::default(), |head, (batch, _)| {
+            head.extend(&batch.statement)
+        });
+        let has_head = |&index: &usize| {
+            nodes[index]
+                .seal
+                .as_ref()
+                .is_some_and(|it| it.statement.head == head)
+        };
+        members.iter().all(has_head).then_some(round.get_number())
     }
 
     fn list_members(&self, committee: &Committee) -> impl Iterator<Item = usize> {
