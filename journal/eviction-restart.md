@@ -49,3 +49,16 @@ A leader can still make the round unfinishable. The library's refusal to resend 
 
 A notice was accepted from a member of the named round's committee, or of the latest one. A bank can ask after a change, or before the round for `wrong_round`, so the signer may be in neither once a further change has
 replaced it. Any committee from the named round on now counts. This cause was found by reading; the original failure had no script.
+
+## Measurements
+
+The ignored test `eviction_under_load` ran 100 evictions at random moments, each on a new cluster of four sites with 24 banks. The evicted coordinator kept running, or was paused or killed. It was a test build on 32 cores at a
+load average of 80 to 300. Times count from the start of the command.
+
+| | Median | Maximum |
+|---|---|---|
+| The command | 1.36 s | 2.88 s |
+| The last answer to a waiting bank | 2.10 s | 10.80 s |
+| The next round, which was published every time | 2.22 s | 3.84 s |
+
+One eviction missed the goal of 10 s for every answer; the next slowest took 4.49 s. The cause is not known. The time suggests a bank's call to a paused coordinator that ran into a timeout of 10 s.
