@@ -10,6 +10,7 @@ their time; [docs/](../docs) has the current ones.
 | [lookup-argument.md](lookup-argument.md) | How to verify fewer points per proof, and what the prover pays for it |
 | [lookup-review.md](lookup-review.md) | What a model review of the lookup argument found |
 | [prover-speed.md](prover-speed.md) | What made the lookup prover faster without changing a byte of the proof |
+| [vector-arithmetic.md](vector-arithmetic.md) | What vectorizing points and masks gained, and what did not make a body cheaper to move |
 | [row-width.md](row-width.md) | How wide the rows should be for small batches, and what masks cost |
 | [large-models.md](large-models.md) | What it took to run 2^26 parameters and 4 GiB of frozen tensors |
 | [masking-modulus.md](masking-modulus.md) | How few bits a masked coordinate needs |
