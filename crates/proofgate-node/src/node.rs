@@ -30,6 +30,8 @@ pub(crate) struct Node {
     /// Random for each start of the process.
     pub incarnation: u64,
     pub client: Client,
+    /// Fetches folds and mask sums on connections of its own, so that no heartbeat, signature or key waits behind them.
+    pub sum_client: Client,
     pub monitor: Arc<Monitor>,
 }
 
@@ -46,6 +48,7 @@ impl Node {
             role.as_str()
         );
         let client = Client::new(&identity, config.proxy.as_ref());
+        let sum_client = Client::new(&identity, config.proxy.as_ref());
         let monitor = Arc::new(Monitor::new(&identity));
         Ok(Arc::new(Self {
             config,
@@ -54,6 +57,7 @@ impl Node {
             principal,
             incarnation: rand::random(),
             client,
+            sum_client,
             monitor,
         }))
     }

@@ -191,7 +191,7 @@ fn create_finalizer(
             signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
         ),
         folds: FoldStore::new(
-            node.client.clone(),
+            node.sum_client.clone(),
             applied.clone(),
             leader_connection.clone(),
             blobs.clone(),

@@ -101,7 +101,10 @@ impl Reducer {
                 let part = timeout(job.timeout, (self.local_holder)(request)).await;
                 part.unwrap_or_else(|elapsed| Err(to_retry(elapsed)))
             } else {
-                self.node.client.call(holder, request, job.timeout).await
+                self.node
+                    .sum_client
+                    .call(holder, request, job.timeout)
+                    .await
             };
             let part = part.map_err(|status| {
                 tracing::warn!(%holder, cause = status.message(), "cannot fetch a share of a fold");

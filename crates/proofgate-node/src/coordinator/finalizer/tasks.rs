@@ -14,7 +14,7 @@ use proofgate_core::{
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_proto::{MIB, get_endpoint};
-use proofgate_transport::{Rpc, Status};
+use proofgate_transport::{Endpoint, Rpc, Status};
 
 use super::result::{Failure, ResultInputs, compute_result};
 use crate::{
@@ -216,15 +216,18 @@ impl<'a> TaskRunner<'a> {
         }
     }
 
+    fn get_endpoint(&self, id: CoordinatorId) -> Endpoint {
+        get_endpoint(self.committee.find_member(id).expect("tasks name members"))
+    }
+
     async fn call_member<R: Rpc>(
         &self,
         id: CoordinatorId,
         request: R,
         timeout: Duration,
     ) -> Result<R::Response, Status> {
-        let member = self.committee.find_member(id).expect("tasks name members");
         (self.components.node.client)
-            .call(&get_endpoint(member), request, timeout)
+            .call(&self.get_endpoint(id), request, timeout)
             .await
     }
 
@@ -250,13 +253,17 @@ impl<'a> TaskRunner<'a> {
         release: Release,
         report_bytes: impl Fn(usize),
     ) -> Result<Output, Failure> {
+        let (client, holder) = (
+            &self.components.node.sum_client,
+            self.get_endpoint(release.holder),
+        );
         let fetch_shard = |shard| {
             let request = EncryptMaskSum {
                 seal: release.seal,
                 subsets: release.subsets.clone(),
                 shard,
             };
-            self.call_member(release.holder, request, RELEASE_TIMEOUT)
+            client.call(&holder, request, RELEASE_TIMEOUT)
         };
         let calls = stream::iter(0..self.parameters.get_shard_count() as u32).map(fetch_shard);
         let shards = calls
