@@ -35,6 +35,7 @@ their time; [docs/](../docs) has the current ones.
 | [eviction-restart.md](eviction-restart.md) | How an eviction takes nothing that the evicted coordinator has shaped |
 | [closing.md](closing.md) | What a round waits for after its deadline |
 | [folds.md](folds.md) | How accepted updates become a durable sum before the deadline |
+| [finalization.md](finalization.md) | How few round trips lie between the last decision and the banks' model |
 | [transport.md](transport.md) | How to serve thousands of connections and uploads in bounded memory |
 | [wire-format.md](wire-format.md) | How to encode messages and the log so that nodes upgrade one at a time |
 | [uploads.md](uploads.md) | How to stream, copy and resume bodies |

@@ -67,7 +67,7 @@ The turnaround (1.68-2.21 s against 1.78-2.05 s) did not resolve the difference.
 
 Adding a few small commitments on the thread pool cost 16% of a coordinator's CPU at dimension 4,096, much of it spinning. Small additions now run on one thread; the gain was not measured.
 
-Not built:
+Not built then; [finalization.md](finalization.md) adds the first two:
 
 - Requests for the keys that wait at the holder before the seal exists would save half a round trip.
 - Banks could get the certificate before its commit, 1.5 round trips earlier. Another bank's `GetRound` would then not be linearizable.
