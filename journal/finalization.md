@@ -59,6 +59,12 @@ Sixty banks, 2,000,000 parameters, the exact step and sites 20 ms apart, from `w
 In the first row, a mask sum from the slow site was hedged after 0.6 s. The turnaround misses its target: in a second run, 2 of 60 banks needed 1.6 to 1.8 s after the certificate.
 One stayed with a slow node after its probe, and one got the certificate late. In the second row, the last decision came 2.3 s after the deadline, and the certificate 0.73 s after it.
 
+## Runs that failed
+
+Two runs of `distant_sites.toml` and one of `thin_site.toml` were invalid on this machine, where tasks waited for a core 80% of the time. Banks started up to 57 s late, and Raft's heartbeats timed out.
+In both runs of `distant_sites.toml`, the backlog then drained at about 10 decisions per second for 20 s or more, and the round was published after over a minute. One of them raised `bodies_lost`
+while the nodes were starved, and lost no body. In the first, the certificate had its majority 0.93 s after a last fold of 685 bodies began.
+
 ## Not changed
 
 | Candidate | Why it stays |
