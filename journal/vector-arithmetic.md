@@ -20,6 +20,14 @@ Zen 5 CPUs at a load average of 310. The burst took 117 ms per update:
 | HTTP/2 and rustls, without the cipher | 3.5 |
 | Everything else | 22 |
 
+## Decision
+
+The pooled buffers are kept. **The vector code below is not**: `53147e6` is the last commit that has it. It was 900 lines of the project's own field, ristretto255 and AES-CTR arithmetic, on which every
+verdict rested. It had no independent review, its tests ran only on CPUs with IFMA, and two verifiers with different CPUs would have run different code. It saved about 12 of 117 ms per update,
+which does not pay for a primitive outside a maintained library. Without it, a batch at 2,000,000 still verifies 0.59 times as fast as Plonky3, after a fixed cost of 12 ms.
+
+The gain can return through a library that multiplies eight points per vector. "Now" and "after" below mean `53147e6`.
+
 ## Roofline
 
 A core runs two 512-bit AES rounds and two 512-bit multiplications per cycle. At an assumed 3.7 GHz, and for 125,000 vectors of 16 residues:

@@ -14,8 +14,7 @@ use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::compute_inner_product;
 use crate::error::{AuditError, SumError};
 use crate::layout::parameters::Parameters;
-use crate::primitives::backend::Backend;
-use crate::primitives::points::Bases;
+use crate::primitives::generators::{Generators, sum_multiples};
 use crate::primitives::stream::draw_weights;
 use crate::protocol::encoding::{FORMAT_VERSION, Reader, write_scalars};
 
@@ -242,9 +241,9 @@ pub(crate) fn compute_residual(
     aggregate: &Aggregate,
 ) -> RistrettoPoint {
     let parameters = &aggregate.parameters;
-    let column_count = parameters.get_widest_segment().column_count;
+    let generators = Generators::get(parameters.get_widest_segment().column_count);
     let weights = draw_weights(parameters.get_end().row);
-    let mut columns = vec![Scalar::default(); column_count];
+    let mut columns = vec![Scalar::default(); generators.columns.len()];
     for segment in parameters.get_segments() {
         let combined = combine_rows(
             &weights[segment.get_rows()],
@@ -254,12 +253,12 @@ pub(crate) fn compute_residual(
         );
         add_elements(&mut columns, &combined);
     }
-    columns.push(compute_inner_product(&weights, &aggregate.row_blinders));
-    let rows = Bases::decompress(Backend::detect(), &commitments.compress_rows())
-        .expect("all backends implement RFC 9496");
-    let negated_weights = Vec::from_iter(weights.iter().map(|&weight| -weight));
-    Bases::sum_multiples([
-        (&columns[..], Bases::get_generators(column_count)),
-        (&negated_weights[..], &rows),
-    ])
+    let blinder = compute_inner_product(&weights, &aggregate.row_blinders);
+    let opened = sum_multiples(
+        columns
+            .iter()
+            .zip(&generators.columns)
+            .chain([(&blinder, &generators.blinding)]),
+    );
+    opened - sum_multiples(weights.iter().zip(&commitments.list_rows()))
 }

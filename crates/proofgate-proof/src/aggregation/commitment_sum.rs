@@ -1,27 +1,29 @@
 //! The running sum of commitments.
 
+use crrl::ristretto255::Point;
+use curve25519_dalek::RistrettoPoint;
+
+use crate::arithmetic::multilinear::add_elements;
 use crate::error::{SumError, VerifyError};
 use crate::layout::multiplier::Multiplier;
 use crate::layout::parameters::Parameters;
-use crate::primitives::backend::Backend;
-use crate::primitives::points::PointVector;
+use crate::primitives::generators::decompress_point;
 use crate::protocol::messages::Commitment;
 
 /// The sum of the row commitments of a set of banks.
 #[derive(Clone)]
 pub struct CommitmentSum {
     pub(crate) parameters: Parameters,
-    /// The rows of each segment.
-    segments: Vec<PointVector>,
+    /// Adding a commitment is mostly decompression, which is faster in `crrl`.
+    rows: Vec<Point>,
 }
 
 impl CommitmentSum {
     /// Returns the empty sum.
     pub fn new(parameters: &Parameters) -> Self {
-        let identities = vec![[0; 32]; parameters.get_end().row];
         Self {
             parameters: *parameters,
-            segments: decompress_rows(parameters, &identities).expect("the identity is valid"),
+            rows: vec![Point::NEUTRAL; parameters.get_end().row],
         }
     }
 
@@ -37,11 +39,19 @@ impl CommitmentSum {
         multiplier: Multiplier,
     ) -> Result<(), SumError> {
         let commitment = Commitment::decode(&self.parameters, commitment)?;
-        let terms = decompress_rows(&self.parameters, &commitment.rows)?;
-        for (segment, term) in self.parameters.get_segments().iter().zip(&terms) {
+        let mut rows = commitment
+            .rows
+            .iter()
+            .map(|bytes| Point::decode(bytes).ok_or(VerifyError::InvalidPoint))
+            .collect::<Result<Vec<_>, _>>()?;
+        for segment in self.parameters.get_segments() {
             let factor = multiplier.get_factor(segment.is_weighted);
-            self.segments[segment.index].add_multiple(term, factor);
+            for row in rows[segment.get_rows()].iter_mut().filter(|_| factor != 1) {
+                let product = *row * factor.unsigned_abs();
+                *row = if factor < 0 { -product } else { product };
+            }
         }
+        add_elements(&mut self.rows, &rows);
         Ok(())
     }
 
@@ -51,21 +61,13 @@ impl CommitmentSum {
             self.parameters, other.parameters,
             "merged sums must have equal parameters"
         );
-        for (sum, term) in self.segments.iter_mut().zip(&other.segments) {
-            sum.add_multiple(term, 1);
-        }
+        add_elements(&mut self.rows, &other.rows);
     }
 
-    pub(crate) fn compress_rows(&self) -> Vec<[u8; 32]> {
-        (self.segments.iter().flat_map(PointVector::compress)).collect()
+    pub(crate) fn list_rows(&self) -> Vec<RistrettoPoint> {
+        let convert = |row: &Point| {
+            decompress_point(&row.encode()).expect("both libraries implement RFC 9496")
+        };
+        self.rows.iter().map(convert).collect()
     }
-}
-
-fn decompress_rows(
-    parameters: &Parameters,
-    rows: &[[u8; 32]],
-) -> Result<Vec<PointVector>, VerifyError> {
-    (parameters.get_segments().iter())
-        .map(|segment| PointVector::decompress(Backend::detect(), &rows[segment.get_rows()]))
-        .collect()
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use zeroize::Zeroizing;
 
 use crate::arithmetic::field::{Scalar, SecretScalars};
-use crate::arithmetic::modulus::{Modulus, Tile};
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, Modulus};
 use crate::arithmetic::multilinear::add_elements;
 use crate::arithmetic::parallel::Executor;
 use crate::error::SumError;
@@ -107,7 +107,7 @@ impl MaskSum {
                 let masks = Vec::from_iter(group.iter().map(open_stream));
                 let tasks = self.residues[segment.get_coordinates()].chunks_mut(TASK_LEN);
                 Executor::new(segment.get_dimension()).map(tasks.enumerate(), |(task, sums)| {
-                    add_masks(&masks, task * TASK_LEN, sums);
+                    add_masks(segment.modulus, &masks, task * TASK_LEN, sums);
                 });
             }
         }
@@ -155,12 +155,12 @@ impl MaskSum {
 }
 
 /// Adds `masks`, each times its factor, from their index `start` on, to `sums`.
-fn add_masks(masks: &[(ResidueStream, i64)], start: usize, sums: &mut [u32]) {
-    let mut tile = Tile::new();
-    let buffer = tile.get_chunks().as_flattened_mut();
-    for (index, sums) in sums.chunks_mut(buffer.len()).enumerate() {
+fn add_masks(modulus: Modulus, masks: &[(ResidueStream, i64)], start: usize, sums: &mut [u32]) {
+    let buffer = &mut Chunk::new().0;
+    for (index, sums) in sums.chunks_mut(CHUNK_LEN).enumerate() {
         for (mask, factor) in masks {
-            mask.add_multiple(start + index * buffer.len(), sums, *factor, buffer);
+            mask.fill(start + index * CHUNK_LEN, &mut buffer[..sums.len()]);
+            modulus.add_multiple(sums, &**buffer, *factor);
         }
     }
 }

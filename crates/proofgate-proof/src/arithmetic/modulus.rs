@@ -21,24 +21,13 @@ const MIN_BIT_LEN: u32 = 16;
 /// The distance from `2^16`, ..., `2^31` down to the nearest prime.
 const PRIME_OFFSETS: [u32; 16] = [15, 1, 5, 1, 3, 9, 3, 15, 3, 39, 5, 39, 57, 3, 35, 1];
 
-/// The number of chunks of a [`Tile`]. They share each load of a factor.
-pub const TILE_HEIGHT: usize = 4;
-
-/// The inner products of two vectors with each chunk of a [`Tile`].
-pub type TileProducts = [[u128; TILE_HEIGHT]; 2];
-
-/// The residues of one pass, aligned so that no vector access spans two cache lines. Erased on drop,
-/// which takes one store per element of the array.
+/// The residues of one pass, aligned so that no vector access spans two cache lines. Erased on drop.
 #[repr(align(64))]
-pub struct Tile(Zeroizing<[u128; TILE_HEIGHT * CHUNK_LEN / 4]>);
+pub struct Chunk(pub Zeroizing<[u32; CHUNK_LEN]>);
 
-impl Tile {
+impl Chunk {
     pub fn new() -> Self {
-        Self(Zeroizing::new([0; _]))
-    }
-
-    pub fn get_chunks(&mut self) -> &mut [[u32; CHUNK_LEN]; TILE_HEIGHT] {
-        bytemuck::cast_mut(&mut *self.0)
+        Self(Zeroizing::new([0; CHUNK_LEN]))
     }
 }
 

@@ -11,9 +11,6 @@ use zeroize::Zeroizing;
 use crate::arithmetic::field::{Scalar, SecretScalars};
 use crate::arithmetic::modulus::Modulus;
 use crate::arithmetic::unreduced::reduce_bytes;
-use crate::primitives::backend::Backend;
-#[cfg(target_arch = "x86_64")]
-use crate::primitives::ifma::{GROUP_LEN, Ifma, RoundKeys};
 
 const WORDS_PER_BLOCK: usize = 4;
 
@@ -47,7 +44,11 @@ impl StreamKey {
     }
 
     pub fn open_residue_stream(self, modulus: Modulus) -> ResidueStream {
-        ResidueStream::new(Backend::detect(), self, modulus)
+        ResidueStream {
+            cipher: aes::Aes256::new((&*self.0).into()),
+            key: self,
+            modulus,
+        }
     }
 
     pub fn generate_residues(self, modulus: Modulus, count: usize) -> Vec<u32> {
@@ -60,84 +61,17 @@ impl StreamKey {
 /// A seekable stream of exactly uniform residues.
 pub struct ResidueStream {
     key: StreamKey,
-    cipher: aes::Aes256Enc,
-    #[cfg(target_arch = "x86_64")]
-    vector_cipher: Option<(Ifma, RoundKeys)>,
+    cipher: aes::Aes256,
     modulus: Modulus,
 }
 
 impl ResidueStream {
-    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-    pub fn new(backend: Backend, key: StreamKey, modulus: Modulus) -> Self {
-        Self {
-            cipher: aes::Aes256Enc::new((&*key.0).into()),
-            #[cfg(target_arch = "x86_64")]
-            vector_cipher: match backend {
-                Backend::Portable => None,
-                Backend::Ifma(ifma) => Some((ifma, ifma.expand_key(&key.0))),
-            },
-            key,
-            modulus,
-        }
-    }
-
     /// Writes the residues from index `start` on, which is a multiple of 4.
     ///
     /// Residue `i` is the low bits of word `i` of the key stream. A word that is not below the
     /// modulus is replaced from a stream of its own, so it does not shift the later residues.
     pub fn fill(&self, start: usize, residues: &mut [u32]) {
-        self.apply_in_registers::<false>(start, residues, |start, residues| {
-            self.fill_portably(start, residues);
-        });
-    }
-
-    /// Adds `factor` times the residues from index `start` on to `sums`. `buffer` is scratch space,
-    /// whose length is a multiple of 4.
-    pub fn add_multiple(&self, start: usize, sums: &mut [u32], factor: i64, buffer: &mut [u32]) {
-        let mut add_through_buffer = |start: usize, sums: &mut [u32]| {
-            for (index, sums) in sums.chunks_mut(buffer.len()).enumerate() {
-                self.fill(start + index * buffer.len(), &mut buffer[..sums.len()]);
-                self.modulus.add_multiple(sums, buffer, factor);
-            }
-        };
-        match factor {
-            1 => self.apply_in_registers::<true>(start, sums, add_through_buffer),
-            _ => add_through_buffer(start, sums),
-        }
-    }
-
-    /// Writes or adds the residues with the vector cipher, and calls `apply_portably` with the start
-    /// and the output of each range that it leaves.
-    fn apply_in_registers<const IS_ADDED: bool>(
-        &self,
-        start: usize,
-        output: &mut [u32],
-        mut apply_portably: impl FnMut(usize, &mut [u32]),
-    ) {
         assert!(start.is_multiple_of(WORDS_PER_BLOCK));
-        #[cfg(target_arch = "x86_64")]
-        if let Some((ifma, keys)) = &self.vector_cipher {
-            let mut offset = 0;
-            loop {
-                let counter = ((start + offset) / WORDS_PER_BLOCK) as u64;
-                offset += ifma.apply_stream::<IS_ADDED>(
-                    keys,
-                    self.modulus,
-                    counter,
-                    &mut output[offset..],
-                );
-                if offset == output.len() {
-                    return;
-                }
-                let end = output.len().min(offset + GROUP_LEN);
-                apply_portably(start + offset, &mut output[offset..end]);
-                offset = end;
-            }
-        }
-        apply_portably(start, output);
-    }
-
-    fn fill_portably(&self, start: usize, residues: &mut [u32]) {
         let first_counter = (start / WORDS_PER_BLOCK) as u64;
         let (blocks, tail) = residues.as_chunks_mut();
         self.write_blocks(first_counter, blocks);

@@ -4,16 +4,18 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use crate::arithmetic::field::Scalar;
-use crate::arithmetic::modulus::{CHUNK_LEN, TILE_HEIGHT, Tile};
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, multiply_residues};
 use crate::arithmetic::multilinear::Evaluator;
 use crate::arithmetic::unreduced::compute_word_product;
 use crate::layout::segment::SegmentParameters;
-use crate::primitives::backend::Backend;
 use crate::primitives::stream::StreamKey;
 use crate::protocol::seed::MaskSeed;
 
 /// A link response `z_m` is below `2^241`, so it determines an integer and not only a scalar.
 pub const RESPONSE_BITS: u32 = 241;
+
+/// The rows that share one pass over the column factors. Their bytes stay in the second-level cache.
+const BAND_ROW_COUNT: usize = 8;
 
 /// The tensor `r_m`, whose entry at `(row, column)` is `rows[row] * columns[column]`.
 pub struct LinkTest {
@@ -92,37 +94,25 @@ impl LinkTests {
             column_count,
             ..
         } = self.parameters;
-        let (mut tile, backend) = (Tile::new(), Backend::detect());
-        let (chunks, width) = (tile.get_chunks(), column_count.min(CHUNK_LEN));
+        let buffer = &mut Chunk::new().0;
         let mut sums = vec![0; self.tests.len()];
-        for column in (0..column_count).step_by(width) {
-            // The rows whose chunk at `column` intersects `indices`.
-            let rows = (indices.start + column_count - column - width) / column_count
-                ..indices.end.saturating_sub(column).div_ceil(column_count);
-            for first_row in rows.clone().step_by(TILE_HEIGHT) {
-                let tile_rows = first_row..rows.end.min(first_row + TILE_HEIGHT);
-                for (row, chunk) in tile_rows.clone().zip(chunks.iter_mut()) {
-                    let origin = row * column_count + column;
-                    let [start, end] = [indices.start, indices.end]
-                        .map(|index| index.clamp(origin, origin + width) - origin);
-                    if end - start < width {
-                        chunk.fill(0);
+        let rows = indices.start / column_count..indices.end.div_ceil(column_count);
+        for band in rows.clone().step_by(BAND_ROW_COUNT) {
+            for column in (0..column_count).step_by(CHUNK_LEN) {
+                for row in band..rows.end.min(band + BAND_ROW_COUNT) {
+                    let [start, end] =
+                        [column, column_count.min(column + CHUNK_LEN)].map(|column| {
+                            (row * column_count + column).clamp(indices.start, indices.end)
+                        });
+                    if start == end {
+                        continue;
                     }
-                    fill_chunk(origin + start, &mut chunk[start..end])?;
-                }
-                for (sums, tests) in sums.chunks_mut(2).zip(self.tests.chunks(2)) {
-                    let factors =
-                        [0, tests.len() - 1].map(|test| &tests[test].columns[column..][..width]);
-                    let products = backend.multiply_tile(
-                        modulus,
-                        &chunks[..tile_rows.len()],
-                        &factors[..tests.len()],
-                    );
-                    for ((sum, test), products) in sums.iter_mut().zip(tests).zip(products) {
-                        for (product, &factor) in products.iter().zip(&test.rows[tile_rows.clone()])
-                        {
-                            *sum += product * u128::from(factor);
-                        }
+                    let chunk = &mut buffer[..end - start];
+                    fill_chunk(start, chunk)?;
+                    for (sum, test) in sums.iter_mut().zip(&self.tests) {
+                        *sum +=
+                            multiply_residues(chunk, &test.columns[start - row * column_count..])
+                                * u128::from(test.rows[row]);
                     }
                 }
             }

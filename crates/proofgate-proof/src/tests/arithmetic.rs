@@ -5,13 +5,13 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 use super::support::create_stream_key;
 use crate::arithmetic::combine::combine_rows;
 use crate::arithmetic::field::*;
-use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, TILE_HEIGHT, multiply_residues};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, multiply_residues};
 use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
 use crate::layout::digits::Digits;
-use crate::primitives::backend::Backend;
-use crate::primitives::stream::{ResidueStream, StreamKey};
+use crate::primitives::generators::decompress_point;
+use crate::primitives::stream::StreamKey;
 use crate::prover::packed::*;
 
 /// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
@@ -212,70 +212,25 @@ fn residue_inner_product_is_exact_at_the_largest_values() {
 }
 
 #[test]
-fn all_backends_multiply_tiles_exactly_with_every_modulus() {
-    for bit_len in 16..=31 {
-        let modulus = Modulus::select((1 << (bit_len - 1)) - 30).unwrap();
-        assert_eq!(modulus.get_bit_len(), bit_len);
-        let residue_count = (TILE_HEIGHT + 2) * CHUNK_LEN;
-        let random = create_stream_key(9).generate_residues(modulus, residue_count);
-        for residues in [random, vec![modulus.value - 1; residue_count]] {
-            let (chunks, factors) = residues
-                .as_chunks()
-                .0
-                .split_first_chunk::<TILE_HEIGHT>()
-                .unwrap();
-            for (backend, len) in [Backend::Portable, Backend::detect()]
-                .into_iter()
-                .flat_map(|backend| [(backend, 256), (backend, CHUNK_LEN)])
-            {
-                let factors = [&factors[0][..len], &factors[1][..len]];
-                let expected = factors.map(|factors| {
-                    chunks.map(|chunk| {
-                        let terms = factors.iter().zip(chunk);
-                        terms
-                            .map(|(&left, right)| u128::from(left) * u128::from(right))
-                            .sum::<u128>()
-                    })
-                });
-                for row_count in 1..=TILE_HEIGHT {
-                    let products = backend.multiply_tile(modulus, &chunks[..row_count], &factors);
-                    for (products, expected) in products.iter().zip(expected) {
-                        let label = format!("{backend:?} with {bit_len} bits");
-                        assert_eq!(products[..row_count], expected[..row_count], "{label}");
-                    }
-                }
-            }
-        }
-    }
-}
-
-/// With 16 bits, one word in 4,369 is replaced.
-#[test]
-fn all_backends_write_and_add_the_same_masks() {
-    for (bit_len, key) in (16..=31).zip(0..) {
-        let modulus = Modulus::select((1 << (bit_len - 1)) - 30).unwrap();
-        let open_stream = |backend| ResidueStream::new(backend, create_stream_key(key), modulus);
-        // The last range crosses a carry from the low half of the counter.
-        for (start, len) in [(0, 50_000), (4, 127), (256, 128), ((4 << 32) - 200, 1027)] {
-            let mut mask = vec![0; len];
-            open_stream(Backend::Portable).fill(start, &mut mask);
-            for stream in [Backend::Portable, Backend::detect()].map(open_stream) {
-                let mut sums = vec![0; len];
-                stream.fill(start, &mut sums);
-                assert_eq!(sums, mask);
-                for factor in [1, 1, -1, 5, 1] {
-                    stream.add_multiple(start, &mut sums, factor, &mut [0; 512]);
-                }
-                let expected = mask
-                    .iter()
-                    .map(|&word| modulus.reduce(8 * u128::from(word)));
-                assert_eq!(
-                    sums,
-                    Vec::from_iter(expected),
-                    "{bit_len} bits from {start}"
-                );
-            }
-        }
+fn both_curve_libraries_accept_the_same_points() {
+    let mut stream = create_stream_key(8).open_stream();
+    // Every low byte of small values, and of values around the field modulus and the top bit.
+    let edges = [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)]
+        .into_iter()
+        .flat_map(|(middle, high)| {
+            (0..=255).map(move |low| {
+                let mut bytes = [middle; 32];
+                (bytes[0], bytes[31]) = (low, high);
+                bytes
+            })
+        });
+    for bytes in edges.chain((0..5000).map(|_| stream.read_bytes())) {
+        assert_eq!(
+            crrl::ristretto255::Point::decode(&bytes).map(|point| point.encode()),
+            decompress_point(&bytes)
+                .ok()
+                .map(|point| point.compress().0)
+        );
     }
 }
 

@@ -6,7 +6,6 @@ mod encapsulation;
 mod independence;
 mod inputs;
 mod lookup;
-mod points;
 mod reference;
 mod round_trip;
 mod segments;

@@ -10,8 +10,7 @@ use crate::arithmetic::unreduced::WideSum;
 use crate::error::VerifyError;
 use crate::layout::parameters::Parameters;
 use crate::layout::segment::SegmentParameters;
-use crate::primitives::backend::Backend;
-use crate::primitives::points::Bases;
+use crate::primitives::generators::{Generators, decompress_point, sum_multiples};
 use crate::primitives::stream::draw_weights;
 use crate::protocol::messages::{Commitment, Proof};
 use crate::protocol::opening::{OpeningWeights, list_opening_challenges};
@@ -20,7 +19,7 @@ use crate::protocol::transcript::Challenges;
 /// A random combination of the two group equations of one segment, as terms that sum to the identity.
 pub struct GroupEquation {
     /// The points of this proof, and their coefficients.
-    points: Bases,
+    points: Vec<RistrettoPoint>,
     point_coefficients: Vec<Scalar>,
     /// The coefficients of the column generators are `opening_weight * opening + auxiliary`.
     opening: Vec<Integer>,
@@ -59,8 +58,7 @@ impl GroupEquation {
             .zip(weights.rows))
         .chain(header.rows.iter().zip(weights.proof_rows))
         .map(|(row, weight)| (row, -opening_weight * weight));
-        let (encodings, point_coefficients): (Vec<[u8; 32]>, _) =
-            row_terms.chain(single_terms).unzip();
+        let (encodings, point_coefficients): (Vec<_>, _) = row_terms.chain(single_terms).unzip();
         let blinder = auxiliary_weight * response.auxiliary_blinder
             + opening_weight * response.opening_blinders.iter().sum::<Scalar>();
         let auxiliary = response
@@ -69,7 +67,10 @@ impl GroupEquation {
             .map(|value| auxiliary_weight * value);
         let [low_limb, high_limb, ..] = opening_weight.into_bigint().0;
         Ok(Self {
-            points: Bases::decompress(Backend::detect(), &encodings)?,
+            points: encodings
+                .into_iter()
+                .map(decompress_point)
+                .collect::<Result<_, _>>()?,
             point_coefficients,
             opening,
             opening_weight: BigInt([low_limb, high_limb]),
@@ -105,8 +106,8 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 
 /// Sums the terms of all `equations`.
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
-    let column_count = parameters.get_widest_segment().column_count;
-    let mut column_sums = vec![WideSum::default(); column_count];
+    let generators = Generators::get(parameters.get_widest_segment().column_count);
+    let mut column_sums = vec![WideSum::default(); generators.columns.len()];
     for equation in equations {
         for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {
             sum.add_product(value, &equation.opening_weight);
@@ -118,10 +119,12 @@ fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> Ris
         add_elements(&mut coefficients, &equation.auxiliary);
         blinder += equation.blinder;
     }
-    coefficients.push(blinder);
-    let shared_terms = (&coefficients[..], Bases::get_generators(column_count));
+    let shared_terms = coefficients
+        .iter()
+        .zip(&generators.columns)
+        .chain([(&blinder, &generators.blinding)]);
     let proof_terms = equations
         .iter()
-        .map(|equation| (&equation.point_coefficients[..], &equation.points));
-    Bases::sum_multiples(proof_terms.chain([shared_terms]))
+        .flat_map(|equation| equation.point_coefficients.iter().zip(&equation.points));
+    sum_multiples(shared_terms.chain(proof_terms))
 }

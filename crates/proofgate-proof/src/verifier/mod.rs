@@ -11,7 +11,7 @@ use crate::arithmetic::unreduced::compute_integer_product;
 use crate::error::VerifyError;
 use crate::layout::parameters::{Parameters, RoundContext};
 use crate::layout::segment::{AuxiliaryLayout, SegmentParameters};
-use crate::primitives::points::Bases;
+use crate::primitives::generators::Generators;
 use crate::protocol::claim::{MaskClaim, SegmentClaim};
 use crate::protocol::link::{LinkTests, RESPONSE_BITS};
 use crate::protocol::messages::{Commitment, LinkMessage, Proof, split_proof};
@@ -48,7 +48,7 @@ impl VerifiedProof {
 
 /// Builds the generators now, so that the first verification does not.
 pub fn prepare_verifier(parameters: &Parameters) {
-    Bases::get_generators(parameters.get_widest_segment().column_count);
+    Generators::get(parameters.get_widest_segment().column_count);
 }
 
 /// Verifies proofs of one round on the calling thread, and returns one result per input.
