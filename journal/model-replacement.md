@@ -30,7 +30,14 @@ A rollback downloads the model and sends it again, like `load-model`. That costs
 
 `load-model` used to fail after round 1, so a setup script was harmless when run twice. It therefore replaces the model of a running cluster only with `--after-current-round`.
 
-## Left open
+## Three faults of the first version
 
-After a rollback, a bank with deterministic training sends an update that it has sent before, and two sums that differ by one bank reveal that bank's. The docs ask for fresh randomness.
-The warm-up of the bounds counts from the cluster's round 1, so a model that is loaded later has one round of it instead of three.
+After a rollback, a bank with deterministic training sent an update that it had sent before, and two sums that differ by one bank reveal that bank's. The library already refused that after an aborted
+sealed round, but remembered only the updates of the latest model. It now keeps one small file per update, named by the model and the weights; one list would be rewritten in every round, and could
+never be cut, since an export restores any round. A repeat after a published round is refused only if a replacement lies between, so that a trial with zero updates keeps working.
+
+The warm-up of the bounds and of the momentum counted from the cluster's round 1, so a model that was loaded later had one round of it instead of three. A counter in the certified profile
+would have changed a format that banks of 0.2 decode, and the order's `ended_round` is off by the rounds that the order waits. The count is therefore derived from the replacements in the certificates.
+
+`operator configure` merged its keys once, and signed the result again when another order came first, which undid that order. The operation is now created after each read of the chain's head.
+`operator checkpoints` and the version that `resume` orders had the same fault.

@@ -28,7 +28,7 @@ estimate from the sum modulo 2 to 17. The victim's two companions collude:
 | 1,500 banks of weight 9 | Any | 1.00 | 0.01 |
 
 Pairwise coprime weights remove the attack unless one class alone reaches `min_participants`. Nothing removes the other one: three banks of weight 61 among the
-lightest half of a roster with σ = 1.5 give a correlation of 0.84. Only a higher class floor helps there, and the threat model says so.
+lightest half of a roster with σ = 1.5 give a correlation of 0.84. Only a higher class floor helps there: see [the review](#the-review).
 
 Demotion leaves a case open: the lightest class has no lower one. Pulling the next class down to it would let one light bank turn 90 banks of weight 5 into weight 1, and no
 weight would be final before the seal. Promoting the remainder moves two banks at most, and a class with three banks of its own is final. The modulus has room for the promotion.
@@ -67,3 +67,35 @@ Later runs held round time with a failpoint, but only one seed of 100 banks was 
 
 The task of `examples/unequal_banks.py` is not the one on which the classes were chosen, and with 100 banks its gap to the reference is 0.037, not 0.017. Momentum 0.75 narrows it only to 0.033 in that simulation,
 and attackers that raise the median norm to 0.026. That points to the bound, not to the weights. Unrounded weights were not tried on this task.
+
+## The review
+
+The first version had a fixed floor of 3, and a warning in the threat model. An independent review showed what a hacked site does with it, by choosing who is left out:
+
+- Of 300 Zipf sizes, it keeps a heavy bank, two colluders and 147 light banks. The sum's cosine with that bank's update is 0.98, against 0.08 without sizes.
+- Of 97 equal banks and 3 small ones, two of which collude, the sum modulo the large weight gave 92% of the third's coordinates. Promotion did not help: three banks were a full group.
+- It raises three heavy cheaters from 17% to 57% of the weight, since the quorum counted banks.
+
+The cosine and the share below are for those 300 banks, and the worst over all mixes of the heaviest and the lightest. The three cheaters have 15% of a full round at a floor of 3, and 2% at 75.
+The ROC-AUC is the floating-point simulation's, over five seeds; `m` is `min_participants`, half of the roster.
+
+| Rule | Cosine | Cheaters' share | Ten banks | 100 banks |
+|---|--:|--:|--:|--:|
+| Floor 3 | 0.98 | 56% | 0.824 | 0.820 |
+| Floor 3, and the weight quorum, which all rows below have | 0.88 | 34% | 0.824 | 0.820 |
+| Floor 10, the reviewer's proposal | 0.34 | 19% | 0.797 | Not run |
+| Floor `max(3, m / 4)` | 0.15 | 4.5% | 0.824 | 0.810 |
+| **Floor `max(3, m / 2)`** | 0.11 | 3.3% | 0.824 | 0.799 |
+| No sizes | 0.08 | 2% | 0.797 | 0.778 |
+
+A floor of 10 leaves ten banks unweighted, 0.034 behind their reference, and is still 9 colluders among 3,000. A floor of `m` would keep all of the privacy, and gives ten banks 0.808. Half of `m` halves the
+colluders that an update withstands at any roster size, and is the largest simple fraction that leaves ten banks at 3. It costs 100 banks half of their gain. We chose it over a quarter because privacy should be the default,
+and an operator who prefers accuracy can lower `min_participants`. Ten banks still withstand only one colluder: their three largest have 91% of the rows, and no rule both weights and hides them.
+
+The floor is derived from the announcement, not computed by `set-sizes`, so it follows later changes of the roster and the settings. The existing promotion then covers the 3 small banks.
+
+Below the weight quorum the round falls back to equal weights. An abort would have let a few absent large banks stop the training. The quorum counts nominal weights, which only grow with each acceptance, so a
+class's weight still becomes final; applied weights can fall. Until then every class but the lightest needs a plain sum in the folds, and its masks are expanded a second time. A higher floor also keeps more
+classes provisional. Neither cost was measured.
+
+Two smaller faults: a signer checked its class floor on entering a round, which also blocked the abort, and now checks it at the seal. And a bank that was revoked and enrolled again inherited its size.

@@ -11,20 +11,32 @@ const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 5, 9, 17, 31, 61];
 pub struct Sizes {
     /// Pairs of a bank and its size.
     pub banks: Vec<(u32, u64)>,
-    /// The fewest accepted banks that share a weight.
+    /// The signed class floor, which half of `min_participants` may exceed.
     pub class_floor: usize,
 }
 
 impl Sizes {
     /// Returns the weight of each bank of `accepted`.
-    pub fn assign_weights(&self, accepted: &BTreeSet<u32>) -> BTreeMap<u32, u32> {
-        let nominal = self.compute_nominal_weights();
+    pub fn assign_weights(
+        &self,
+        accepted: &BTreeSet<u32>,
+        min_participants: usize,
+    ) -> BTreeMap<u32, u32> {
+        let class_floor = self.class_floor.max(min_participants.div_ceil(2));
+        let nominal = self.compute_nominal_weights(class_floor);
+        let accepted_total: u32 = (accepted.iter())
+            .map(|bank| nominal.get(bank).unwrap_or(&1))
+            .sum();
+        let roster_total: u32 = nominal.values().sum();
+        if accepted_total as usize * nominal.len() < roster_total as usize * min_participants {
+            return accepted.iter().map(|&bank| (bank, 1)).collect();
+        }
         let (mut weights, mut group, mut last_weight) = (BTreeMap::new(), Vec::new(), 1);
         for weight in NOMINAL_WEIGHTS.into_iter().rev() {
             group.extend(
                 (accepted.iter()).filter(|bank| *nominal.get(bank).unwrap_or(&1) == weight),
             );
-            if group.len() >= self.class_floor {
+            if group.len() >= class_floor {
                 weights.extend(group.drain(..).map(|bank: u32| (bank, weight)));
                 last_weight = weight;
             }
@@ -33,12 +45,12 @@ impl Sizes {
         weights
     }
 
-    fn compute_nominal_weights(&self) -> BTreeMap<u32, u32> {
+    fn compute_nominal_weights(&self, class_floor: usize) -> BTreeMap<u32, u32> {
         let mut descending = Vec::from_iter(self.banks.iter().map(|&(_, size)| u128::from(size)));
         descending.sort_by(|first, second| second.cmp(first));
         let cap = *descending
             .iter()
-            .take(self.class_floor)
+            .take(class_floor)
             .next_back()
             .unwrap_or(&0);
         let total: u128 = descending.iter().map(|&size| size.min(cap)).sum();

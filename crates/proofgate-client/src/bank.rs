@@ -268,16 +268,13 @@ impl Bank {
         }
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
         let model = round.announcement.statement.base.model.hash;
-        let mut sent = self
-            .access_store(move |store| store.read_sent_weights(model))
+        let weights = fingerprint.weights_digest;
+        let earlier_round = self
+            .access_store(move |store| store.read_sent_round(model, weights))
             .await?;
-        let is_repeated =
-            |entry: &&(u64, Digest)| entry.0 < number && entry.1 == fingerprint.weights_digest;
-        for &(earlier_round, _) in sent.iter().filter(is_repeated) {
-            Box::pin(self.check_resend(earlier_round)).await?;
+        if let Some(earlier_round) = earlier_round.filter(|&earlier| earlier < number) {
+            Box::pin(self.check_resend(earlier_round, number)).await?;
         }
-        sent.retain(|&(_, digest)| digest != fingerprint.weights_digest);
-        sent.push((number, fingerprint.weights_digest));
         let (bank, announcement, start) =
             (self.clone(), round.announcement.clone(), Instant::now());
         let proven =
@@ -285,7 +282,7 @@ impl Bank {
         let header = proven.submission.header.clone();
         let submission = header.statement.compute_digest();
         let save = move |store: &Store| {
-            store.save_sent_weights(model, &sent)?;
+            store.save_sent_round(model, weights, number)?;
             store.save_update_digest(submission, fingerprint.digest)?;
             store.save_submission(proven)
         };
@@ -297,16 +294,23 @@ impl Bank {
         })
     }
 
-    /// Checks that the update of `round` may be sent again. A site may know the sum of a round that was aborted
-    /// after its seal, and the same updates without one bank's would then reveal that bank's. Only an
-    /// operator's abort can follow the seal, and no signature shows that it did not.
-    async fn check_resend(&self, round: u64) -> Result<(), Error> {
-        let certificates = self.0.session.list_certificates(round, round).await?;
-        match certificates[0].statement.result {
-            RoundResult::Aborted(AbortReason::Operator { .. }) => {
-                Err(Error::RepeatedUpdate { round })
-            }
-            _ => Ok(()),
+    /// Checks that the update of `round` may be sent again in `next_round`, which trains the same model. If the
+    /// sum of `round` is known, the same updates without one bank's would reveal that bank's.
+    async fn check_resend(&self, round: u64, next_round: u64) -> Result<(), Error> {
+        let session = &self.0.session;
+        let certificates = session.list_certificates(round, round).await?;
+        let is_unsafe = match certificates[0].statement.result {
+            // Only an operator's abort can follow the seal, and no signature shows that it did not.
+            RoundResult::Aborted(AbortReason::Operator { .. }) => true,
+            RoundResult::Aborted(_) => false,
+            // Without a replacement the steps have added up to zero, as in a test with empty updates.
+            RoundResult::Published(_) => (session.list_certificates(round, next_round - 1).await?)
+                .iter()
+                .any(|later| later.statement.get_replacement().is_some()),
+        };
+        match is_unsafe {
+            true => Err(Error::RepeatedUpdate { round }),
+            false => Ok(()),
         }
     }
 

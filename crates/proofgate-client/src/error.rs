@@ -44,12 +44,12 @@ pub enum Error {
         /// The hash of the caller's model.
         actual: Digest,
     },
-    /// The bank has sent the same weights in a round that an operator or an eviction has aborted. Nothing was sent.
+    /// The bank has sent the same weights for the same model before a rollback, an operator's abort or an eviction. Nothing was sent.
     #[error(
-        "this update was already sent in round {round}, which was aborted when its sum may have been known; sending it again could reveal another bank's update. Train again with fresh randomness"
+        "this update was already sent in round {round}, which trained the same model and whose sum may be known; sending it again could reveal another bank's update. Train again with fresh randomness"
     )]
     RepeatedUpdate {
-        /// The aborted round.
+        /// The earlier round.
         round: u64,
     },
     /// The service refused an operator's action.

@@ -10,7 +10,7 @@ use std::{
 
 use proofgate_core::{
     BankId, Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
-    Signed,
+    RoundSettings, Signed,
     state::{Operation, Order, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState, RULES_VERSION};
@@ -59,15 +59,37 @@ impl Operator {
     ///
     /// [`Operation::Resume`] first orders the latest training rules, unless the settings have a version.
     pub async fn operate(&self, operation: Operation) -> Result<(), Error> {
-        if matches!(operation, Operation::Resume { .. }) {
-            let mut settings = self.get_administration().await?.settings;
-            if settings.training.version.is_none() {
-                settings.training.version = Some(RULES_VERSION);
-                let configure = Operation::Configure(settings);
-                self.send_order(configure, Schedule::BULK, Operate).await?;
-            }
+        if matches!(operation, Operation::Resume { .. })
+            && (self.get_administration().await?.settings.training.version).is_none()
+        {
+            self.change_settings(|mut settings| {
+                settings.training.version.get_or_insert(RULES_VERSION);
+                Ok(settings)
+            })
+            .await?;
         }
         self.send_order(operation, Schedule::BULK, Operate).await
+    }
+
+    /// Orders the settings that `change` makes of the current ones. See [`Self::operate_on_head`].
+    pub async fn change_settings(
+        &self,
+        change: impl Fn(RoundSettings) -> Result<RoundSettings, Error>,
+    ) -> Result<(), Error> {
+        self.operate_on_head(|| async {
+            change(self.get_administration().await?.settings).map(Operation::Configure)
+        })
+        .await
+    }
+
+    /// Applies an operation that depends on the cluster's state. `create_operation` runs again whenever
+    /// another order comes first, so that the operation does not undo that order.
+    pub async fn operate_on_head<F: Future<Output = Result<Operation, Error>>>(
+        &self,
+        create_operation: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        self.send_derived_order(create_operation, Schedule::BULK, Operate)
+            .await
     }
 
     /// Sets the initial model and optimizer state. From round 1 on, use [`Self::replace_model`].
@@ -200,10 +222,26 @@ impl Operator {
         schedule: Schedule<'_>,
         create_request: impl Fn(Arc<Signed<Order>>) -> R,
     ) -> Result<(), Error> {
+        let create_operation = || std::future::ready(Ok(operation.clone()));
+        self.send_derived_order(create_operation, schedule, create_request)
+            .await
+    }
+
+    /// Does the same as [`Self::send_order`], and calls `create_operation` after each read of the head.
+    async fn send_derived_order<
+        R: Request<Response = OrderOutcome>,
+        F: Future<Output = Result<Operation, Error>>,
+    >(
+        &self,
+        create_operation: impl Fn() -> F,
+        schedule: Schedule<'_>,
+        create_request: impl Fn(Arc<Signed<Order>>) -> R,
+    ) -> Result<(), Error> {
         let (id, identity) = (Digest(rand::random()), self.0.get_identity());
         let send = async {
             loop {
                 let head = self.get_chain_head().await?;
+                let operation = create_operation().await?;
                 if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
                     return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
                 }
@@ -215,7 +253,7 @@ impl Operator {
                         .elapsed()
                         .unwrap_or_default()
                         .as_secs(),
-                    operation: operation.clone(),
+                    operation,
                 };
                 let order =
                     Signed::sign(order, identity.get_principal(), identity.get_signing_key());

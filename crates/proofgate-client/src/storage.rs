@@ -82,27 +82,34 @@ impl Store {
         sync_parent(&path).map_err(|error| FileError::new(&path, error))
     }
 
-    fn get_sent_weights_path(&self) -> PathBuf {
-        self.directory.join("updates").join("sent-weights.bin")
+    fn get_sent_round_path(&self, model: Digest, weights: Digest) -> PathBuf {
+        let key = Digest::compute(&[model.0, weights.0].concat());
+        self.directory
+            .join("updates")
+            .join(format!("sent-{key}.bin"))
     }
 
-    /// Returns the round and the digest of the weights of each update of `model` that this bank has prepared.
-    pub fn read_sent_weights(&self, model: Digest) -> Result<Vec<(u64, Digest)>, FileError> {
-        let record: Option<(Digest, _)> = read_record(&self.get_sent_weights_path())?;
-        let record = record.filter(|(recorded, _)| *recorded == model);
-        Ok(record.map(|(_, sent)| sent).unwrap_or_default())
-    }
-
-    /// Replaces what [`Self::read_sent_weights`] returns. [`Self::save_update_digest`] syncs the directory.
-    pub fn save_sent_weights(
+    /// Returns the latest round for which this bank has prepared an update of `model` with the digest
+    /// `weights`. No record expires, since a rollback can restore any model.
+    pub fn read_sent_round(
         &self,
         model: Digest,
-        sent: &[(u64, Digest)],
+        weights: Digest,
+    ) -> Result<Option<u64>, FileError> {
+        read_record(&self.get_sent_round_path(model, weights))
+    }
+
+    /// Replaces what [`Self::read_sent_round`] returns. [`Self::save_update_digest`] syncs the directory.
+    pub fn save_sent_round(
+        &self,
+        model: Digest,
+        weights: Digest,
+        round: u64,
     ) -> Result<(), FileError> {
         replace_record(
-            &self.get_sent_weights_path(),
+            &self.get_sent_round_path(model, weights),
             FORMAT_VERSION,
-            &(model, sent),
+            &round,
         )
     }
 

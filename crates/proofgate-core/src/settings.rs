@@ -162,12 +162,12 @@ impl RoundSettings {
     /// Returns the plan of `round`, which trains a model of `dimension` coordinates from `base`.
     pub fn resolve_plan(
         &self,
-        round: u64,
+        model_round: u64,
         bank_count: u32,
         (base, dimension): (ModelState, u64),
     ) -> Result<TrainingPlan, SettingsError> {
         self.training.resolve_round(&PlanInputs {
-            round,
+            round: model_round,
             bank_count,
             dimension: dimension as usize,
             model_length: base.model.length,

@@ -159,15 +159,17 @@ impl Announcement {
         self.plan.get_required_version() == 1
     }
 
-    /// Returns the report and the next profile for `sum`. `settings` and `model` are the round's.
+    /// Returns the report and the next profile for `sum`. `settings` and `model` are the round's, and
+    /// `model_round` is the result of [`derive_model_round`](crate::state::derive_model_round).
     pub fn evaluate_sum(
         &self,
         settings: &TrainingSettings,
+        model_round: u64,
         model: &Model,
         sum: &[i32],
         participant_count: u32,
     ) -> Result<Evaluation, ModelError> {
-        let rise_limit = settings.resolve_rise_limit(self.round, self.min_participants);
+        let rise_limit = settings.resolve_rise_limit(model_round, self.min_participants);
         let (profile, statistic_count) = (&self.base.profile, model.get_statistic_count());
         evaluate_aggregate(
             &self.plan,

@@ -30,6 +30,15 @@ pub struct BankSizes {
     pub class_floor: u32,
 }
 
+impl BankSizes {
+    /// Raises `class_floor` to half of `min_participants`. The sum of each weight's banks can be estimated
+    /// from the aggregate, so the floor is the number of colluders that it takes to learn an update, plus 1.
+    pub fn scale_floor(mut self, min_participants: u32) -> Self {
+        self.class_floor = self.class_floor.max(min_participants.div_ceil(2));
+        self
+    }
+}
+
 /// A weight class. The default is the lightest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WeightClass(u8);
@@ -56,6 +65,8 @@ pub struct WeightClasses {
     heavier_banks: BTreeMap<BankId, WeightClass>,
     /// Zero if all banks are in one class.
     class_floor: u32,
+    /// While the nominal weights of the accepted banks add up to less, every bank has weight 1.
+    weight_quorum: u32,
 }
 
 impl WeightClasses {
@@ -90,7 +101,21 @@ impl WeightClasses {
                 *class_floor
             },
             heavier_banks,
+            weight_quorum: 0,
         }
+    }
+
+    /// Sets the weight quorum to `min_participants / bank_count` of the nominal weight of a roster of
+    /// `bank_count` banks. Without one, leaving honest heavy banks out would multiply the others' share.
+    pub fn with_quorum(mut self, min_participants: u32, bank_count: u32) -> Self {
+        if !self.heavier_banks.is_empty() {
+            let classes = self.heavier_banks.values();
+            let excess: u32 = classes.map(|class| class.get_nominal_weight() - 1).sum();
+            let product = u64::from(bank_count + excess) * u64::from(min_participants);
+            let quorum = product.div_ceil(bank_count.max(1).into());
+            self.weight_quorum = quorum.try_into().unwrap_or(u32::MAX);
+        }
+        self
     }
 
     /// Returns the class of `bank`. A bank without a size is in the lightest.
@@ -125,7 +150,7 @@ impl WeightClasses {
     ///
     /// From the heaviest class down, a class with fewer than `class_floor` banks, demoted ones
     /// included, joins the next lower one. Those that remain below the lightest class join the lightest
-    /// group that has enough banks.
+    /// group that has enough banks. Below the weight quorum, every bank has weight 1.
     pub fn extend_weights(
         &self,
         weights: Weights,
@@ -135,11 +160,15 @@ impl WeightClasses {
         for bank in added {
             counts[self.get_class(bank).get_index()] += 1;
         }
+        let get_class_total =
+            |class: WeightClass| counts[class.get_index()] * class.get_nominal_weight();
+        let nominal_total: u32 = WeightClass::list_all().map(get_class_total).sum();
+        let has_quorum = nominal_total >= self.weight_quorum;
         let mut groups = [WeightClass::default(); CLASS_COUNT];
         let (mut group_end, mut member_count) = (CLASS_COUNT, 0);
         for class in WeightClass::list_all().rev() {
             member_count += counts[class.get_index()];
-            if member_count >= self.class_floor.max(1) {
+            if has_quorum && member_count >= self.class_floor.max(1) {
                 // The lower classes stay in this group unless they form another.
                 groups[..group_end].fill(class);
                 (group_end, member_count) = (class.get_index(), 0);
@@ -149,6 +178,7 @@ impl WeightClasses {
             counts,
             groups,
             class_floor: self.class_floor,
+            has_quorum,
         }
     }
 }
@@ -161,6 +191,7 @@ pub struct Weights {
     /// For each class, the one whose nominal weight it has.
     groups: [WeightClass; CLASS_COUNT],
     class_floor: u32,
+    has_quorum: bool,
 }
 
 impl Weights {
@@ -177,10 +208,14 @@ impl Weights {
     }
 
     /// Lists the classes with accepted banks whose weight further acceptances can change, lightest
-    /// first. A class with `class_floor` banks of its own keeps its nominal weight.
+    /// first. A class with `class_floor` banks of its own keeps its nominal weight once the quorum is
+    /// reached, and the lightest even before.
     pub fn list_provisional_classes(&self) -> impl Iterator<Item = WeightClass> {
-        WeightClass::list_all()
-            .filter(|class| (1..self.class_floor).contains(&self.counts[class.get_index()]))
+        WeightClass::list_all().filter(|&class| {
+            let count = self.counts[class.get_index()];
+            let awaits_quorum = !self.has_quorum && class != WeightClass::default();
+            count > 0 && (count < self.class_floor || awaits_quorum)
+        })
     }
 
     /// Returns the multiplier that adds a bank of `class` to a sum.

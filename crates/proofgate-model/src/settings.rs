@@ -104,10 +104,10 @@ impl Default for TrainingSettings {
     }
 }
 
-/// What a round's plan depends on besides the settings. All of it is in the announcement.
+/// What a round's plan depends on besides the settings. All of it is signed.
 #[derive(Clone, Copy, Debug)]
 pub struct PlanInputs {
-    /// The round number, from 1.
+    /// The number of the round among those of its model, from 1.
     pub round: u64,
     /// The number of enrolled banks.
     pub bank_count: u32,
@@ -221,7 +221,7 @@ impl TrainingSettings {
         Ok(plan)
     }
 
-    /// Returns the limit on the reports of `round`, whose announcement has `min_participants`.
+    /// Returns the limit on the reports of a model's `round`, whose announcement has `min_participants`.
     pub fn resolve_rise_limit(&self, round: u64, min_participants: u32) -> Option<RiseLimit> {
         (self.get_version() > 1).then(|| RiseLimit {
             report_count: min_participants - min_participants / 3,

@@ -100,7 +100,7 @@ pub struct Administration {
     pub settings: RoundSettings,
     /// The banks and the exclusions.
     pub roster: Arc<Roster>,
-    /// The banks' sizes, if an operator has signed them.
+    /// The banks' sizes, if an operator has signed them, with the class floor of the next round.
     pub sizes: Option<proofgate_core::BankSizes>,
     /// The key and the site of every node.
     pub registry: Arc<NodeRegistry>,

@@ -207,6 +207,8 @@ impl OperatorOptions {
                         print_line(format_args!("done: enroll {} banks", banks.len()))
                     }
                     Operation::SetSizes(Some(sizes)) => {
+                        // The service scales the class floor with min_participants.
+                        let sizes = operator.get_administration().await?.sizes.unwrap_or(sizes);
                         let summary = WeightSummary::new(&sizes, sizes.sizes.keys().copied());
                         print_line(format_args!(
                             "done: set the sizes of {} banks, from the next round on\nweights: {summary}",

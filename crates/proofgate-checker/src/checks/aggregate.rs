@@ -31,7 +31,7 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
                 .map(|attempt| attempt.submission.bank),
         );
         let weights = match &history.run.sizes {
-            Some(sizes) => sizes.assign_weights(&banks),
+            Some(sizes) => sizes.assign_weights(&banks, parameters.min_participants),
             None => banks.into_iter().map(|bank| (bank, 1)).collect(),
         };
         let sum = sum_updates(round, parameters, &weights, report);

@@ -19,9 +19,11 @@ fn weights_are_those_of_the_documented_example() {
     for (accepted, expected) in [
         (&[0, 1, 2, 3, 4, 5][..], &[9, 9, 9, 1, 1, 1][..]),
         (&[0, 1, 3, 4, 5, 6], &[5, 5, 5, 1, 1, 1]),
-        (&[0, 1, 2, 9], &[9; 4]),
+        (&[0, 1, 2, 3, 9], &[9; 5]),
+        // Below the weight quorum.
+        (&[0, 3, 4, 5, 6, 7], &[1; 6]),
     ] {
-        let weights = create_sizes().assign_weights(&accepted.iter().copied().collect());
+        let weights = create_sizes().assign_weights(&accepted.iter().copied().collect(), 5);
         assert_eq!(Vec::from_iter(weights.into_values()), expected);
     }
 }

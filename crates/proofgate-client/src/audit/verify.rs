@@ -7,7 +7,7 @@ use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
     Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Signed, Statement,
     WeightClasses,
-    state::{Order, RoundOrders, find_due_replacement},
+    state::{Order, RoundOrders, derive_model_round, find_due_replacement},
 };
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
 use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify_bounds};
@@ -87,7 +87,13 @@ pub fn verify(
             data.proofs.as_ref().map_or(0, Vec::len)
         }
     };
-    let orders = RoundOrders::verify(consortium, &committees, &bundle.orders, announcement)?;
+    let orders = RoundOrders::verify(
+        consortium,
+        &committees,
+        &bundle.orders,
+        &bundle.certificates,
+        announcement,
+    )?;
     let classes =
         (orders.as_ref()).map_or_else(WeightClasses::default, |orders| orders.classes.clone());
     if let Some((publication, data)) = certificate
@@ -103,7 +109,7 @@ pub fn verify(
         });
         verify_result(
             announcement,
-            &settings,
+            (&settings, derive_model_round(&bundle.certificates, round)),
             (certificate, publication),
             data,
             (&participants, &classes),
@@ -303,7 +309,7 @@ fn verify_parts(
 /// Checks that the aggregate is the weighted sum of `participants`, and gives the certified result.
 fn verify_result(
     announcement: &Announcement,
-    settings: &TrainingSettings,
+    (settings, model_round): (&TrainingSettings, u64),
     (certificate, publication): (&Certificate, &Publication),
     data: &PublishedData,
     (participants, classes): (&Participants, &WeightClasses),
@@ -340,6 +346,7 @@ fn verify_result(
     let evaluation = announcement
         .evaluate_sum(
             settings,
+            model_round,
             &model,
             aggregate.get_values(),
             publication.participant_count,

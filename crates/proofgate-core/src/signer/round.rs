@@ -46,9 +46,15 @@ impl Signer {
     pub fn sign_seal(&mut self, state: &ClusterState) -> Result<Unsynced<Signed<Seal>>, Denial> {
         let (round, open) = self.follow_batches(state)?;
         let (seal, required) = (open.to_seal(), open.announcement.min_participants);
+        let class_floor = open.keys.classes.get_class_floor();
         if !round.is_complete() {
             return Err(Denial::NotReady);
         }
+        // Nothing is unmasked without a seal, and even an abort needs the announcement and the batches signed.
+        let has_large_classes =
+            class_floor.is_none_or(|found| found >= self.consortium.get_class_floor());
+        self.rules
+            .check(Rule::ParticipantFloor, has_large_classes)?;
         self.rules.check(
             Rule::MinParticipants,
             seal.head.participant_count >= required,
@@ -154,11 +160,9 @@ impl Signer {
         // The announcement's digest thus determines the classes, and the seal the weights.
         let classes = state.operator_chain.derive_classes(announcement);
         let classes = classes.ok_or(Denial::NotReady)?;
-        let has_large_classes = (classes.get_class_floor())
-            .is_none_or(|found| found >= self.consortium.get_class_floor());
         rules.check(
             Rule::ParticipantFloor,
-            announcement.min_participants >= floor && has_large_classes,
+            announcement.min_participants >= floor,
         )?;
         // An honest signer of a majority has checked the offers. Version 1 did not sign them.
         if round.is_endorsed(&round.announcement) {
@@ -278,8 +282,13 @@ impl Signer {
         announcement: &Announcement,
     ) -> Option<(Replacement, ModelState)> {
         let all_orders = state.operator_chain.get_orders();
-        let orders =
-            RoundOrders::verify(&self.consortium, &self.committees, all_orders, announcement);
+        let orders = RoundOrders::verify(
+            &self.consortium,
+            &self.committees,
+            all_orders,
+            &state.certificates,
+            announcement,
+        );
         let (replacement, model) = orders.ok()??.find_replacement(&state.certificates)?;
         let order = &all_orders[replacement.order_index as usize].statement;
         let Operation::ReplaceModel(ModelChange { ended_round, .. }) = order.operation else {

@@ -55,7 +55,7 @@ pub use order::{OperationRecord, OperatorChain, Order};
 use proofgate_model::TrainingPlan;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
 pub use registration::Upgrade;
-pub use replacement::{ModelChange, find_due_replacement};
+pub use replacement::{ModelChange, derive_model_round, find_due_replacement};
 pub use restart::{Restart, RestartOrder};
 pub use retained::CheckpointPolicy;
 pub use roster::{Enrollment, Exclusions, Roster};
@@ -225,8 +225,14 @@ impl ClusterState {
     }
 
     fn resolve_next_plan(&self) -> Option<TrainingPlan> {
-        let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);
-        (self.settings.resolve_plan(number, bank_count, self.model?)).ok()
+        let (model_round, bank_count) = (
+            self.derive_next_model_round(),
+            self.roster.banks.len() as u32,
+        );
+        (self
+            .settings
+            .resolve_plan(model_round, bank_count, self.model?))
+        .ok()
     }
 
     /// Returns the settings as the operator reads and changes them. If no order has set any, the
@@ -295,7 +301,6 @@ impl ClusterState {
             return;
         };
         let (number, bank_count) = (self.get_next_round_number(), self.roster.banks.len() as u32);
-        let floor = self.get_participant_floor(number);
         let announcement = Announcement {
             cluster_id: committee.cluster_id,
             round: number,
@@ -309,8 +314,8 @@ impl ClusterState {
             operator_chain: (self.operator_chain.get_charter())
                 .map(|_| self.operator_chain.get_head()),
             duration_ms: self.settings.duration.as_millis() as u64,
-            bank_count: (self.roster).compute_max_total_weight(self.operator_chain.get_sizes()),
-            min_participants: self.settings.resolve_min_participants(bank_count, floor),
+            bank_count: (self.roster).compute_max_total_weight(self.resolve_next_sizes().as_ref()),
+            min_participants: self.resolve_min_participants(&self.settings, &self.roster),
             subset_keys: self
                 .next_subset_keys
                 .values()

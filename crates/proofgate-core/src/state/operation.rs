@@ -279,7 +279,8 @@ impl ClusterState {
         model: Option<(ModelState, u64)>,
         roster: &Roster,
     ) -> Result<(), OperationError> {
-        self.check_capacity(settings, model, roster, self.operator_chain.get_sizes())
+        let sizes = self.operator_chain.find_sizes();
+        self.check_capacity(settings, model, roster, sizes.as_ref())
     }
 
     /// Does the same as [`Self::check_feasible`], with `sizes` instead of those in force.
@@ -303,8 +304,10 @@ impl ClusterState {
             return Ok(settings.training.resolve(1).map(drop)?);
         };
         let bank_count = roster.banks.len() as u32;
-        let plan = settings.resolve_plan(self.get_next_round_number(), bank_count, model)?;
-        let total_weight = roster.compute_max_total_weight(sizes).max(1);
+        let plan = settings.resolve_plan(self.derive_next_model_round(), bank_count, model)?;
+        let min_participants = self.resolve_min_participants(settings, roster);
+        let sizes = sizes.map(|sizes| sizes.clone().scale_floor(min_participants));
+        let total_weight = roster.compute_max_total_weight(sizes.as_ref()).max(1);
         derive_parameters(
             &plan,
             total_weight,

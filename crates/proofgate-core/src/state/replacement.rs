@@ -63,6 +63,22 @@ pub fn find_due_replacement(
         .then_some((replacement, change.state))
 }
 
+/// Returns the number of `round` among the rounds of its model, from 1. A loaded model starts again, and a
+/// rollback continues the count of the round that it restores. `certificates` cover the earlier rounds.
+pub fn derive_model_round(certificates: &[Arc<Endorsed<Certificate>>], round: u64) -> u64 {
+    let (mut model_round, mut last_round) = (1, round.saturating_sub(1));
+    for certificate in certificates.iter().rev().map(|signed| &signed.statement) {
+        if let Some(replacement) = certificate.get_replacement()
+            && certificate.round <= last_round
+        {
+            model_round += last_round - certificate.round;
+            last_round =
+                (replacement.source_round.unwrap_or(0)).min(certificate.round.saturating_sub(1));
+        }
+    }
+    model_round + last_round
+}
+
 impl Certificate {
     /// Returns the same as [`find_due_replacement`] did for this round, if the certificate is valid.
     pub fn get_replaced_model(&self) -> Option<(Replacement, ModelState)> {
@@ -79,6 +95,11 @@ impl Certificate {
 }
 
 impl ClusterState {
+    /// Returns [`derive_model_round`] of the next round.
+    pub(super) fn derive_next_model_round(&self) -> u64 {
+        derive_model_round(&self.certificates, self.get_next_round_number())
+    }
+
     /// Returns the replacement that is ordered and not yet certified, with its model.
     pub fn find_pending_replacement(&self) -> Option<(Replacement, ModelState)> {
         find_due_replacement(self.operator_chain.get_orders(), &self.certificates)

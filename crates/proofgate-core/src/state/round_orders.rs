@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Mandate, Operation, Order, find_due_replacement};
+use super::{Mandate, Operation, Order, derive_model_round, find_due_replacement};
 use crate::{
     AbortReason, Announcement, BankId, Certificate, CommitteeChain, Consortium, Endorsed,
     ModelState, PublicKey, Replacement, Signed, Statement, Violation, WeightClasses,
@@ -33,11 +33,12 @@ pub enum OrdersError {
 
 impl<'a> RoundOrders<'a> {
     /// Verifies `orders`, and that `announcement` follows from them. Returns `None` for a round that
-    /// opened before its cluster's upgrade from version 1.
+    /// opened before its cluster's upgrade from version 1. `certificates` cover the earlier rounds.
     pub fn verify(
         consortium: &Consortium,
         committees: &CommitteeChain,
         orders: &'a [Arc<Signed<Order>>],
+        certificates: &[Arc<Endorsed<Certificate>>],
         announcement: &Announcement,
     ) -> Result<Option<Self>, OrdersError> {
         let chain = Mandate::replay(consortium, committees, orders)?.chain;
@@ -57,11 +58,13 @@ impl<'a> RoundOrders<'a> {
         );
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         let model = (base, announcement.plan.dimension as u64);
-        let plan = settings.resolve_plan(announcement.round, bank_count, model);
+        let model_round = derive_model_round(certificates, announcement.round);
+        let plan = settings.resolve_plan(model_round, bank_count, model);
         let is_loaded = mandate
             .initial_model
             .is_none_or(|(initial, _)| initial == base);
-        let classes = WeightClasses::from_sizes(mandate.chain.get_sizes());
+        let classes =
+            (mandate.chain.derive_classes(announcement)).ok_or(OrdersError::UnknownHead)?;
         let max_total_weight = classes.compute_max_total_weight(mandate.banks.keys().copied());
         let checks = [
             ("bank_count", announcement.bank_count == max_total_weight),

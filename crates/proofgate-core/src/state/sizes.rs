@@ -1,13 +1,15 @@
 //! The banks' sizes in the operators' chain. The replicated state holds no copy of them: the head that
 //! an announcement names determines its weight classes, so no log or snapshot can alter those.
 
+use std::collections::BTreeSet;
+
 use super::{ClusterState, Operation, OperationError, OperatorChain, Roster};
-use crate::{Announcement, BankSizes, MAX_BANK_COUNT, WeightClasses};
+use crate::{Announcement, BankId, BankSizes, MAX_BANK_COUNT, Role, RoundSettings, WeightClasses};
 
 impl OperatorChain {
-    /// Returns the sizes that apply to the next round.
-    pub fn get_sizes(&self) -> Option<&BankSizes> {
-        self.find_sizes(self.orders.len())
+    /// Returns the latest signed sizes, except for those of banks that have since been revoked.
+    pub fn find_sizes(&self) -> Option<BankSizes> {
+        Some(self.replay_sizes(self.orders.len())?.0)
     }
 
     /// Returns the weight classes of the round of `announcement`, or `None` if its head is not in this chain.
@@ -19,32 +21,70 @@ impl OperatorChain {
                 (self.orders.iter()).rposition(|order| order.statement.previous == head)?
             }
         };
-        Some(WeightClasses::from_sizes(self.find_sizes(order_count)))
+        let Some((sizes, bank_count)) = self.replay_sizes(order_count) else {
+            return Some(WeightClasses::default());
+        };
+        let min_participants = announcement.min_participants;
+        let classes = WeightClasses::from_sizes(Some(&sizes.scale_floor(min_participants)));
+        Some(classes.with_quorum(min_participants, bank_count))
     }
 
-    fn find_sizes(&self, order_count: usize) -> Option<&BankSizes> {
-        let mut orders = self.orders[..order_count].iter().rev();
-        orders.find_map(|order| match &order.statement.operation {
-            Operation::SetSizes(sizes) => Some(sizes.as_ref()),
+    /// Returns the sizes and the number of enrolled banks after `order_count` orders. The order that set
+    /// the sizes had one for every bank of that time.
+    fn replay_sizes(&self, order_count: usize) -> Option<(BankSizes, u32)> {
+        let operations =
+            (self.orders[..order_count].iter()).map(|order| &order.statement.operation);
+        let mut indexed = operations.clone().enumerate().rev();
+        let (index, sizes) = indexed.find_map(|(index, operation)| match operation {
+            Operation::SetSizes(sizes) => Some((index, sizes)),
             _ => None,
-        })?
+        })?;
+        let mut sizes = sizes.clone()?;
+        let mut banks = BTreeSet::from_iter(sizes.sizes.keys().copied());
+        for operation in operations.skip(index) {
+            match operation {
+                Operation::Enroll(enrolled) => banks.extend(enrolled.iter().map(|&(bank, _)| bank)),
+                Operation::Revoke(revoked) if revoked.role == Role::Bank => {
+                    banks.remove(&BankId(revoked.id));
+                    sizes.sizes.remove(&BankId(revoked.id));
+                }
+                _ => {}
+            }
+        }
+        Some((sizes, banks.len() as u32))
     }
 }
 
 impl Roster {
-    /// Returns the `bank_count` of an announcement with this roster and `sizes`.
+    /// Returns the `bank_count` of an announcement with this roster and `sizes`, whose floor is scaled.
     pub fn compute_max_total_weight(&self, sizes: Option<&BankSizes>) -> u32 {
         WeightClasses::from_sizes(sizes).compute_max_total_weight(self.banks.keys().copied())
     }
 }
 
 impl ClusterState {
-    /// Returns the weight classes of the round in progress, or else of the next one.
+    /// Returns the sizes of the next round, with the class floor of that round.
+    pub fn resolve_next_sizes(&self) -> Option<BankSizes> {
+        let min_participants = self.resolve_min_participants(&self.settings, &self.roster);
+        Some((self.operator_chain.find_sizes()?).scale_floor(min_participants))
+    }
+
+    /// Returns the `min_participants` of the next round if it has `settings` and `roster`.
+    pub(super) fn resolve_min_participants(
+        &self,
+        settings: &RoundSettings,
+        roster: &Roster,
+    ) -> u32 {
+        let floor = self.get_participant_floor(self.get_next_round_number());
+        settings.resolve_min_participants(roster.banks.len() as u32, floor)
+    }
+
+    /// Returns the weight classes of the round in progress. Without one, all banks are in one class.
     pub fn derive_current_classes(&self) -> WeightClasses {
         let chain = &self.operator_chain;
         (self.round.as_ref())
             .and_then(|round| chain.derive_classes(&round.announcement.statement))
-            .unwrap_or_else(|| WeightClasses::from_sizes(chain.get_sizes()))
+            .unwrap_or_default()
     }
 
     /// Checks that `sizes` has a positive size for exactly the enrolled banks.

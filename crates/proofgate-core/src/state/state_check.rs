@@ -458,7 +458,13 @@ impl ClusterState {
         // A false signature would count toward the majority that honest signers complete.
         round.announcement.verify_signatures(&round.committee)?;
         let orders = self.operator_chain.get_orders();
-        let Some(orders) = RoundOrders::verify(consortium, &self.committees, orders, announcement)?
+        let Some(orders) = RoundOrders::verify(
+            consortium,
+            &self.committees,
+            orders,
+            &self.certificates,
+            announcement,
+        )?
         else {
             return require_support("announcement", round.is_endorsed(&round.announcement));
         };

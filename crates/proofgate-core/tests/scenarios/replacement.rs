@@ -163,3 +163,48 @@ fn signer_carries_out_an_order_once() {
         cluster.get_certificate(1).result.clone();
     assert_eq!(find_denial(&forged), Some(Rule::AbortKeepsModel.into()));
 }
+
+#[test]
+fn warm_up_counts_from_the_first_round_of_the_model() {
+    let (mut cluster, consortium) = (create_paused_cluster(), create_consortium(3));
+    let mut settings = create_settings();
+    settings.training.optimizer = proofgate_model::OptimizerKind::FedAvgM;
+    settings.training.version = Some(proofgate_model::RULES_VERSION);
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    // Rounds 2 and 7 load a model. Round 9 restores round 4, the second of its model.
+    for (source_round, expected) in [
+        (None, &[0.0, 0.0, 0.0, 0.5][..]),
+        (None, &[0.0]),
+        (Some(4), &[0.0, 0.5]),
+    ] {
+        let change = ModelChange {
+            source_round,
+            ..create_change(&cluster, 1)
+        };
+        order_change(&mut cluster, change);
+        cluster.advance();
+        let round_limit = Some(expected.len() as u64);
+        cluster.operate(Operation::Resume { round_limit }).unwrap();
+        cluster.advance();
+        for &expected_momentum in expected {
+            let (state, announcement) =
+                (&cluster.state, &cluster.get_round().announcement.statement);
+            let proofgate_model::Optimizer::FedAvgM { momentum, .. } = announcement.plan.optimizer
+            else {
+                panic!("expected fedavgm in {:?}", announcement.plan);
+            };
+            assert_eq!(momentum, expected_momentum, "round {}", announcement.round);
+            let orders = state.operator_chain.get_orders();
+            RoundOrders::verify(
+                &consortium,
+                &state.committees,
+                orders,
+                &state.certificates,
+                announcement,
+            )
+            .unwrap();
+            cluster.request_abort();
+            cluster.advance();
+        }
+    }
+}

@@ -10,7 +10,13 @@ fn verify_orders<'a>(
 ) -> Result<Option<RoundOrders<'a>>, OrdersError> {
     let (state, consortium) = (&cluster.state, create_consortium(3));
     let orders = state.operator_chain.get_orders();
-    RoundOrders::verify(&consortium, &state.committees, orders, announcement)
+    RoundOrders::verify(
+        &consortium,
+        &state.committees,
+        orders,
+        &state.certificates,
+        announcement,
+    )
 }
 
 /// Returns the orders of round 1, of which `operation` follows the announcement.
@@ -34,7 +40,14 @@ fn only_a_round_before_the_upgrade_needs_no_order() {
             operator_chain: None,
             ..cluster.get_round().announcement.statement.clone()
         };
-        RoundOrders::verify(&consortium, &cluster.state.committees, &[], &announcement).err()
+        RoundOrders::verify(
+            &consortium,
+            &cluster.state.committees,
+            &[],
+            &[],
+            &announcement,
+        )
+        .err()
     });
     let unknown_head = Some(OrdersError::UnknownHead);
     assert_eq!(errors, [None, unknown_head.clone(), unknown_head]);

@@ -1,5 +1,7 @@
 //! From sizes to weights, and what the operator's order, a snapshot and the signer do with them.
 
+use std::convert::Infallible;
+
 use itertools::Itertools;
 use proofgate_core::{closing::FoldWeights, signer::*, state::*, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -74,7 +76,8 @@ fn every_fold_has_the_weights_of_its_seal_and_no_weight_is_rare() {
         let mut rng = StdRng::seed_from_u64(seed);
         let (count, floor) = (rng.random_range(1..40), rng.random_range(1..6));
         let sizes = Vec::from_iter((0..count).map(|_| 1 << rng.random_range(0..12)));
-        let (classes, mut order) = (create_classes(&sizes, floor), Vec::from_iter(0..count));
+        let classes = create_classes(&sizes, floor).with_quorum(rng.random_range(0..=count), count);
+        let mut order = Vec::from_iter(0..count);
         let max_total_weight = classes.compute_max_total_weight((0..count).map(BankId));
         order.shuffle(&mut rng);
         let (mut sums, mut start) = (vec![vec![0; order.len()]], 0);
@@ -136,7 +139,7 @@ fn sizes_need_exactly_the_enrolled_banks() {
         let error = set_sizes(&mut cluster, sizes, floor).unwrap_err();
         assert!(error.contains(expected), "{error}");
     }
-    assert_eq!(cluster.state.operator_chain.get_sizes(), None);
+    assert_eq!(cluster.state.operator_chain.find_sizes(), None);
 }
 
 #[test]
@@ -148,7 +151,7 @@ fn round_keeps_the_classes_of_its_announcement() {
     let (state, round) = (&cluster.state, cluster.get_round());
     assert_eq!(
         state.derive_current_classes(),
-        create_classes(&[90, 90, 90, 10], 3)
+        create_classes(&[90, 90, 90, 10], 3).with_quorum(2, 4)
     );
     // The light bank can be promoted to weight 5.
     assert_eq!(
@@ -162,17 +165,101 @@ fn round_keeps_the_classes_of_its_announcement() {
 }
 
 #[test]
-fn signer_refuses_a_class_floor_below_its_own() {
+fn signer_seals_no_round_with_a_class_floor_below_its_own_but_signs_its_abort() {
     for (floor, expected) in [
         (None, Some(Denial::Rule(Rule::ParticipantFloor))),
         (Some(2), None),
     ] {
         let mut cluster = Cluster::configure(&create_consortium(3));
         set_sizes(&mut cluster, &[90, 90, 10, 10], 2).unwrap();
-        cluster.offer_keys();
+        cluster.advance();
+        cluster.accept_banks(0..2);
+        cluster.close();
         let mut consortium = create_consortium(3);
         consortium.class_floor = floor;
         let mut signer = create_signer(CoordinatorId(3), &consortium, Record::default());
-        assert_eq!(signer.get_round_keys(&cluster.state).err(), expected);
+        assert_eq!(signer.sign_seal(&cluster.state).err(), expected);
+
+        cluster.request_abort();
+        cluster.endorse(1);
+        cluster.endorse(2);
+        let unsynced = signer.sign_logged(&cluster.state);
+        let Ok(output) = unsynced.sync(|_| Ok::<_, Infallible>(()));
+        let mut subjects = output.signatures.iter().map(|(subject, _)| subject);
+        assert!(subjects.contains(&Subject::Abort(1)), "{:?}", output.denial);
     }
+}
+
+fn enroll_banks(cluster: &mut Cluster, banks: std::ops::Range<u32>) {
+    let create_entry = |bank| (bank, get_public_key(&derive_key(bank, 1)));
+    let entries = banks.map(BankId).map(create_entry).collect();
+    cluster.operate(Operation::Enroll(entries)).unwrap();
+}
+
+/// Returns the classes of a round with `sizes`, and the defaults of `class_floor` and `min_participants`.
+fn derive_default_classes(sizes: &[u64]) -> WeightClasses {
+    let consortium = create_consortium(3);
+    let mut cluster = Cluster::configure(&consortium);
+    enroll_banks(&mut cluster, BANK_COUNT..sizes.len() as u32);
+    let settings = RoundSettings {
+        min_participants: None,
+        ..create_settings()
+    };
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    set_sizes(&mut cluster, sizes, DEFAULT_CLASS_FLOOR).unwrap();
+    let previous_state = cluster.state.clone();
+    cluster.advance();
+    // An auditor derives the same `bank_count`.
+    (cluster.state.check_snapshot(&consortium, &previous_state)).unwrap();
+    cluster.state.derive_current_classes()
+}
+
+#[test]
+fn ten_banks_keep_a_class_floor_of_three() {
+    let weights = list_weights(&derive_default_classes(&TEN_SIZES), &Vec::from_iter(0..10));
+    assert_eq!(weights, [9, 9, 9, 1, 1, 1, 1, 1, 1, 1]);
+}
+
+/// With independent updates of equal norm, the cosine between the sum and one update is that update's
+/// weight over the L2 norm of the weights.
+#[test]
+fn two_colluders_do_not_expose_a_heavy_bank() {
+    let classes = derive_default_classes(&Vec::from_iter((1..=300).map(|rank| 400_000 / rank)));
+    for heavy_count in 3..=150 {
+        let accepted = Vec::from_iter((0..heavy_count).chain(150 + heavy_count..300));
+        let weights = list_weights(&classes, &accepted);
+        let squared_norm: u32 = weights[2..].iter().map(|weight| weight * weight).sum();
+        let cosine = f64::from(weights[2]) / f64::from(squared_norm).sqrt();
+        assert!(cosine < 0.12, "{heavy_count} heavy banks: {cosine}");
+    }
+}
+
+#[test]
+fn few_light_banks_have_no_residue_of_their_own() {
+    let classes = derive_default_classes(&[&[1_000; 97][..], &[10; 3]].concat());
+    assert_eq!(list_weights(&classes, &Vec::from_iter(0..100)), [5; 100]);
+}
+
+#[test]
+fn weights_are_equal_below_the_weight_quorum() {
+    // Twelve banks have nominal weight 9 and eight have 1, so the quorum is 58. The class floor is 5.
+    let classes = derive_default_classes(&[&[1_000; 12][..], &[10; 8]].concat());
+    assert_eq!(classes.get_class_floor(), Some(5));
+    for (heavy_count, light_count, expected) in [(5, 8, 1), (6, 3, 1), (6, 4, 9)] {
+        let accepted = Vec::from_iter((0..heavy_count).chain(12..12 + light_count));
+        assert_eq!(list_weights(&classes, &accepted)[0], expected);
+    }
+}
+
+#[test]
+fn bank_that_is_enrolled_again_has_no_size() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    enroll_banks(&mut cluster, 4..5);
+    set_sizes(&mut cluster, &[90, 90, 90, 90, 10], 3).unwrap();
+    (cluster.operate(Operation::Revoke(BankId(0).into()))).unwrap();
+    enroll_banks(&mut cluster, 0..1);
+    cluster.advance();
+    let classes = cluster.state.derive_current_classes();
+    let get_weight = |bank| classes.get_class(BankId(bank)).get_nominal_weight();
+    assert_eq!([0, 1, 2, 3, 4].map(get_weight), [1, 5, 5, 5, 1]);
 }

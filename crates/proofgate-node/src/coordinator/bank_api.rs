@@ -98,7 +98,7 @@ async fn get_round_requirements(
     coordinator.check_member(&peer).await?;
     let state = coordinator.applied.read();
     let subset_count = state.committees.get_latest().count_subsets();
-    let total_weight = (state.roster).compute_max_total_weight(state.operator_chain.get_sizes());
+    let total_weight = (state.roster).compute_max_total_weight(state.resolve_next_sizes().as_ref());
     let body_length = (state.resolve_current_plan())
         .and_then(|plan| derive_parameters(&plan, total_weight, subset_count).ok())
         .map_or(0, |parameters| Body::get_length(&parameters));

@@ -152,7 +152,7 @@ async fn operate(
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
     let floor = coordinator.node.consortium.get_class_floor();
-    // The signers would sign no further round.
+    // The signers would seal no further round.
     if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
         && is_new
         && class_floor < floor
@@ -310,7 +310,7 @@ async fn get_administration(
     Ok(Administration {
         settings,
         roster: state.roster.clone(),
-        sizes: state.operator_chain.get_sizes().cloned(),
+        sizes: state.resolve_next_sizes(),
         registry: state.registry.clone(),
         operations: state.operations.clone(),
     })

@@ -37,8 +37,8 @@ impl Coordinator {
             }),
             is_paused: state.round_limit == Some(0),
             bank_count: state.roster.banks.len() as u32,
-            weights: (state.operator_chain.get_sizes())
-                .map(|sizes| WeightSummary::new(sizes, state.roster.banks.keys().copied())),
+            weights: (state.resolve_next_sizes())
+                .map(|sizes| WeightSummary::new(&sizes, state.roster.banks.keys().copied())),
             model_hash: state.model.map(|(model_state, _)| model_state.model.hash),
             ordered_model_hash: (state.find_pending_replacement()).map(|(_, next)| next.model.hash),
             restorable_rounds: state.list_restorable_rounds().collect(),

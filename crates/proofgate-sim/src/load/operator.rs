@@ -51,7 +51,7 @@ async fn sign_sizes(
         .map(|&bank| Some((bank, workload.draw_size(bank)?)))
         .collect();
     let sizes = sizes.map(|sizes| BankSizes { sizes, class_floor });
-    if sizes != administration.sizes {
+    if sizes.is_some() || administration.sizes.is_some() {
         operator.operate(Operation::SetSizes(sizes.clone())).await?;
     }
     Ok(sizes.map(|BankSizes { sizes, .. }| history::Sizes {

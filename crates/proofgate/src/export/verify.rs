@@ -162,8 +162,9 @@ fn verify_orders(
         path.display()
     );
     let path = directory.get_sizes_path();
+    state.roster = roster.into();
     let expected =
-        (ordered.chain.get_sizes()).map(|sizes| format_sizes(sizes, &roster).into_bytes());
+        (state.resolve_next_sizes()).map(|sizes| format_sizes(&sizes, &state.roster).into_bytes());
     ensure!(
         path.exists().then(|| read_bytes(&path)).transpose()? == expected,
         "{} does not follow from the operators' chain",

@@ -1,6 +1,7 @@
 //! Changes single settings. It works on their TOML form, so it needs no list of the settings.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
 };
@@ -8,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
-use proofgate_core::{RoundSettings, state::Operation};
+use proofgate_core::RoundSettings;
 use proofgate_proto::read_toml;
 use toml::{Table, Value};
 
@@ -39,16 +40,29 @@ impl ConfigureOptions {
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let changes = self.read_changes()?;
         let old = operator.get_administration().await?.settings;
-        let new = merge_settings(&old, &self.unset_keys, changes)?;
-        let differences = describe_differences(&old, &new)?;
+        let merge = |old: &RoundSettings| {
+            let new = merge_settings(old, &self.unset_keys, changes.clone())?;
+            anyhow::Ok((describe_differences(old, &new)?, new))
+        };
+        let differences = RefCell::new(merge(&old)?.0);
         if !self.dry_run {
-            match operator.operate(Operation::Configure(new)).await {
+            let change = |current: RoundSettings| {
+                let (found, new) = merge(&current)
+                    .map_err(|error| Error::OperationRefused(format!("{error:#}")))?;
+                // A retry may find this order already applied.
+                if !found.is_empty() {
+                    differences.replace(found);
+                }
+                Ok(new)
+            };
+            match operator.change_settings(change).await {
                 Err(error @ Error::OperationRefused(_)) => bail!(
                     "{error}\nnothing has changed. A key that the file lacks keeps its value; --unset KEY returns it to its default"
                 ),
                 result => result?,
             }
         }
+        let differences = differences.into_inner();
         differences.iter().try_for_each(print_line)?;
         print_line(match (differences.is_empty(), self.dry_run) {
             (true, _) => "done: configure; no setting changes",

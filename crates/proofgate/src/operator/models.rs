@@ -152,11 +152,15 @@ impl CheckpointOptions {
         let status = operator.get_status().await?;
         let policy = status.checkpoint_policy.unwrap_or_default();
         if self.count.is_some() || self.interval.is_some() {
-            let operation = Operation::SetCheckpoints(CheckpointPolicy {
-                count: self.count.unwrap_or(policy.count),
-                interval: self.interval.unwrap_or(policy.interval),
-            });
-            operator.operate(operation.clone()).await?;
+            let read_operation = || async {
+                let policy = (operator.get_status().await?.checkpoint_policy).unwrap_or_default();
+                Ok(Operation::SetCheckpoints(CheckpointPolicy {
+                    count: self.count.unwrap_or(policy.count),
+                    interval: self.interval.unwrap_or(policy.interval),
+                }))
+            };
+            operator.operate_on_head(read_operation).await?;
+            let operation = read_operation().await?;
             return print_line(format_args!("done: {operation}"));
         }
         print_line(format_args!(

@@ -64,7 +64,9 @@ async fn outcomes_and_times_outlast_retention_restarts_and_a_lost_disk() {
         cluster.open_round().await;
         let bank = &cluster.open_banks()[0];
         let announced = bank.await_round(round).await.unwrap();
-        (bank.submit(&announced, vec![STEP; DIMENSION]).await).unwrap();
+        // A bank refuses to repeat the update of an aborted round.
+        let update = vec![round as f32 * STEP; DIMENSION];
+        bank.submit(&announced, update).await.unwrap();
         cluster.run_operator(&format!("abort {round} --reason test"));
         bank.await_round_result(&announced).await.unwrap();
     }

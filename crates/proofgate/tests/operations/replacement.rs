@@ -1,6 +1,9 @@
 //! Rollbacks, and models that are loaded between rounds.
 
-use proofgate_client::audit::{self, AuditError};
+use proofgate_client::{
+    Error,
+    audit::{self, AuditError},
+};
 use proofgate_core::{BankId, RoundSettings};
 use proofgate_model::{OptimizerKind, TrainingSettings};
 
@@ -163,4 +166,47 @@ async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
     assert_contains(&cluster.run_operator("rollback 1"), "round 5 certifies it");
     let loaded = cluster.run_operator("load-model new.safetensors");
     assert_contains(&loaded, "round 6 certifies it");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_refuses_to_repeat_an_update_after_a_rollback() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    for _ in 0..2 {
+        cluster.run_round(&cluster.open_banks()[..1]).await;
+    }
+    cluster.run_operator("rollback 0");
+    cluster.open_round().await;
+    let bank = &cluster.open_banks()[0];
+    let error = take_part(bank).await.unwrap_err();
+    assert!(
+        matches!(error, Error::RepeatedUpdate { round: 1 }),
+        "{error}"
+    );
+    let round = bank.await_round(4).await.unwrap();
+    bank.submit(&round, vec![7i16; DIMENSION]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn loaded_model_has_three_rounds_in_which_its_bound_may_more_than_double() {
+    let settings = RoundSettings {
+        training: TrainingSettings::default(),
+        ..create_settings()
+    };
+    let cluster = TestCluster::start_minimal(settings).await;
+    let (bank, shell) = (&cluster.open_banks()[0], &cluster.operator_shell);
+    let run_round = async |value: f32| {
+        cluster.open_round().await;
+        let round = bank.await_next_round().await.unwrap();
+        bank.submit(&round, vec![value; DIMENSION]).await.unwrap();
+        bank.await_round_end(&round).await.unwrap();
+        round.announcement.statement.plan.get_l2_bound()
+    };
+    run_round(0.1).await;
+    write_model(&shell.directory.join("new.safetensors"), &[1.0; DIMENSION]);
+    cluster.run_operator("load-model new.safetensors");
+    run_round(0.1).await;
+    let bounds = [run_round(0.5).await, run_round(0.5).await];
+    assert!(bounds[1] > 3.0 * bounds[0], "{bounds:?}");
+    cluster.run_operator("export --output export");
+    shell.run_script("proofgate audit verify-export export --consortium ../consortium.toml");
 }

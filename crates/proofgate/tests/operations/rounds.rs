@@ -252,3 +252,26 @@ async fn retention_deletes_old_models_and_keeps_every_certificate() {
         assert_eq!(model.to_flat(), [round as f32 * 3.0 * STEP; DIMENSION]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_changes_of_settings_keep_both_keys() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    (cluster.operator_shell).write_file("other.toml", "retained_rounds = 77");
+    let other_command = std::sync::Once::new();
+    let change = cluster.operator.change_settings(|mut settings| {
+        other_command.call_once(|| _ = cluster.run_operator("configure other.toml"));
+        settings.min_participants = Some(2);
+        Ok(settings)
+    });
+    change.await.unwrap();
+    let settings = cluster
+        .operator
+        .get_administration()
+        .await
+        .unwrap()
+        .settings;
+    assert_eq!(
+        (settings.retained_rounds, settings.min_participants),
+        (77, Some(2))
+    );
+}

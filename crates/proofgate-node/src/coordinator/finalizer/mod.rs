@@ -53,7 +53,8 @@ impl FinalizerDriver {
     pub async fn finalize_rounds(self) -> Infallible {
         loop {
             let create_runner = |state: &ClusterState| {
-                find_ending_round(state).map(|round| TaskRunner::new(&self.components, round))
+                find_ending_round(state)
+                    .map(|round| TaskRunner::new(&self.components, state, round))
             };
             let applied = &self.components.replica.applied;
             let runner = applied.wait_for_ledger(create_runner).await;

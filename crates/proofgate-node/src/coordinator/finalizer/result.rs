@@ -37,6 +37,7 @@ impl From<Status> for Failure {
 pub(super) struct ResultInputs {
     pub announcement: Arc<Endorsed<Announcement>>,
     pub settings: TrainingSettings,
+    pub model_round: u64,
     pub parameters: Parameters,
     pub participant_count: u32,
     pub masked_sum: MaskedSum,
@@ -51,6 +52,7 @@ pub(super) struct ResultInputs {
 fn apply_and_evaluate(
     announcement: &Announcement,
     settings: &TrainingSettings,
+    model_round: u64,
     (model, optimizer_state): (Model, OptimizerState),
     aggregate: &Aggregate,
     participant_count: u32,
@@ -60,7 +62,8 @@ fn apply_and_evaluate(
     let total_weight = aggregate.get_total_weight().unwrap_or(participant_count);
     let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
         .context("cannot apply the aggregate")?;
-    let evaluation = announcement.evaluate_sum(settings, &model, values, participant_count)?;
+    let evaluation =
+        announcement.evaluate_sum(settings, model_round, &model, values, participant_count)?;
     Ok((next, evaluation))
 }
 
@@ -74,6 +77,7 @@ pub(super) async fn compute_result(
     let ResultInputs {
         announcement,
         settings,
+        model_round,
         parameters,
         participant_count,
         masked_sum,
@@ -99,6 +103,7 @@ pub(super) async fn compute_result(
         apply_and_evaluate(
             &endorsed.statement,
             &settings,
+            model_round,
             base?,
             aggregate,
             participant_count,

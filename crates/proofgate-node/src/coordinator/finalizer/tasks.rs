@@ -8,7 +8,7 @@ use proofgate_core::{
     Announcement, BlobRef, Certificate, Committee, CoordinatorId, Digest, Endorsed, Signed,
     finalization::{Finalizer, Release, Task, TaskEvent},
     signer::{Audit, ReleaseKey, Seal},
-    state::{Command, Round, RoundCommand},
+    state::{ClusterState, Command, Round, RoundCommand, derive_model_round},
     timeouts::{POLL_TIMEOUT, RELEASE_TIMEOUT, SUM_WINDOW_BYTES},
 };
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
@@ -124,16 +124,18 @@ pub(super) struct TaskRunner<'a> {
     pub committee: Arc<Committee>,
     announcement: Arc<Endorsed<Announcement>>,
     settings: TrainingSettings,
+    model_round: u64,
     parameters: Parameters,
 }
 
 impl<'a> TaskRunner<'a> {
-    pub fn new(components: &'a Components, round: &Round) -> Self {
+    pub fn new(components: &'a Components, state: &ClusterState, round: &Round) -> Self {
         Self {
             components,
             committee: round.committee.clone(),
             announcement: round.announcement.clone(),
             settings: round.settings.training.clone(),
+            model_round: derive_model_round(&state.certificates, round.get_number()),
             parameters: round.to_context().parameters,
         }
     }
@@ -198,6 +200,7 @@ impl<'a> TaskRunner<'a> {
                     participants: take_output!(outputs, Task::StoreParticipants(statement), Output::Participants(blob, root) => (blob, root)),
                     announcement: self.announcement.clone(),
                     settings: self.settings.clone(),
+                    model_round: self.model_round,
                     parameters: self.parameters,
                     participant_count: statement.head.participant_count,
                 };
