@@ -14,6 +14,7 @@ mod leader_connection;
 mod link_probe;
 mod monitor;
 mod node;
+mod peer_limiter;
 mod placement;
 mod raft;
 mod recent_event;

@@ -197,9 +197,11 @@ pub struct ProofVerdicts {
 pub struct LeaseWork {
     /// The verifier's incarnation.
     pub incarnation: u64,
+    /// Whether the verifier checks no proof of a holder until it has answered the lease. Such a call does not wait.
+    pub is_drained: bool,
 }
 
-/// Submissions to verify.
+/// Submissions to verify. A lease without any asks the verifier to call again once it is drained.
 #[derive(Clone, Debug)]
 pub struct Lease {
     /// Their round.

@@ -1,8 +1,9 @@
 //! Compares round time, which the leader alone advances, with a coordinator's own monotonic clock.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
+    CoordinatorId,
     state::{ClusterState, Round},
     timeouts::Timeouts,
 };
@@ -11,7 +12,7 @@ use crate::{
 const DRIFT_DIVISOR: u32 = 100;
 
 /// Round time that has run faster than the coordinator's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FastClock {
     /// The round.
     pub round: u64,
@@ -19,7 +20,12 @@ pub struct FastClock {
     pub counted: Duration,
     /// The most time that can have passed meanwhile.
     pub measured: Duration,
+    /// The leaders whose own ticks exceed `measured`, or else all that have logged one meanwhile.
+    pub leaders: TickTotals,
 }
+
+/// The time in the ticks of each leader's log entries.
+pub type TickTotals = BTreeMap<CoordinatorId, Duration>;
 
 /// Detects a leader that shortens rounds.
 #[derive(Default)]
@@ -29,21 +35,24 @@ pub struct ClockCheck {
     samples: Option<[Sample; 2]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Sample {
     /// The round in progress, or else the next one.
     round: u64,
     /// The round's time after `started_at`, if it had opened.
     elapsed: Option<Duration>,
     started_at: Duration,
+    tick_totals: TickTotals,
 }
 
 impl ClockCheck {
     /// Checks `state`, which was read at `now`, after a read barrier that began at `started_at`. Without
-    /// the barrier, a coordinator that replays the log would see time run fast.
+    /// the barrier, a coordinator that replays the log would see time run fast. `tick_totals` covers
+    /// every entry that this process has applied to `state`.
     pub fn check_state(
         &mut self,
         state: &ClusterState,
+        tick_totals: TickTotals,
         timeouts: Timeouts,
         (started_at, now): (Duration, Duration),
     ) -> Option<FastClock> {
@@ -56,10 +65,19 @@ impl ClockCheck {
             let measured = now - sample.started_at;
             // A tick that was on its way at the sample counts time before it.
             let limit = measured + measured / DRIFT_DIVISOR + timeouts.max_tick;
-            (round.get_number() >= sample.round && counted > limit).then_some(FastClock {
-                round: round.get_number(),
-                counted,
-                measured,
+            (round.get_number() >= sample.round && counted > limit).then(|| {
+                let mut leaders = tick_totals.clone();
+                for (id, total) in &mut leaders {
+                    *total -= sample.tick_totals.get(id).copied().unwrap_or_default();
+                }
+                let has_fast_leader = leaders.values().any(|&total| total > limit);
+                leaders.retain(|_, total| !total.is_zero() && (*total > limit || !has_fast_leader));
+                FastClock {
+                    round: round.get_number(),
+                    counted,
+                    measured,
+                    leaders,
+                }
             })
         };
         let excess = (self.samples.iter().flatten())
@@ -68,10 +86,16 @@ impl ClockCheck {
             round: state.certificates.len() as u64 + 1,
             elapsed: state.round.as_ref().map(|round| round.clock.get_elapsed()),
             started_at,
+            tick_totals,
         };
-        let first = (self.samples.map(|[first, _]| first))
+        let first = (self.samples.take().map(|[first, _]| first))
             .filter(|first| first.round == latest.round && first.elapsed.is_some());
-        self.samples = Some([first.filter(|_| excess.is_none()).unwrap_or(latest), latest]);
+        self.samples = Some([
+            first
+                .filter(|_| excess.is_none())
+                .unwrap_or_else(|| latest.clone()),
+            latest,
+        ]);
         excess
     }
 }

@@ -14,7 +14,7 @@ mod shared_outage;
 mod upload_rate;
 mod waits;
 
-pub use clock_check::{ClockCheck, FastClock};
+pub use clock_check::{ClockCheck, FastClock, TickTotals};
 pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
 pub use fold_weights::{ClassSum, FoldWeights, WeightCorrection};

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::{CoordinatorId, Digest, Principal, Signed, Statement, SubmissionId, Violation};
 
+/// The limit on the submissions of one [`ClaimRequest`].
+pub const MAX_CLAIM_SUBMISSIONS: usize = 128;
+
 /// The claims that one key holder is asked to check.
 #[derive(Clone, Debug)]
 pub struct ClaimRequest {
@@ -24,6 +27,16 @@ pub struct ClaimRequest {
 }
 
 impl ClaimRequest {
+    /// Returns whether the request has distinct subsets below `subset_count`, at most
+    /// [`MAX_CLAIM_SUBMISSIONS`] submissions, and one claim per subset for each. That bounds its cost.
+    pub fn is_well_formed(&self, subset_count: usize) -> bool {
+        self.submissions.len() <= MAX_CLAIM_SUBMISSIONS
+            && (self.submissions.iter()).all(|(_, claims)| claims.len() == subset_count)
+            && self.subsets.len() <= subset_count
+            && (self.subsets.iter()).all(|&subset| (subset as usize) < subset_count)
+            && self.subsets.iter().all_unique()
+    }
+
     /// Returns the statement to sign, in which the digest of the claims covers those that were
     /// checked. `check_claim` returns whether a claim holds, or `None` without the subset's key.
     pub fn check_claims(
@@ -101,7 +114,8 @@ impl ClaimTally {
         );
         for (members, subset) in self.context.committee.list_subsets().iter().zip(0..) {
             let is_unmatched = |(agreement, digest): &(Agreement, Digest)| {
-                !agreement.claims.is_empty()
+                // A key holder would reject the whole request for one false number of claims.
+                agreement.claims.len() == self.context.committee.count_subsets()
                     && verified.count_sites(agreement.submission, *digest, subset, true) == 0
             };
             let unmatched: Vec<_> = self.agreements.iter().positions(is_unmatched).collect();

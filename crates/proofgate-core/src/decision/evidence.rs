@@ -202,14 +202,19 @@ impl VerifiedEvidence<'_> {
         submission: SubmissionId,
         site_count: usize,
     ) -> Option<Result<(), Refusal>> {
+        match self.find_agreed(submission, site_count)? {
+            Finding::Refused(refusal) => Some(Err(refusal.clone())),
+            Finding::Valid(claims) => self.decide_claims(submission, *claims),
+        }
+    }
+
+    /// Returns the finding on which `site_count` independent verdicts on `submission` agree.
+    pub fn find_agreed(&self, submission: SubmissionId, site_count: usize) -> Option<&Finding> {
         let is_agreed = |equal: &&EqualVerdicts| {
             let mut groups = equal.sites.iter().copied().combinations(site_count);
             groups.any(|group| Sites::are_independent(group.into_iter()))
         };
-        match self.list_findings(submission).find(is_agreed)?.finding {
-            Finding::Refused(refusal) => Some(Err(refusal.clone())),
-            Finding::Valid(claims) => self.decide_claims(submission, *claims),
-        }
+        Some(self.list_findings(submission).find(is_agreed)?.finding)
     }
 
     /// Checks that `submission` is accepted by the fewest sites that any round requires.

@@ -14,7 +14,7 @@ mod verifier_sites;
 use std::sync::Arc;
 
 pub use batch::{MAX_BATCH_BYTES, StoredBody, SubmissionBatch};
-pub use claims::{ClaimRequest, ClaimTally};
+pub use claims::{ClaimRequest, ClaimTally, MAX_CLAIM_SUBMISSIONS};
 pub use evidence::{
     DecisionContext, Decisions, Dissent, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
 };

@@ -15,7 +15,7 @@ use super::{
     hash_claims,
     job::{Job, Lease, Mode, Vote},
 };
-use crate::{NodeRegistry, Principal, Signed, SubmissionId};
+use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId};
 
 /// For this long after a node has released a lease, or let one expire, only other sites get the
 /// submission. So a faulty site cannot keep it from them.
@@ -142,6 +142,39 @@ impl LeaseQueue {
         unverifiable
     }
 
+    /// Returns whether the next lease of `node` is a suspect submission. The node must get that only
+    /// while it verifies no proofs of its holders.
+    pub fn is_next_lease_solo(
+        &self,
+        LeaseRequest { node, now, .. }: LeaseRequest,
+        registry: &NodeRegistry,
+        list_holders: impl Fn(SubmissionId) -> Vec<Principal>,
+    ) -> bool {
+        let plan = |site| self.plan_solo(node, site, now, list_holders);
+        registry.get_site(node).and_then(plan) == Some(true)
+    }
+
+    /// Returns whether the next lease of `node` is solo, or `None` if it must first answer its others.
+    fn plan_solo(
+        &self,
+        node: Principal,
+        site: SiteId,
+        now: Duration,
+        list_holders: impl Fn(SubmissionId) -> Vec<Principal>,
+    ) -> Option<bool> {
+        if !self.has_seen_restart || !self.jobs.values().any(Job::is_suspect) {
+            return Some(false);
+        }
+        let is_solo = self.jobs.values().any(|job| {
+            job.is_suspect()
+                && job.find_mode(site, self.site_count, true, now).is_some()
+                && !list_holders(job.submission).is_empty()
+        });
+        let leases = self.jobs.values().flat_map(|job| &job.leases);
+        let mut held = leases.filter(|lease| lease.node == node && lease.expiry > now);
+        (!held.any(|lease| is_solo || lease.is_solo)).then_some(is_solo)
+    }
+
     /// Leases submissions to a registered verifier. `list_holders` returns the live holders of a body;
     /// a submission without one is passed over.
     ///
@@ -161,20 +194,9 @@ impl LeaseQueue {
         };
         let site_count = self.site_count;
         let find_mode = |job: &Job, is_idle| job.find_mode(site, site_count, is_idle, now);
-        let mut is_solo = false;
-        let has_suspect = self.has_seen_restart && self.jobs.values().any(Job::is_suspect);
-        if has_suspect {
-            is_solo = self.jobs.values().any(|job| {
-                job.is_suspect()
-                    && find_mode(job, true).is_some()
-                    && !list_holders(job.submission).is_empty()
-            });
-            let leases = self.jobs.values().flat_map(|job| &job.leases);
-            let mut held = leases.filter(|lease| lease.node == node && lease.expiry > now);
-            if held.any(|lease| is_solo || lease.is_solo) {
-                return Vec::new();
-            }
-        }
+        let Some(is_solo) = self.plan_solo(node, site, now, &list_holders) else {
+            return Vec::new();
+        };
         let mut leased = Vec::new();
         for is_idle in [false, true] {
             let assign = |job: &mut Job| {
@@ -209,7 +231,7 @@ impl LeaseQueue {
                 break;
             }
         }
-        if has_suspect && !leased.is_empty() {
+        if self.has_seen_restart && !leased.is_empty() {
             // The node has other work now, so its next crash is no evidence against an expired lease.
             let leases = self.jobs.values_mut().flat_map(|job| &mut job.leases);
             leases

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AttemptStatus, Changes, ClusterState, Ledger, Phase, ledger::find_attempt_mut};
+use super::{
+    Attempt, AttemptStatus, Changes, ClusterState, Ledger, Phase, Round, ledger::find_attempt_mut,
+};
 use crate::{
     Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId,
 };
@@ -44,6 +46,31 @@ impl Statement for BodyReports {
 }
 
 impl ClusterState {
+    /// Returns whether applying `signed` would change this state.
+    pub(super) fn has_new_report(&self, signed: &Signed<BodyReports>) -> bool {
+        let (node, incarnation) = (signed.signer, signed.statement.incarnation);
+        let Some(round) = (self.round.as_ref()).filter(|round| {
+            round.takes_reports(&signed.statement) && !self.roster.is_revoked(node)
+        }) else {
+            return false;
+        };
+        signed.statement.reports.iter().any(|(id, report)| {
+            round.ledger.find_attempt(*id).is_some_and(|attempt| {
+                let mut holders = attempt.holders.iter().chain(&attempt.early_holders);
+                match report {
+                    BodyReport::Stored => {
+                        attempt.get_refusal().is_none()
+                            && holders.all(|holder| *holder != Holder { node, incarnation })
+                    }
+                    BodyReport::Mismatch(refusal) => {
+                        attempt.takes_mismatch(node, refusal, &self.registry)
+                    }
+                    BodyReport::Lost => holders.any(|holder| holder.node == node),
+                }
+            })
+        })
+    }
+
     /// Applies `signed`, whose signature has been checked, if it is about the current round.
     pub(super) fn apply_body_reports(
         &mut self,
@@ -52,11 +79,9 @@ impl ClusterState {
     ) {
         let (node, batch) = (signed.signer, &signed.statement);
         let revoked = &self.roster.exclusions.revoked_principals;
-        let Some(round) = self.round.as_mut().filter(|round| {
-            matches!(round.phase, Phase::Open | Phase::Closed | Phase::Sealed)
-                && round.announcement.statement.compute_digest() == batch.announcement
-                && !revoked.contains(&node)
-        }) else {
+        let Some(round) = (self.round.as_mut())
+            .filter(|round| round.takes_reports(batch) && !revoked.contains(&node))
+        else {
             return;
         };
         let (ledger, registry) = (&mut round.ledger, &self.registry);
@@ -123,7 +148,7 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the report counts: it is the first on the body, or the one that refuses it.
+    /// Returns whether the report counts.
     fn record_mismatch(
         &mut self,
         id: SubmissionId,
@@ -132,23 +157,37 @@ impl Ledger {
         registry: &NodeRegistry,
         changes: &mut Changes,
     ) -> bool {
+        let Some(attempt) = find_attempt_mut(&mut self.banks, id)
+            .filter(|attempt| attempt.takes_mismatch(node, refusal, registry))
+        else {
+            return false;
+        };
+        match attempt.mismatch_reporter {
+            None => attempt.mismatch_reporter = Some(node),
+            Some(_) => self.refuse(id, refusal.clone(), changes),
+        }
+        true
+    }
+}
+
+impl Round {
+    fn takes_reports(&self, reports: &BodyReports) -> bool {
+        matches!(self.phase, Phase::Open | Phase::Closed | Phase::Sealed)
+            && self.announcement.statement.compute_digest() == reports.announcement
+    }
+}
+
+impl Attempt {
+    /// Returns whether the report of `node` is the first on the body, or the one that refuses it.
+    fn takes_mismatch(&self, node: Principal, refusal: &Refusal, registry: &NodeRegistry) -> bool {
         let is_about_bytes = matches!(
             refusal,
             Refusal::UpdateMismatch { .. } | Refusal::Malformed { .. } | Refusal::TooLarge { .. }
         );
-        let Some(attempt) = find_attempt_mut(&mut self.banks, id).filter(|attempt| {
-            is_about_bytes && attempt.holders.is_empty() && attempt.status == AttemptStatus::Pending
-        }) else {
-            return false;
-        };
-        let Some(first_reporter) = attempt.mismatch_reporter else {
-            attempt.mismatch_reporter = Some(node);
-            return true;
-        };
-        let is_confirmed = registry.count_sites([first_reporter, node]) >= MIN_VERDICT_SITES;
-        if is_confirmed {
-            self.refuse(id, refusal.clone(), changes);
-        }
-        is_confirmed
+        let is_confirmed = |first| registry.count_sites([first, node]) >= MIN_VERDICT_SITES;
+        is_about_bytes
+            && self.holders.is_empty()
+            && self.status == AttemptStatus::Pending
+            && self.mismatch_reporter.is_none_or(is_confirmed)
     }
 }

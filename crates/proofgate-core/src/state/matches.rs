@@ -1,9 +1,15 @@
 //! The signed matches of mask claims that a round's acceptances rest on.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use super::{AttemptStatus, Round};
-use crate::{BankSigned, Digest, Header, Principal};
+use crate::{
+    BankSigned, Digest, Header, NodeRegistry, Principal,
+    decision::{ClaimCheck, Finding},
+};
 
 /// The claims of one accepted submission, and who has signed that they hold.
 #[derive(Clone, Debug)]
@@ -15,27 +21,41 @@ pub struct MatchedClaims {
     /// The digest of the claims.
     pub claims: Digest,
     /// Each subset, with a key holder that has signed its match.
-    pub signers: Vec<(u32, Principal)>,
+    pub signers: BTreeSet<(u32, Principal)>,
 }
 
 impl Round {
-    /// Lists the matches that other coordinators have signed for the subsets of `coordinator`.
-    pub fn list_matches_shared_with(&self, coordinator: Principal) -> Vec<MatchedClaims> {
+    /// Lists the matches that other coordinators have signed for the subsets of `coordinator`, once per
+    /// accepted submission. A match of other claims than the verdicts name has decided nothing, and is omitted.
+    pub fn list_matches_shared_with(
+        &self,
+        coordinator: Principal,
+        registry: &Arc<NodeRegistry>,
+    ) -> Vec<MatchedClaims> {
         let subsets = self.committee.list_subsets();
         let is_shared = |subset: &&u32| {
             let mut members = subsets.get(**subset as usize).into_iter().flatten();
             members.any(|member| coordinator == member.id.into())
         };
-        let statements = (self.ledger.decisions.iter())
-            .flat_map(|decisions| &decisions.evidence.claim_checks)
-            .filter(|signed| signed.signer != coordinator);
-        let mut signers = BTreeMap::<_, Vec<_>>::new();
-        for signed in statements {
-            for check in &signed.statement.checks {
-                let shared = signed.statement.subsets.iter().filter(is_shared);
-                for &subset in shared.filter(|subset| !check.mismatches.contains(subset)) {
-                    let entry = signers.entry((check.submission, check.claims));
-                    entry.or_default().push((subset, signed.signer));
+        let context = self.to_decision_context(registry);
+        let mut signers = BTreeMap::<_, BTreeSet<_>>::new();
+        for decisions in &self.ledger.decisions {
+            let Ok(verified) = context.verify_evidence(&decisions.evidence, |_| false) else {
+                continue;
+            };
+            let find_agreed = |&id| Some((id, verified.find_agreed(id, context.site_count)?));
+            let agreed = BTreeMap::from_iter(decisions.submissions.iter().filter_map(find_agreed));
+            let is_agreed = |check: &&ClaimCheck| {
+                agreed.get(&check.submission) == Some(&&Finding::Valid(check.claims))
+            };
+            let statements = decisions.evidence.claim_checks.iter();
+            for signed in statements.filter(|signed| signed.signer != coordinator) {
+                for check in signed.statement.checks.iter().filter(is_agreed) {
+                    let shared = signed.statement.subsets.iter().filter(is_shared);
+                    for &subset in shared.filter(|subset| !check.mismatches.contains(subset)) {
+                        let entry = signers.entry((check.submission, check.claims));
+                        entry.or_default().insert((subset, signed.signer));
+                    }
                 }
             }
         }

@@ -156,3 +156,85 @@ fn ingest_node_proposes_nothing_but_batches() {
     assert_eq!(check(CoordinatorId(1).into()), Ok(()));
     assert_eq!(check(get_ingest(0)), Err(Violation::ReservedCommand));
 }
+
+#[test]
+fn batch_has_an_effect_exactly_if_it_changes_the_state() {
+    let mut cluster = Cluster::start();
+    let before = cluster.state.clone();
+    let body = gather_body(&mut cluster, 0, [0, 1]);
+    let id = body.submission;
+    let Command::Batch(complete) = assemble_batches(&cluster, &[body]).0.remove(0) else {
+        panic!("expected a batch");
+    };
+    assert!(
+        !before.has_effect(&complete),
+        "the header is not in the log"
+    );
+    let create_report = |node, report| {
+        let signed = sign_body_reports(cluster.get_round(), get_ingest(node), &[id], report);
+        SubmissionBatch::from_reports(1, vec![signed])
+    };
+    let mismatch = BodyReport::Mismatch(Refusal::from_malformed("truncated").into());
+    let decision = SubmissionBatch {
+        reports: Vec::new(),
+        ..complete.clone()
+    };
+    let padding = SubmissionBatch {
+        round: 0,
+        ..decision.clone()
+    };
+    let steps = [
+        (padding, false),
+        (decision.clone(), false),
+        (create_report(0, BodyReport::Lost), false),
+        (create_report(0, mismatch.clone()), true),
+        (create_report(0, mismatch), false),
+        (create_report(0, BodyReport::Stored), true),
+        (create_report(0, BodyReport::Stored), false),
+        (create_report(0, BodyReport::Lost), true),
+        (
+            SubmissionBatch::from_reports(1, complete.reports.clone()),
+            true,
+        ),
+        (decision, true),
+        (complete, false),
+    ];
+    for (index, (batch, expected)) in steps.into_iter().enumerate() {
+        let before = cluster.state.clone();
+        assert_eq!(before.has_effect(&batch), expected, "step {index}");
+        cluster.apply(Command::Batch(batch));
+        assert_eq!(cluster.state != before, expected, "step {index}");
+    }
+}
+
+#[test]
+fn invented_and_repeated_matches_add_nothing_to_a_review() {
+    let mut cluster = Cluster::start();
+    let mut body = gather_body(&mut cluster, 0, [0, 1]);
+    let list_matches = |body: &StoredBody, cluster: &mut Cluster| {
+        let before = cluster.state.clone();
+        let commands = assemble_batches(cluster, std::slice::from_ref(body)).0;
+        assert_eq!(apply_batches(cluster, commands), (1, 1));
+        let state = std::mem::replace(&mut cluster.state, before);
+        let round = state.round.as_ref().unwrap();
+        let matches = (1..=3).flat_map(|id| {
+            round.list_matches_shared_with(CoordinatorId(id).into(), &state.registry)
+        });
+        Vec::from_iter(matches.map(|matched| (matched.claims, matched.signers)))
+    };
+    let expected = list_matches(&body, &mut cluster);
+    assert!(!expected.is_empty());
+    for signed in &mut body.evidence.claim_checks {
+        let mut statement = signed.statement.clone();
+        let check = statement.checks[0].clone();
+        let invent = |index: u32| ClaimCheck {
+            claims: compute_hash(&index),
+            ..check.clone()
+        };
+        statement
+            .checks
+            .extend((0..50).map(invent).chain([check.clone()]));
+        *signed = sign_as(signed.signer, statement).into();
+    }
+    assert_eq!(list_matches(&body, &mut cluster), expected);
+}

@@ -142,3 +142,33 @@ fn overrun_shortens_the_next_round_by_a_tenth_at_most_unless_rounds_were_paused(
         );
     }
 }
+
+#[test]
+fn fast_clock_names_the_leader_that_logged_the_ticks() {
+    use std::time::Duration;
+    let (mut cluster, mut check) = (
+        Cluster::start(),
+        proofgate_core::closing::ClockCheck::default(),
+    );
+    let timeouts = proofgate_core::timeouts::Timeouts::from_round_trip_ms(0);
+    let create_totals = |totals_ms: [u64; 2]| {
+        let ids = [1, 2].map(proofgate_core::CoordinatorId);
+        ids.into_iter()
+            .zip(totals_ms.map(Duration::from_millis))
+            .collect()
+    };
+    let mut check_at = |cluster: &Cluster, totals_ms, now_ms| {
+        let now = Duration::from_millis(now_ms);
+        check.check_state(
+            &cluster.state,
+            create_totals(totals_ms),
+            timeouts,
+            (now, now),
+        )
+    };
+    assert_eq!(check_at(&cluster, [60_000, 0], 0), None);
+    // Coordinator 2 leads only between the two samples.
+    cluster.tick(2_900);
+    let leaders = check_at(&cluster, [60_100, 2_800], 200).unwrap().leaders;
+    assert_eq!(Vec::from_iter(leaders.keys().map(|id| id.0)), [2]);
+}

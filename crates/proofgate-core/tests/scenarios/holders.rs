@@ -65,33 +65,54 @@ fn one_site_cannot_refuse_a_body() {
     }
 }
 
-#[test]
-fn report_counts_only_with_its_signature_and_the_announcement_of_the_round() {
-    let (mut cluster, submission) = start_with_shared_site();
-    cluster.report_body(1, &submission, BodyReport::Stored);
-    let id = get_id(&submission);
-    let signed = sign_body_reports(
-        cluster.get_round(),
-        get_ingest(1),
-        &[id],
-        BodyReport::Stored,
-    );
-    let mut reports = Signed::clone(&signed);
-    let to_batch = |reports: Signed<_>| {
+/// A log of release 0.2 holds the second variant.
+const REPORT_COMMANDS: [fn(Signed<BodyReports>) -> Command; 2] = [
+    |reports| {
         Command::Batch(decision::SubmissionBatch::from_reports(
             1,
             vec![reports.into()],
         ))
-    };
-    reports.signer = get_ingest(2);
-    let changes = cluster.apply(to_batch(reports.clone()));
-    assert_matches!(
-        &changes.violations[..],
-        [Violation::InvalidSignature { .. }]
-    );
-    reports.statement.announcement = Digest::default();
-    cluster.apply(to_batch(sign_as(get_ingest(2), reports.statement)));
-    assert_eq!(list_holder_ids(&cluster, &submission), [0; 0]);
+    },
+    Command::ReportBodies,
+];
+
+#[test]
+fn report_counts_only_with_its_signature_and_the_announcement_of_the_round() {
+    for to_command in REPORT_COMMANDS {
+        let (mut cluster, submission) = start_with_shared_site();
+        cluster.report_body(1, &submission, BodyReport::Stored);
+        let (id, node) = (get_id(&submission), get_ingest(2));
+        let valid = sign_body_reports(cluster.get_round(), node, &[id], BodyReport::Stored);
+        let mut forged = sign_as(get_ingest(1), valid.statement.clone());
+        forged.signer = node;
+        let changes = cluster.apply(to_command(forged.clone()));
+        assert_matches!(
+            &changes.violations[..],
+            [Violation::InvalidSignature { .. }]
+        );
+        forged.statement.announcement = Digest::default();
+        cluster.apply(to_command(sign_as(node, forged.statement)));
+        assert_eq!(list_holder_ids(&cluster, &submission), [0; 0]);
+        cluster.apply(to_command(Signed::clone(&valid)));
+        assert_eq!(list_holder_ids(&cluster, &submission), [1, 2]);
+    }
+}
+
+/// An honest leader of release 0.2 logged such a report, and the decisions that followed from it.
+#[test]
+fn padded_report_counts_only_in_the_command_of_release_0_2_which_nobody_can_propose() {
+    for (to_command, expected) in REPORT_COMMANDS.into_iter().zip([&[][..], &[1, 2]]) {
+        let (mut cluster, submission) = start_with_shared_site();
+        cluster.report_body(1, &submission, BodyReport::Stored);
+        let (ids, node) = (vec![get_id(&submission); 2_000], get_ingest(2));
+        let padded = sign_body_reports(cluster.get_round(), node, &ids, BodyReport::Stored);
+        let command = to_command(Signed::clone(&padded));
+        for sender in [node, CoordinatorId(1).into()] {
+            assert!(cluster.state.check_proposal(sender, &command).is_err());
+        }
+        cluster.apply(command);
+        assert_eq!(list_holder_ids(&cluster, &submission), expected);
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{
-    Signed,
-    decision::ClaimChecks,
+    Principal, Signed,
+    decision::{ClaimChecks, MAX_CLAIM_SUBMISSIONS},
     signer::{Denial, RoundKeys},
 };
 use proofgate_transport::Status;
@@ -14,6 +14,7 @@ use super::signing::LocalSigner;
 use crate::{
     failpoint,
     node::{Node, run_computation, to_retry},
+    peer_limiter::PeerLimiter,
     raft::AppliedState,
     rpc::CheckMaskClaims,
 };
@@ -25,13 +26,26 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct KeyHolder {
     pub node: Arc<Node>,
     pub applied: Arc<AppliedState>,
-    pub signer: LocalSigner,
+    signer: LocalSigner,
+    /// Gives each node one running request per core.
+    requests: PeerLimiter,
 }
 
 impl KeyHolder {
+    pub fn new(node: Arc<Node>, applied: Arc<AppliedState>, signer: LocalSigner) -> Arc<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Arc::new(Self {
+            node,
+            applied,
+            signer,
+            requests: PeerLimiter::new(core_count),
+        })
+    }
+
     /// A coordinator without a key asks for a retry; it never reports a mismatch.
     pub async fn check_claims(
         self: Arc<Self>,
+        sender: Principal,
         CheckMaskClaims { round, request }: CheckMaskClaims,
     ) -> Result<Signed<ClaimChecks>, Status> {
         let is_announced =
@@ -39,10 +53,23 @@ impl KeyHolder {
         _ = timeout(ROUND_TIMEOUT, is_announced).await;
         failpoint::trigger("claims_requested");
         let keys = self.get_round_keys(round)?;
+        let subset_count = self
+            .applied
+            .inspect_round(round, |it| it.committee.count_subsets());
+        let subset_count =
+            subset_count.ok_or_else(|| to_retry(format!("round {round} has ended")))?;
+        if !request.is_well_formed(subset_count) {
+            return Err(Status::invalid_argument(format!(
+                "expected distinct subsets, and at most {MAX_CLAIM_SUBMISSIONS} submissions with {subset_count} claims each"
+            )));
+        }
+        let permit = self.requests.acquire_permit(sender, 1).await?;
         let claim_bytes =
             DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
         let claim_count = request.submissions.len() * request.subsets.len();
         let checks = run_computation(claim_count * claim_bytes, move || {
+            // The computation continues if the call is cancelled.
+            let _permit = permit;
             request.check_claims(keys.get_announcement(), |subset, claim| {
                 Some(keys.check_claim(subset, claim)? || failpoint::trigger("false_mask_match"))
             })

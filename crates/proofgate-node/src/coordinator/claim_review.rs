@@ -31,7 +31,9 @@ pub(super) async fn review_claims(
         _ = failures.changed().await;
         let number = failures.borrow_and_update().round;
         let review = run_with_child(node, &leader_connection, async |verifier| {
-            let list_matches = |round: &Round| round.list_matches_shared_with(node.principal);
+            let registry = applied.read().registry.clone();
+            let list_matches =
+                |round: &Round| round.list_matches_shared_with(node.principal, &registry);
             let matches = applied.inspect_round(number, list_matches);
             for chunk in matches.unwrap_or_default().chunks(CHUNK_LENGTH) {
                 review_matches(&key_holder, &verifier, number, chunk.to_vec()).await?;

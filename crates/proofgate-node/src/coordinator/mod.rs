@@ -94,13 +94,10 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let replica = Replica::start(&node).await?;
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
-    let key_holder = Arc::new(KeyHolder {
-        node: node.clone(),
-        applied: replica.applied.clone(),
-        signer: signer.clone(),
-    });
+    let key_holder = KeyHolder::new(node.clone(), replica.applied.clone(), signer.clone());
     let local_key_holder = key_holder.clone();
-    let check_claims = move |request| local_key_holder.clone().check_claims(request).boxed();
+    let check_claims =
+        move |request| (local_key_holder.clone().check_claims(id.into(), request)).boxed();
     _ = ingest.claim_client.local.set(Box::new(check_claims));
     let finalizer = create_finalizer(&node, &replica, &leader_connection, &signer)?;
     let coordinator = Arc::new(Coordinator {
@@ -145,8 +142,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         coordinator.audit_failures.clone(),
     ));
     let router = start_finalizer(finalizer, &mut tasks)
-        .route(&key_holder, |holder: Arc<KeyHolder>, _, request| {
-            holder.check_claims(request)
+        .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
+            holder.check_claims(peer.principal, request)
         });
     let router = coordinator.headers.probes.add_tasks(router);
     let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));

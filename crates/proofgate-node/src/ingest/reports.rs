@@ -6,7 +6,8 @@ use futures::future::join_all;
 use proofgate_core::{
     Principal, Signed, SubmissionId,
     decision::SubmissionBatch,
-    state::{BodyReport, BodyReports, ClusterState, Command},
+    encoding::count_bytes,
+    state::{BodyReport, BodyReports, Command},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
@@ -83,28 +84,30 @@ impl Ingest {
     }
 }
 
-/// Logs the commands that the ingest role of `sender` has proposed, and returns the log index.
+/// Logs the commands that the ingest role of `sender` has proposed, except for batches that would change
+/// nothing. Returns a log index at which all of them have had their effect.
 pub(crate) async fn log_batches(
     replica: &Replica,
     sender: Principal,
     ProposeBatches(mut commands): ProposeBatches,
 ) -> Result<u64, Status> {
-    commands.retain(|command| !is_void_loss(&replica.applied.read(), command));
-    if commands.is_empty() {
-        return Ok(0);
-    }
+    let _permit = replica
+        .proposed_bytes
+        .acquire_permit(sender, count_bytes(&commands))
+        .await?;
     replica.check_commands(sender, &commands).await?;
-    replica.propose(commands).await
-}
-
-/// A verifier can make a node look for any body. Only a holder's loss is worth a log entry.
-fn is_void_loss(state: &ClusterState, command: &Command) -> bool {
-    let is_void = |signed: &SignedReports| {
-        signed.statement.reports.iter().all(|(id, report)| {
-            let attempt = (state.round.as_ref()).and_then(|round| round.ledger.find_attempt(*id));
-            let mut holders = attempt.into_iter().flat_map(|attempt| &attempt.holders);
-            *report == BodyReport::Lost && holders.all(|holder| holder.node != signed.signer)
-        })
-    };
-    matches!(command, Command::Batch(batch) if batch.reports.iter().all(is_void))
+    let is_void = |command: &Command| matches!(command, Command::Batch(batch) if !replica.applied.read().has_effect(batch));
+    // A coordinator adds the headers that its batches need, and those are not in the state yet.
+    let has_headers = commands
+        .iter()
+        .any(|command| !matches!(command, Command::Batch(_)));
+    if !has_headers && commands.iter().any(is_void) {
+        // The header may be committed, and not yet applied here.
+        replica.catch_up().await?;
+        commands.retain(|command| !is_void(command));
+    }
+    match commands.is_empty() {
+        true => Ok(replica.applied.get_index()),
+        false => replica.propose(commands).await,
+    }
 }

@@ -8,6 +8,7 @@ use std::{
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
     BankId, CoordinatorId, Principal,
+    closing::TickTotals,
     state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
     timeouts::Timeouts,
 };
@@ -40,6 +41,8 @@ pub(crate) struct AppliedState {
     bank_shards: Box<[Notify]>,
     /// When the round clock last started or changed.
     clock_changed_at: Mutex<Instant>,
+    /// Changes under the write lock of `state`.
+    pub(super) tick_totals: Mutex<TickTotals>,
     /// Receives the alarms for invalid commands, once the replica has started.
     pub(super) monitor: OnceLock<Arc<Monitor>>,
 }
@@ -53,6 +56,7 @@ impl AppliedState {
             structure: watch::Sender::new(()),
             bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
             clock_changed_at: Mutex::new(Instant::now()),
+            tick_totals: Mutex::default(),
             monitor: OnceLock::new(),
         }
     }
@@ -166,9 +170,18 @@ impl AppliedState {
     ) {
         let (is_ledger_only, mut violation) = (commands.iter().all(is_ledger_only), None);
         self.update(index, is_ledger_only, |state, changes| {
-            commands
-                .into_iter()
-                .for_each(|command| state.apply(command, changes));
+            for command in commands {
+                let is_tick = matches!(command, Command::Round(_, RoundCommand::Tick(_)));
+                let get_elapsed = |state: &ClusterState| {
+                    (state.round.as_ref()).map_or(Duration::ZERO, |round| round.clock.get_elapsed())
+                };
+                let before = get_elapsed(state);
+                state.apply(command, changes);
+                if let Some(leader) = leader.filter(|_| is_tick) {
+                    *self.tick_totals.lock().entry(leader).or_default() +=
+                        get_elapsed(state).saturating_sub(before);
+                }
+            }
             violation = changes.violations.pop();
         });
         if let Some((violation, monitor)) = violation.zip(self.monitor.get()) {

@@ -15,33 +15,31 @@ use crate::leader_connection::LeaderConnection;
 impl Replica {
     pub async fn watch_round_time(self: Arc<Self>, leader: Arc<LeaderConnection>) -> Infallible {
         let (mut check, origin) = (ClockCheck::default(), Instant::now());
-        let mut leaders = Vec::new();
         loop {
             let started_at = origin.elapsed();
             let is_current = self.catch_up().await.is_ok();
-            leaders.extend(self.get_leadership().1.map(Principal::from));
-            leaders.dedup();
             let (timeouts, times) = (
                 leader.get_state().view.get_timeouts(),
                 (started_at, origin.elapsed()),
             );
-            let excess =
-                is_current.then(|| check.check_state(&self.applied.read(), timeouts, times));
+            let excess = is_current.then(|| {
+                let state = self.applied.read();
+                let tick_totals = self.applied.tick_totals.lock().clone();
+                check.check_state(&state, tick_totals, timeouts, times)
+            });
             if let Some(Some(FastClock {
                 round,
                 counted,
                 measured,
+                leaders,
             })) = excess
             {
-                let leaders: Vec<_> = leaders.iter().map(Principal::to_string).collect();
-                let message = format!(
-                    "round {round} advanced by {counted:.1?} within {measured:.1?}, led by {}",
-                    leaders.join(" and ")
-                );
+                let mut message =
+                    format!("round {round} advanced by {counted:.1?} within {measured:.1?}");
+                message.extend(leaders.into_iter().map(|(id, total)| {
+                    format!("; {} logged {total:.1?} of ticks", Principal::from(id))
+                }));
                 self.node.monitor.raise_alarm("fast_clock", message);
-            }
-            if is_current {
-                leaders.drain(..leaders.len().saturating_sub(1));
             }
             sleep(CLOCK_CHECK_INTERVAL).await;
         }

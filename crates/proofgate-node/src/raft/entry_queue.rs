@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use proofgate_core::{
     decision::SubmissionBatch,
+    encoding::count_bytes,
     state::{Command, Phase},
     timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL},
 };
@@ -12,6 +13,8 @@ use super::{AppliedState, Raft, forwarder::commit_as_leader};
 use crate::batcher::{Batcher, PIPELINE_DEPTH};
 
 const MAX_ENTRY_PROPOSALS: usize = 64;
+/// Only an entry with a single command is longer.
+pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 
 /// Gives the log index of a proposal, if this coordinator leads.
 pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
@@ -24,7 +27,30 @@ pub(super) fn start_entry_queue(raft: Raft, applied: Arc<AppliedState>) -> Entry
     };
     let commit = move |proposals: Vec<Vec<_>>| {
         let commands = SubmissionBatch::merge_commands(proposals.into_iter().flatten());
-        commit_as_leader(raft.clone(), commands)
+        let raft = raft.clone();
+        async move {
+            let mut log_index = 0;
+            for entry in split_commands(commands) {
+                log_index = commit_as_leader(raft.clone(), entry).await?;
+            }
+            Ok(log_index)
+        }
     };
     Batcher::start((MAX_ENTRY_PROPOSALS, PIPELINE_DEPTH), get_interval, commit)
+}
+
+/// Returns the commands of each entry, in order.
+pub(super) fn split_commands(commands: Vec<Command>) -> Vec<Vec<Command>> {
+    let (mut entries, mut entry, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for command in commands {
+        let length = count_bytes(&command);
+        if byte_count + length > MAX_ENTRY_BYTES && !entry.is_empty() {
+            entries.push(std::mem::take(&mut entry));
+            byte_count = 0;
+        }
+        entry.push(command);
+        byte_count += length;
+    }
+    entries.push(entry);
+    entries
 }

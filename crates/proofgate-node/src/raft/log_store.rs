@@ -20,7 +20,7 @@ use proofgate_core::{Digest, protobuf::Message};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{
-    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, count_commands, log_v2,
+    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, estimate_entry_bytes, log_v2,
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
@@ -29,8 +29,8 @@ use crate::{failpoint, schema};
 const FILE_NAME: &str = "log";
 const FORMAT_VERSION: u8 = 3;
 const QUEUE_CAPACITY: usize = 1_024;
-/// One AppendEntries carries about this many commands at most, which bounds its size.
-const MAX_REPLICATED_COMMANDS: usize = 512;
+/// One AppendEntries ends with the entry that reaches this size.
+pub(super) const MAX_APPEND_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug)]
 pub(super) struct Metadata {
@@ -306,14 +306,14 @@ impl RaftLogReader<RaftTypes> for LogStore {
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let log = self.log.read();
-        let mut command_count = 0;
+        let mut byte_count = 0;
         let within_limit = log
             .entries
             .range(start..end)
             .map(|(_, entry)| entry)
             .take_while(|entry| {
-                let has_room = command_count < MAX_REPLICATED_COMMANDS;
-                command_count += count_commands(entry);
+                let has_room = byte_count < MAX_APPEND_BYTES;
+                byte_count += estimate_entry_bytes(entry);
                 has_room
             });
         Ok(within_limit.cloned().collect())

@@ -31,7 +31,7 @@ use std::fmt;
 pub(crate) use applied::AppliedState;
 pub(crate) use disk::{format_disk, replay_stored_log};
 use openraft::type_config::alias;
-use proofgate_core::{CoordinatorId, Member, state::Command, v1};
+use proofgate_core::{CoordinatorId, Member, encoding::count_bytes, state::Command, v1};
 use proofgate_transport::Endpoint;
 pub(crate) use replica::Replica;
 pub(crate) use restart::{load_restart, store_restart};
@@ -57,9 +57,13 @@ impl CommandBatch {
     }
 }
 
-fn count_commands(entry: &Entry) -> usize {
+/// Returns the bytes that `entry` counts for in replication. A short command still takes time to check.
+fn estimate_entry_bytes(entry: &Entry) -> usize {
+    const MIN_COMMAND_BYTES: usize = 8 << 10;
     match &entry.payload {
-        openraft::EntryPayload::Normal(batch) => batch.count_commands(),
+        openraft::EntryPayload::Normal(batch) => {
+            count_bytes(batch).max(batch.count_commands() * MIN_COMMAND_BYTES)
+        }
         _ => 0,
     }
 }

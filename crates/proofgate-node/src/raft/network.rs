@@ -21,7 +21,8 @@ use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
 use tokio::sync::Semaphore;
 
 use super::{
-    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, count_commands,
+    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, estimate_entry_bytes,
+    log_store::MAX_APPEND_BYTES,
     message_check::{check_append_response, check_term},
     write_claims::WriteClaims,
 };
@@ -31,7 +32,7 @@ use crate::{
 };
 
 /// Bounds what a follower that catches up has on its link at once, and so the delay of each call.
-const MAX_COMMANDS_IN_FLIGHT: usize = 1_024;
+const MAX_BYTES_IN_FLIGHT: usize = 2 * MAX_APPEND_BYTES;
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -149,11 +150,15 @@ impl RaftNetworkV2<RaftTypes> for Connection {
     where
         S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
     {
-        let (connection, window) = (&*self, Arc::new(Semaphore::new(MAX_COMMANDS_IN_FLIGHT)));
+        let (connection, window) = (&*self, Arc::new(Semaphore::new(MAX_BYTES_IN_FLIGHT)));
         let admit = move |(index, request): (usize, AppendEntriesRequest<RaftTypes>)| {
-            let command_count = request.entries.iter().map(count_commands).sum::<usize>();
+            let byte_count = request
+                .entries
+                .iter()
+                .map(estimate_entry_bytes)
+                .sum::<usize>();
             let permit = (window.clone())
-                .acquire_many_owned(command_count.clamp(1, MAX_COMMANDS_IN_FLIGHT) as u32);
+                .acquire_many_owned(byte_count.clamp(1, MAX_BYTES_IN_FLIGHT) as u32);
             permit.map(move |permit| async move {
                 let _permit = permit;
                 connection.send_append(request, index > 0).await

@@ -18,7 +18,7 @@ use super::{
     AppliedState, DiskOwner, Raft,
     config::create_config,
     disk::Disk,
-    entry_queue::{EntryQueue, start_entry_queue},
+    entry_queue::{EntryQueue, MAX_ENTRY_BYTES, start_entry_queue},
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     log_store::LogStore,
     network::Network,
@@ -30,6 +30,7 @@ use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     evidence::to_rejection,
     node::{Node, run_blocking, to_retry},
+    peer_limiter::PeerLimiter,
     rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
 };
 
@@ -49,6 +50,8 @@ pub(crate) struct Replica {
     pub(super) claims: Arc<WriteClaims>,
     /// Changes with every AppendEntries that this replica has handled.
     pub(super) appends: tokio::sync::watch::Sender<()>,
+    /// The bytes of each ingest role's batches that are on their way into the log.
+    pub proposed_bytes: PeerLimiter,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
@@ -116,6 +119,7 @@ impl Replica {
             node: node.clone(),
             claims,
             appends: tokio::sync::watch::Sender::new(()),
+            proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
             entries,
             proposals,
             reads,
@@ -166,7 +170,7 @@ impl Replica {
         })
     }
 
-    /// Commits `commands` in one entry through the leader, and waits until they are applied here.
+    /// Commits `commands` through the leader, and waits until they are applied here.
     /// After an error they may still commit.
     pub async fn propose(&self, commands: impl Into<Vec<Command>>) -> Result<u64, Status> {
         self.proposals.submit(commands.into()).await

@@ -7,11 +7,14 @@ use openraft::{
     testing::log::{StoreBuilder, Suite},
     testing::log_id,
 };
-use proofgate_core::{Consortium, Digest};
+use proofgate_core::{
+    BankId, Consortium, Digest, SubmissionId, decision::SubmissionBatch, state::Command,
+};
 use tempfile::TempDir;
 
 use super::{
-    Entry, OpenError, RaftTypes, Vote,
+    CommandBatch, Entry, OpenError, RaftTypes, Vote,
+    entry_queue::split_commands,
     log_store::{LogStore, StoredLog},
     record_file::RecordFile,
     snapshot::SnapshotStore,
@@ -106,4 +109,31 @@ async fn log_with_a_field_of_a_later_release_stops_the_node() {
         ),
         other => panic!("expected OpenError::Failed, found {other:?}"),
     }
+}
+
+#[tokio::test]
+async fn entries_and_appends_are_limited_by_bytes() {
+    let id = SubmissionId {
+        bank: BankId(1),
+        digest: Digest::default(),
+    };
+    // Each has 231 kB.
+    let command = Command::Batch(SubmissionBatch {
+        submissions: vec![id; 7_000],
+        ..SubmissionBatch::default()
+    });
+    let entries = split_commands(vec![command; 40]);
+    assert_eq!(
+        Vec::from_iter(entries.iter().map(Vec::len)),
+        [9, 9, 9, 9, 4]
+    );
+
+    let (_directory, mut log, _) = TemporaryStores.build().await.unwrap();
+    let to_entry = |(commands, index)| Entry {
+        log_id: log_id::<RaftTypes>(1, 1, index),
+        payload: openraft::EntryPayload::Normal(CommandBatch::Current(commands)),
+    };
+    let entries: Vec<_> = entries.into_iter().zip(0..).map(to_entry).collect();
+    log.blocking_append(entries).await.unwrap();
+    assert_eq!(log.limited_get_log_entries(0, 5).await.unwrap().len(), 3);
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::HashMap, convert::Infallible, sync::Arc};
 
-use proofgate_core::timeouts::{HEARTBEAT_INTERVAL, VERIFIER_POLL_TIMEOUT};
+use proofgate_core::{
+    Body,
+    timeouts::{HEARTBEAT_INTERVAL, VERIFIER_POLL_TIMEOUT, count_batch_submissions},
+};
 use proofgate_transport::{Endpoint, Status};
 use tokio::{task::JoinSet, time::sleep};
 
@@ -39,6 +42,7 @@ impl Verifier {
         let mut verdicts = None;
         loop {
             failpoint::wait_while_armed("lease").await;
+            failpoint::wait_while_armed("take_proofs").await;
             match self.take_proofs(&holder, verdicts.take()).await {
                 Ok(result) => verdicts = result,
                 // The holder is down, or has another view than this node.
@@ -58,6 +62,7 @@ impl Verifier {
             return Ok(None);
         };
         let round = self.leader_connection.get_round(round).await?;
+        check_proof_count(proofs.len(), Body::get_length(&round.context.parameters))?;
         let (ids, fetched): (Vec<_>, _) = (proofs.into_iter())
             .map(|(header, proof)| {
                 let header = &header.statement;
@@ -69,5 +74,28 @@ impl Verifier {
         Ok(Some(
             self.sign_verdicts(&round, ids.into_iter().zip(checked)),
         ))
+    }
+}
+
+/// The holder may be at another site, and a batch of any size would count as a hang.
+fn check_proof_count(proof_count: usize, body_length: usize) -> Result<(), Status> {
+    let limit = count_batch_submissions(body_length);
+    (proof_count <= limit).then_some(()).ok_or_else(|| {
+        Status::out_of_range(format!(
+            "expected at most {limit} proofs, received {proof_count}"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::check_proof_count;
+
+    #[test]
+    fn holder_offers_one_batch_at_most() {
+        for (limit, body_length) in [(64, 37_000), (9, 7_300_000), (1, 200_000_000)] {
+            assert!(check_proof_count(limit, body_length).is_ok());
+            assert!(check_proof_count(limit + 1, body_length).is_err());
+        }
     }
 }

@@ -22,16 +22,29 @@ impl Verifier {
         }
     }
 
+    async fn request_lease(&self, is_drained: bool) -> Result<Option<Lease>, Status> {
+        let request = LeaseWork {
+            incarnation: self.incarnation,
+            is_drained,
+        };
+        (self
+            .leader_connection
+            .call_leader(request, VERIFIER_POLL_TIMEOUT + CALL_TIMEOUT))
+        .await
+    }
+
     async fn serve_lease(&self) -> Result<(), Status> {
-        let (leader, incarnation) = (&self.leader_connection, self.incarnation);
-        let poll = leader.call_leader(
-            LeaseWork { incarnation },
-            VERIFIER_POLL_TIMEOUT + CALL_TIMEOUT,
-        );
+        let (leader, mut _pause) = (&self.leader_connection, None);
+        let mut lease = self.request_lease(false).await?;
+        if (lease.as_ref()).is_some_and(|lease| lease.submissions.is_empty()) {
+            // A crash during the next lease counts against its proof, so no holder's proof may be running.
+            _pause = Some(self.holder_pool.pause_batches().await);
+            lease = self.request_lease(true).await?;
+        }
         let Some(Lease {
             round: number,
             mut submissions,
-        }) = poll.await?
+        }) = lease
         else {
             return Ok(());
         };

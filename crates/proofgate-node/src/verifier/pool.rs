@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use proofgate_core::timeouts::{compute_hang_timeout, compute_verification_interval};
 use proofgate_transport::Status;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, RwLock, RwLockWriteGuard},
+    time::sleep,
+};
 
 use super::{
     check::{BatchResult, Proof, ProofBatch},
@@ -25,6 +28,8 @@ type Request = (CurrentRound, Vec<Proof>);
 pub(super) struct ProofPool {
     /// Gives the results of each request; none for a round that has ended.
     batches: Batcher<Request, Arc<Vec<BatchResult>>>,
+    /// Each running batch holds a read lock.
+    running: Arc<RwLock<()>>,
 }
 
 impl ProofPool {
@@ -46,13 +51,26 @@ impl ProofPool {
                 .filter(|_| state.view.remaining_ms > 0);
             compute_verification_interval(open.map_or(0, |it| it.parameters.get_dimension()))
         };
-        let node = node.clone();
+        let (node, running) = (node.clone(), Arc::new(RwLock::new(())));
+        let lock = running.clone();
         let verify = move |requests| {
-            verify_requests(node.clone(), child.clone(), hang_detected.clone(), requests)
+            let guard = lock.clone().read_owned();
+            let results =
+                verify_requests(node.clone(), child.clone(), hang_detected.clone(), requests);
+            async move {
+                let _guard = guard.await;
+                results.await
+            }
         };
         Self {
             batches: Batcher::start((MAX_REQUESTS, thread_count), get_interval, verify),
+            running,
         }
+    }
+
+    /// Waits for the running batches, and starts no other until the guard is dropped.
+    pub async fn pause_batches(&self) -> RwLockWriteGuard<'_, ()> {
+        self.running.write().await
     }
 
     pub async fn check_proofs(

@@ -3,13 +3,17 @@
 use std::{convert::Infallible, time::Duration};
 
 use proofgate_client::SendOptions;
-use proofgate_core::{Outcome, Principal, Refusal, Role, decision::Finding};
-use proofgate_node::rpc::TakeProofs;
+use proofgate_core::{
+    BankId, Digest, Outcome, Principal, Refusal, Role, Statement, SubmissionId,
+    decision::{ClaimRequest, Finding, SubmissionBatch},
+    state::{BodyReport, BodyReports, Command},
+};
+use proofgate_node::rpc::{CheckMaskClaims, ProposeBatches, TakeProofs};
 use proofgate_proof::dishonest::prove_with_wrong_mask;
 use proofgate_transport::Code;
 
 use crate::{
-    lying_evidence::{create_sites, wait_for_accusation},
+    lying_evidence::{create_sites, sign_as, wait_for_accusation},
     support::{ANY_NODE, Cluster, Proven, Round, Setup, choose_coordinator, wait_for},
     verifiers::{Misbehavior, create_report},
 };
@@ -143,6 +147,60 @@ async fn verifier_of_another_site_gets_no_proofs() {
         (answer.err()?.code() == Code::FailedPrecondition).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn ingest_node_gets_neither_unbounded_claim_checks_nor_void_log_entries() {
+    let cluster = Cluster::start(create_sites(4, true)).await;
+    let (round, sender) = (cluster.open_round().await, Principal::new(Role::Ingest, 1));
+    let client = cluster.open_node_client(sender);
+    let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+    let id = SubmissionId {
+        bank: BankId(1),
+        digest: Digest::default(),
+    };
+    for (subsets, submission_count, claim_count, expected) in [
+        (vec![], 128, 6, Code::Ok),
+        (vec![], 129, 6, Code::InvalidArgument),
+        (vec![], 1, 7, Code::InvalidArgument),
+        (vec![0, 0], 0, 6, Code::InvalidArgument),
+        (vec![6], 0, 6, Code::InvalidArgument),
+    ] {
+        let submissions = vec![(id, vec![Err(id.digest); claim_count]); submission_count];
+        let request = CheckMaskClaims {
+            round: round.number,
+            request: ClaimRequest {
+                subsets,
+                submissions,
+            },
+        };
+        let code = wait_for("the key holder's answer", async || {
+            let answer = client.call(&leader, request.clone(), CALL_TIMEOUT).await;
+            Some(answer.map_or_else(|status| status.code(), |_| Code::Ok))
+                .filter(|code| *code != Code::Unavailable)
+        });
+        assert_eq!(code.await, expected);
+    }
+
+    let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
+    let reports = BodyReports {
+        announcement: announcement.statement.compute_digest(),
+        incarnation: 0,
+        reports: vec![(id, BodyReport::Stored)],
+    };
+    let reports = vec![sign_as(&cluster, sender, sender, reports)];
+    let mut log_indexes = Vec::new();
+    for number in [0, 1].repeat(20) {
+        let batch = Command::Batch(SubmissionBatch::from_reports(number, reports.clone()));
+        let log_index = wait_for("the leader's answer", async || {
+            let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+            let request = ProposeBatches(vec![batch.clone()]);
+            client.call(&leader, request, CALL_TIMEOUT).await.ok()
+        });
+        log_indexes.push(log_index.await);
+    }
+    // The keys of the next round may be logged meanwhile.
+    assert!(log_indexes[39] - log_indexes[0] < 19, "{log_indexes:?}");
 }
 
 async fn submit_crashing_proof(action: &str) {

@@ -22,7 +22,18 @@ enum Target {
 
 /// The round of the crash ends without the target. The next round cannot end without it.
 async fn crash_at(target: Target, step: &str) {
-    let cluster = Cluster::start(Setup::new(3, if target == Holder { 3 } else { 0 })).await;
+    crash_in_cluster(target, step, |_| {}).await;
+}
+
+/// No verifier takes proofs from a holder, so the leader leases and decides every submission.
+async fn crash_in_lease_at(target: Target, step: &str) {
+    let prepare = |cluster: &Cluster| cluster.arm_failpoint(ANY_NODE, "take_proofs", "fail");
+    crash_in_cluster(target, step, prepare).await;
+}
+
+async fn crash_in_cluster(target: Target, step: &str, prepare: impl FnOnce(&Cluster)) {
+    let setup = Setup::new(3, if target == Holder { 3 } else { 0 });
+    let cluster = Cluster::start_with(setup, prepare).await;
     let scope = match target {
         Leader => cluster.wait_for_leader().await.to_string(),
         LeaderOnly => ANY_NODE.to_owned(),
@@ -115,6 +126,12 @@ define_tests! {
     holder_at_body_logged: crash_at(Holder, "body_logged");
     holder_at_proofs_requested: crash_at(Holder, "proofs_requested");
     holder_at_sum_requested: crash_at(Holder, "sum_requested");
+
+    leader_at_leased_claims_checked: crash_in_lease_at(LeaderOnly, "claims_checked");
+    leader_at_leased_decisions_logged: crash_in_lease_at(LeaderOnly, "decisions_logged");
+    leader_at_leased_proofs_requested: crash_in_lease_at(Leader, "proofs_requested");
+    follower_at_leased_proofs_requested: crash_in_lease_at(Follower, "proofs_requested");
+    holder_at_leased_proofs_requested: crash_in_lease_at(Holder, "proofs_requested");
 
     verifier_at_proofs_verified: crash_at(Verifier, "proofs_verified");
 

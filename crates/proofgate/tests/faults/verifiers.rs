@@ -110,10 +110,20 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
     loop {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
         while let Ok(lease) = client
-            .call(&leader, LeaseWork { incarnation }, CALL_TIMEOUT)
+            .call(
+                &leader,
+                LeaseWork {
+                    incarnation,
+                    is_drained: true,
+                },
+                CALL_TIMEOUT,
+            )
             .await
         {
-            let Some(lease) = lease else { continue };
+            let Some(lease) = lease else {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                continue;
+            };
             let ids: Vec<_> = lease
                 .submissions
                 .iter()
@@ -145,6 +155,29 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
             }
         }
     }
+}
+
+/// Otherwise the crash on another bank's proof, from a holder, would count against the leased one.
+#[tokio::test]
+async fn suspect_proof_is_leased_only_to_a_drained_verifier() {
+    let cluster = start_with_idle_verifiers().await;
+    let round = cluster.open_round().await;
+    round.store_bodies(&round.prove_honest()[..2]).await;
+    let client = cluster.open_node_client(Principal::new(Role::Verifier, 1));
+    let count_leased = async |incarnation, is_drained| {
+        let lease = wait_for("a lease", async || {
+            let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+            let request = LeaseWork {
+                incarnation,
+                is_drained,
+            };
+            client.call(&leader, request, CALL_TIMEOUT).await.ok()?
+        });
+        lease.await.submissions.len()
+    };
+    assert!(count_leased(0, false).await > 0);
+    assert_eq!(count_leased(1, false).await, 0);
+    assert_eq!(count_leased(1, true).await, 1);
 }
 
 /// Signs `findings` on round 1 as `verifier`, which claims to have read each body itself.

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use proofgate_core::{
     Refusal,
-    decision::{Agreement, Decisions},
+    decision::{Agreement, Decisions, MAX_CLAIM_SUBMISSIONS},
     state::{Round, RoundCommand},
 };
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
@@ -13,8 +13,7 @@ use super::{Leader, RETRY_DELAY};
 use crate::{failpoint, stage::trace_stage};
 
 const CONCURRENT_BATCHES: usize = 32;
-/// A batch has this many agreements or coordinates at most. It becomes one log entry and one signed Merkle root.
-const MAX_BATCH: usize = 128;
+/// A batch has this many coordinates at most. It becomes one log entry and one signed Merkle root.
 const MAX_BATCH_COORDINATES: usize = 16 << 20;
 
 impl Leader {
@@ -38,7 +37,7 @@ impl Leader {
             receiver
                 .recv_many(
                     &mut agreements,
-                    (MAX_BATCH_COORDINATES / dimension).clamp(1, MAX_BATCH),
+                    (MAX_BATCH_COORDINATES / dimension).clamp(1, MAX_CLAIM_SUBMISSIONS),
                 )
                 .await;
             // Only the latest round can still be deciding.

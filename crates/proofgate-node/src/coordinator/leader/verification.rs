@@ -117,7 +117,7 @@ impl Leader {
         self.coordinator.applied.wait_for_ledger(follow_state).await
     }
 
-    fn lease_submissions(&self, verifier: VerifierId) -> Option<Lease> {
+    fn lease_submissions(&self, verifier: VerifierId, is_drained: bool) -> Option<Lease> {
         let (coordinator, now) = (&self.coordinator, self.verification.started_at.elapsed());
         let received = coordinator.leader_connection.get_state();
         let state = coordinator.applied.read();
@@ -161,6 +161,10 @@ impl Leader {
             let holders = received.view.list_live_holders(&attempt.holders);
             holders.map(|holder| holder.endpoint.principal).collect()
         };
+        if !is_drained && queue.is_next_lease_solo(request, &state.registry, list_holders) {
+            let (round, submissions) = (*number, Vec::new());
+            return Some(Lease { round, submissions });
+        }
         let assignments = queue.lease(request, &state.registry, list_holders);
         let submissions = assignments.iter().filter_map(|assignment| {
             Some(LeasedSubmission {
@@ -184,17 +188,23 @@ impl Leader {
 pub(super) async fn handle_lease(
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    LeaseWork { incarnation }: LeaseWork,
+    LeaseWork {
+        incarnation,
+        is_drained,
+    }: LeaseWork,
 ) -> Result<Option<Lease>, Status> {
     failpoint::wait_while_armed("grant_lease").await;
     let (leader, start) = (coordinator.get_leader()?, Instant::now());
     loop {
         let work_added = leader.verification.work_added.notified();
-        let lease = leader.lease_submissions(VerifierId {
-            node: peer.principal,
-            incarnation,
-        });
-        if lease.is_some() || start.elapsed() >= VERIFIER_POLL_TIMEOUT {
+        let lease = leader.lease_submissions(
+            VerifierId {
+                node: peer.principal,
+                incarnation,
+            },
+            is_drained,
+        );
+        if lease.is_some() || is_drained || start.elapsed() >= VERIFIER_POLL_TIMEOUT {
             return Ok(lease);
         }
         let has_jobs = leader.verification.queue.lock().1.count_jobs() > 0;

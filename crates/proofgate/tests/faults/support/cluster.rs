@@ -62,9 +62,9 @@ impl Setup {
     }
 }
 
-/// Returns `PROOFGATE_TEST_COORDINATORS`, or 3: the size of the committee of a test that works with any.
+/// Returns `PROOFGATE_TEST_COORDINATORS`, or 4: the size of the committee of a test that works with any.
 fn get_default_coordinator_count() -> u32 {
-    std::env::var("PROOFGATE_TEST_COORDINATORS").map_or(3, |text| {
+    std::env::var("PROOFGATE_TEST_COORDINATORS").map_or(4, |text| {
         text.parse().expect("PROOFGATE_TEST_COORDINATORS is 3 to 7")
     })
 }
