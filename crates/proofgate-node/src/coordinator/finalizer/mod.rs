@@ -113,8 +113,12 @@ impl FinalizerDriver {
                         let (own_task, sender) = (task.clone(), progress_sender.clone());
                         let report_bytes = move |count| _ = sender.send((own_task.clone(), count));
                         let work = runner.start_task(&task, &finalizer, &mut outputs, report_bytes);
-                        let own_task = task.clone();
-                        let (work, handle) = abortable(work.map(|result| (own_task, result)));
+                        let (own_task, started_at) = (task.clone(), Instant::now());
+                        let (work, handle) = abortable(work.map(move |result| {
+                            let (elapsed, is_ok) = (started_at.elapsed(), result.is_ok());
+                            tracing::trace!(?elapsed, is_ok, task = ?own_task, "a task has ended");
+                            (own_task, result)
+                        }));
                         running.push(work);
                         handles.insert(task, handle);
                     }
