@@ -52,6 +52,8 @@ their time; [docs/](../docs) has the current ones.
 | [service-speed.md](service-speed.md) | What limits the burst and the accepted updates per second |
 | [receipt-latency.md](receipt-latency.md) | Which steps of a receipt can be merged, and what made its tail |
 | [overload.md](overload.md) | Why 10,000 updates a second collapsed the service, and what limits it now |
+| [batches.md](batches.md) | How submissions are decided in batches at their holders, and what that did not gain |
+| [real-round-runs.md](real-round-runs.md) | What the real round takes with batches on separate machines, against release 0.2 and the floor |
 | [release-figures.md](release-figures.md) | What release 0.1 measured on one machine, against its targets |
 | [service-cost.md](service-cost.md) | What an update costs the service, and how evidence slowed small ones |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |

@@ -136,7 +136,7 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
 }
 
 /// Returns the lower median, or 0.
-fn find_median(values: &mut [u32]) -> u32 {
+pub fn find_median(values: &mut [u32]) -> u32 {
     values.sort_unstable();
     (values.get(values.len().saturating_sub(1) / 2).copied()).unwrap_or(0)
 }

@@ -11,7 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    Principal, Signed, decision::Verdicts, placement::SLOW_FACTOR, state::BodyReport,
+    Principal, Signed,
+    decision::Verdicts,
+    placement::{SLOW_FACTOR, find_median},
+    state::BodyReport,
     timeouts::SLOW_COPY_DELAY,
 };
 use proofgate_dataplane::body::{
@@ -28,6 +31,8 @@ use crate::{node::Node, view::View};
 const CONNECTIONS_PER_PARTNER: usize = 4;
 /// A partner gets this long for its first status, or three times its recent delay if that is longer.
 const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
+/// A healthy copy is behind by this many round trips, which the handshake or TCP's slow start takes.
+const COPY_ROUND_TRIP_COUNT: u32 = 5;
 /// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
 const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// A node that gets no copies because it is slow is tried again after this long.
@@ -205,7 +210,9 @@ impl UploadPlan for CopyPlan {
     }
 
     fn get_first_status_timeout(&self, target: Principal) -> Duration {
+        let view = &self.ingest.leader_connection.get_state().view;
         MIN_FIRST_STATUS_TIMEOUT.max(3 * self.ingest.partners.get_delay(target))
+            + view.get_timeouts().round_trip * COPY_ROUND_TRIP_COUNT
     }
 
     fn observe_call(
@@ -229,27 +236,30 @@ impl UploadPlan for CopyPlan {
         let (target, partners) = (target.principal, &self.ingest.partners);
         let credited_at = *(self.credited_at.lock().entry(target)).or_insert_with(Instant::now);
         let view = &self.ingest.leader_connection.get_state().view;
-        // A status describes the partner as it was half a round trip ago, and so do the bytes on their way.
         let delay = (self
             .record
             .get_age(written_bytes)
             .min(credited_at.elapsed()))
-        .saturating_sub(view.get_timeouts().round_trip);
-        let is_lagging = delay > SLOW_COPY_DELAY && self.has_faster_partner(view, delay);
+        .saturating_sub(view.get_timeouts().round_trip * COPY_ROUND_TRIP_COUNT);
+        let is_lagging = delay > SLOW_COPY_DELAY && self.is_outlier(view, target, delay);
         partners.record_delay(target, delay, is_lagging);
         is_lagging
     }
 }
 
 impl CopyPlan {
-    /// Returns whether a node at another site, which this body has not gone to, has been far less behind than `delay`.
-    fn has_faster_partner(&self, view: &View, delay: Duration) -> bool {
-        let (own, tried) = (self.ingest.node.principal, self.credited_at.lock());
-        view.to_placement().list_nodes().any(|node| {
-            !tried.contains_key(&node)
-                && view.registry.count_sites([own, node]) > 1
-                && !self.ingest.partners.has_failed(node)
-                && self.ingest.partners.get_delay(node) * SLOW_FACTOR < delay
-        })
+    /// Returns whether `delay` of `target` is far above that of most partners at other sites. Under
+    /// saturation every copy lags, and each replacement adds load, so a copy is replaced once at most.
+    fn is_outlier(&self, view: &View, target: Principal, delay: Duration) -> bool {
+        let (own, partners) = (self.ingest.node.principal, &self.ingest.partners);
+        let is_alternative = |&node: &Principal| {
+            view.registry.count_sites([own, target, node]) == 3 && !partners.has_failed(node)
+        };
+        let mut delays_ms: Vec<_> = (partners.list_delays().into_iter())
+            .filter_map(|(node, delay_ms)| is_alternative(&node).then_some(delay_ms))
+            .collect();
+        self.credited_at.lock().len() < view.get_copy_count()
+            && (view.to_placement().list_nodes()).any(|node| is_alternative(&node))
+            && Duration::from_millis(find_median(&mut delays_ms).into()) * SLOW_FACTOR < delay
     }
 }
