@@ -1,4 +1,4 @@
-//! Compares this build with the files in `frozen/`, which stand for an earlier node in a rolling upgrade.
+//! Compares this build with the files in `frozen/`, which hold the schema and the stored data of release 0.2.
 //!
 //! Until their formats are released, `cargo test --test decoders -- --ignored` writes them again.
 
