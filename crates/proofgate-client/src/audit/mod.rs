@@ -10,14 +10,16 @@ use bytes::Bytes;
 pub use error::AuditError;
 use proofgate_core::{
     Announcement, Certificate, Committee, Endorsed, Signed, encoding,
-    state::Order,
+    state::{Operation, Order},
     v1::{self, Upgrade},
 };
 use serde::{Deserialize, Serialize};
 pub use verify::{AuditReport, verify, verify_certificates, verify_replacements};
 
 const MAGIC: &[u8] = b"PGAUDIT";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// The same encoding, with only the orders that release 0.2 reads. That release refuses any other bundle by its version.
+const RELEASE_0_2_FORMAT_VERSION: u8 = 2;
 
 /// The fields of an [`AuditBundle`] in version 1.
 type BundleV1 = (
@@ -60,7 +62,12 @@ pub struct PublishedData {
 impl AuditBundle {
     /// Returns the contents of a bundle file.
     pub fn encode(&self) -> Vec<u8> {
-        [MAGIC, &encoding::encode_versioned(FORMAT_VERSION, self)].concat()
+        let mut operations = self.orders.iter().map(|order| &order.statement.operation);
+        let version = match operations.all(Operation::admits_unversioned_banks) {
+            true => RELEASE_0_2_FORMAT_VERSION,
+            false => FORMAT_VERSION,
+        };
+        [MAGIC, &encoding::encode_versioned(version, self)].concat()
     }
 
     /// Decodes the output of [`Self::encode`], without verifying it.
@@ -73,7 +80,11 @@ impl AuditBundle {
             announcement: announcement.upgrade(),
             publication,
         };
-        encoding::decode_upgraded(FORMAT_VERSION, payload, upgrade)
+        let version = match payload.first() {
+            Some(&RELEASE_0_2_FORMAT_VERSION) => RELEASE_0_2_FORMAT_VERSION,
+            _ => FORMAT_VERSION,
+        };
+        encoding::decode_upgraded(version, payload, upgrade)
             .map_err(|error| AuditError::from_malformed("bundle", error))
     }
 }

@@ -169,6 +169,22 @@ async fn an_honest_round_passes_after_a_round_trip_through_a_file() {
 }
 
 #[tokio::test]
+async fn a_bundle_has_version_2_only_if_release_0_2_reads_its_orders() {
+    let mut bundle = Fixture::create().await.bundle;
+    let mut order = Signed::clone(&bundle.orders[0]);
+    for (operation, expected_version) in [
+        (state::Operation::Pause, 2),
+        (state::Operation::SetSizes(None), 3),
+    ] {
+        order.statement.operation = operation;
+        bundle.orders = vec![Arc::new(order.clone())];
+        let bytes = bundle.encode();
+        assert_eq!(bytes[b"PGAUDIT".len()], expected_version);
+        assert_eq!(AuditBundle::decode(&bytes).unwrap(), bundle);
+    }
+}
+
+#[tokio::test]
 async fn a_bundle_that_was_altered_in_transit_fails() {
     let fixture = Fixture::create().await;
     let error = fixture.alter_bundle(|bundle| {
