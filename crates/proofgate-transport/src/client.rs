@@ -234,7 +234,7 @@ impl Client {
         let remainder = timeout.saturating_sub(start.elapsed());
         let result = tokio::time::timeout(remainder, exchange(connection)).await;
         result.unwrap_or_else(|_| {
-            if !self.get_profile().client_keepalive.idle_pause.is_zero() {
+            if self.get_profile().retires_on_timeout {
                 call.retire_if_silent();
             }
             let message = format!("{endpoint} did not respond to {path} within {timeout:?}");

@@ -28,6 +28,9 @@ pub(crate) struct Profile {
     pub prefetch_upload_count: usize,
     /// The time after which the client abandons a TLS handshake.
     pub handshake_timeout: Duration,
+    /// Whether a call that times out without any received byte retires its connection. A node's calls can have
+    /// timeouts below one round trip, and its keepalive detects a dead connection sooner.
+    pub retires_on_timeout: bool,
     pub client_keepalive: KeepalivePolicy,
     pub server_keepalive: KeepalivePolicy,
 }
@@ -40,6 +43,7 @@ const EXTERNAL: Profile = Profile {
     prefetch_bytes: 128 * KIB as usize,
     prefetch_upload_count: 1,
     handshake_timeout: Duration::from_secs(15),
+    retires_on_timeout: true,
     client_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(2),
         retire_after: 3,
@@ -65,6 +69,7 @@ const INTERNAL: Profile = Profile {
     prefetch_bytes: MIB as usize,
     prefetch_upload_count: 64,
     handshake_timeout: Duration::from_secs(3),
+    retires_on_timeout: false,
     client_keepalive: KeepalivePolicy {
         interval: Duration::from_millis(250),
         retire_after: 4,
