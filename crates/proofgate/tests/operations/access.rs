@@ -73,7 +73,10 @@ async fn every_rpc_admits_exactly_its_roles() {
                 "{path}"
             );
         }
-        if ["Raft", "Mask", "Propose", "SumBodies"]
+        if path.ends_with("/ProposeBatches") || path.ends_with("/CheckMaskClaims") {
+            // The holder of a body collects its claim checks, and proposes its batch.
+            assert_eq!(roles, [Role::Coordinator, Role::Ingest], "{path}");
+        } else if ["Raft", "Mask", "Propose", "ReduceRange", "StoreFold"]
             .iter()
             .any(|name| path.contains(name))
         {

@@ -98,7 +98,8 @@ async fn a_bank_that_knows_of_an_abort_gets_the_signed_refusal_of_the_service() 
     assert_signed_refusal(&cluster, &bank, "round aborted");
     cluster.open_round().await;
     let round = bank.await_next_round().await.unwrap();
-    bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
+    // After an operator's abort, the library sends only an update that differs.
+    bank.submit(&round, vec![-STEP; DIMENSION]).await.unwrap();
 }
 
 /// Rotates the key of `bank`, which is bank 1, and opens it with the new key and the same state.

@@ -48,10 +48,10 @@ async fn a_fresh_page_explains_rounds_and_banks_on_a_phone() {
     let url = get_url(&cluster, parse_principal("coordinator-1"));
     browser.set_width(PHONE_WIDTH).await;
     browser.open_page(url.clone()).await;
-    for number in [2, 3] {
+    for (number, step) in [(2, STEP), (3, -STEP)] {
         cluster.open_round().await;
         let round = bank.await_round(number).await.unwrap();
-        bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
+        bank.submit(&round, vec![step; DIMENSION]).await.unwrap();
         browser
             .wait_for_text(
                 ".counter",
