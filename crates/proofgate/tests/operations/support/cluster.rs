@@ -186,7 +186,8 @@ impl TestCluster {
 
 /// Submits the bank's id, in steps, as every coordinate of the next round, and waits for its end.
 pub async fn take_part(bank: &Bank) -> Result<EndedRound, proofgate_client::Error> {
-    let round = bank.await_next_round().await?;
+    let round = tokio::time::timeout(TIMEOUT, bank.await_next_round()).await;
+    let round = round.expect("no round was open within TIMEOUT")?;
     bank.submit(&round, vec![bank.get_id().0 as i16; DIMENSION])
         .await?;
     bank.await_round_end(&round).await
