@@ -66,7 +66,10 @@ def test_a_bank_that_is_behind_the_retention_continues_with_the_open_round(creat
     assert other_bank.await_next_round().number == 5
     with pytest.raises(proofgate.LateError):
         expired_round.submit(WEIGHTS)
-    assert next(rounds).submit(WEIGHTS).round_number == 5
+    open_round = next(rounds)
+    with pytest.raises(proofgate.ProofgateError, match="already sent in round 1"):
+        open_round.submit(WEIGHTS)
+    assert open_round.submit({"weights": np.full(4, 0.1)}).round_number == 5
 
 
 def test_a_subnormal_weight_survives_the_flush_mode_of_pytorch(create_cluster):
