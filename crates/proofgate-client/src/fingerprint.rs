@@ -24,6 +24,7 @@ impl UpdateFingerprint {
             Update::Floats(ModelUpdate {
                 weights,
                 statistics,
+                constant_inputs: _,
                 metrics,
                 equal_ranges: _,
             }) => {

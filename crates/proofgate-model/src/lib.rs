@@ -8,6 +8,7 @@
 mod annotations;
 mod canonical;
 mod compact_step;
+mod constant_inputs;
 mod error;
 mod float_environment;
 mod foreign_format;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::constant_inputs::find_constant_inputs;
 use crate::layout::Treatment;
-use crate::statistics::skip_constant_channels;
 use crate::tensor::{round_to_dtype, saturate_to_f32};
-use crate::{Model, ModelError, Moments, Normalization, TensorView};
+use crate::{Dtype, Model, ModelError, Moments, Normalization, TensorView};
 
 /// What a bank contributes to a round, before clipping and quantization.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -15,6 +15,8 @@ pub struct ModelUpdate {
     pub weights: Vec<f32>,
     /// The model's and the bank's statistics, in canonical order. Empty means no change.
     pub statistics: Vec<[Moments; 2]>,
+    /// For each entry of `statistics`, whether the layer's input was constant. Empty means that none was.
+    pub constant_inputs: Vec<bool>,
     /// The bank's values of the metrics that the operator declared, by name.
     pub metrics: BTreeMap<String, f64>,
     /// Groups of ranges of `weights` that are equal both in the model and after training. They are
@@ -90,17 +92,19 @@ impl Model {
         let groups = ranges_by_content.into_values();
         update.equal_ranges = groups.filter(|ranges| ranges.len() > 1).collect();
         for layer in &self.layout.annotations.statistics {
-            let pairs = self.compare_layer(layer, &matches)?;
+            let (pairs, dtype) = self.compare_layer(layer, &matches)?;
+            (update.constant_inputs).extend(find_constant_inputs(&pairs, dtype));
             update.statistics.extend(pairs);
         }
         Ok(update)
     }
 
+    /// Returns the model's and the bank's statistics, and the dtype of the bank's variances.
     fn compare_layer(
         &self,
         layer: &Normalization,
         matches: &Matches,
-    ) -> Result<Vec<[Moments; 2]>, ModelError> {
+    ) -> Result<(Vec<[Moments; 2]>, Dtype), ModelError> {
         let mut pairs: Vec<_> = self.read_layer(layer).map(|moments| [moments; 2]).collect();
         let find_tensor = |name| matches[self.layout.get_index(name)];
         if let Some(tensor) = layer.mean.as_deref().and_then(find_tensor) {
@@ -111,9 +115,11 @@ impl Model {
                 }
             })?;
         }
+        let mut dtype = Dtype::F32;
         if let Some(spread) = &layer.spread
             && let Some(tensor) = find_tensor(spread.get_name())
         {
+            dtype = tensor.dtype;
             tensor.visit_spreads(|index, value| {
                 let variance = &mut pairs[index][1].variance;
                 if value as f32 != round_to_dtype(spread.to_value(*variance), tensor.dtype) {
@@ -121,8 +127,7 @@ impl Model {
                 }
             })?;
         }
-        skip_constant_channels(&mut pairs);
-        Ok(pairs)
+        Ok((pairs, dtype))
     }
 
     /// Matches by name and checks the shapes. A tied copy stands in for its source.

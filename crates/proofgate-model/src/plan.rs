@@ -29,7 +29,7 @@ pub struct TrainingPlan {
     pub scale: f64,
     /// The server step.
     pub optimizer: Optimizer,
-    /// The codes of the running statistics, two per channel.
+    /// The codes of the running statistics, two or three per channel.
     #[serde(default)]
     pub statistics: Option<SegmentPlan>,
     /// The norms and the metrics.

@@ -6,7 +6,7 @@ use rand::Rng;
 use zeroize::Zeroizing;
 
 use crate::quantization::quantize_segment;
-use crate::statistics::encode_change;
+use crate::statistics::CodeLayout;
 use crate::{
     ClipReport, ModelError, ModelUpdate, Moments, QuantizedUpdate, TrainingPlan, quantize,
 };
@@ -33,7 +33,7 @@ pub fn encode_update(
     check_metrics(plan, &update.metrics)?;
     let mut weights = quantize(plan, &update.weights, rng)?;
     update.equalize_rounding(&mut weights.values);
-    append_segments(plan, weights, &update.statistics, &update.metrics, rng)
+    append_segments(plan, weights, update, rng)
 }
 
 /// Takes `weights` as they are, in steps of the plan's scale, with no statistics and no metrics.
@@ -60,62 +60,56 @@ pub fn encode_integer_update(
             values: weights,
             clipping,
         },
-        &[],
-        &BTreeMap::new(),
+        &ModelUpdate::default(),
         rng,
     )
 }
 
+/// Ignores the weights of `update`.
 fn append_segments(
     plan: &TrainingPlan,
     QuantizedUpdate {
         values,
         mut clipping,
     }: QuantizedUpdate,
-    statistics: &[[Moments; 2]],
-    metrics: &BTreeMap<String, f64>,
+    update: &ModelUpdate,
     rng: &mut impl Rng,
 ) -> Result<EncodedUpdate, ModelError> {
     let mut parts = Zeroizing::new(vec![values]);
     let (mut largest_change, mut statistics_norm) = (None, 0.0);
     if let Some(segment) = &plan.statistics {
         let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
-        if !statistics.is_empty() {
-            segment.check_length("statistics", 2 * statistics.len())?;
-        }
-        for (index, (pair, &[base, trained])) in codes
-            .as_chunks_mut()
-            .0
-            .iter_mut()
-            .zip(statistics)
-            .enumerate()
-        {
-            if !trained.is_valid() {
-                return Err(ModelError::InvalidStatistic {
-                    index,
-                    mean: trained.mean,
-                    variance: trained.variance,
-                });
+        let mut largest_code = 0.0;
+        if !update.statistics.is_empty() {
+            let layout = CodeLayout::new(plan, segment, "statistics", update.statistics.len())?;
+            let channels = (codes.chunks_exact_mut(layout.code_count)).zip(&update.statistics);
+            for (index, (codes, &change @ [_, trained])) in channels.enumerate() {
+                if !trained.is_valid() {
+                    return Err(ModelError::InvalidStatistic {
+                        index,
+                        mean: trained.mean,
+                        variance: trained.variance,
+                    });
+                }
+                let is_constant = update.constant_inputs.get(index) == Some(&true);
+                layout.encode_channel(codes, change, is_constant);
+                // A decay is in units of the bound, so it must not set the next one.
+                let magnitude = codes[0].abs().max(codes[1].abs());
+                if magnitude >= largest_code {
+                    (largest_code, largest_change) = (magnitude, Some((index, change)));
+                }
             }
-            *pair = encode_change(base, trained);
         }
         let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
         parts.push(quantized.values);
         clipping.are_statistics_clipped = quantized.clipping.is_clipped();
-        let magnitudes = codes.iter().map(|code| code.abs()).enumerate();
-        let (index, largest_code) = magnitudes
-            .max_by(|a, b| a.1.total_cmp(&b.1))
-            .unwrap_or_default();
-        largest_change = statistics
-            .get(index / 2)
-            .map(|&moments| (index / 2, moments));
         statistics_norm = match plan.get_required_version() {
             1 => quantized.clipping.original_l2_norm,
             _ => largest_code.into(),
         };
     }
     if let Some(report) = &plan.report {
-        parts.push(report.encode(plan, &clipping, statistics_norm, metrics));
+        parts.push(report.encode(plan, &clipping, statistics_norm, &update.metrics));
     }
     Ok(EncodedUpdate {
         values: parts.concat().into(),

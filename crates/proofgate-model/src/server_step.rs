@@ -1,6 +1,6 @@
 //! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
-use crate::statistics::{MIN_VARIANCE_RATIO, apply_change};
+use crate::statistics::CodeLayout;
 use crate::step_source::{BLOCK_LENGTH, StepSource, update_value};
 use crate::{CompactStep, Model, ModelError, Moments, OptimizerState, TrainingPlan};
 
@@ -32,15 +32,11 @@ pub fn take_server_step(
         .check_length("model", model.get_dimension())?;
     let mut statistics = model.get_statistics();
     if let Some(segment) = &plan.statistics {
-        segment.check_length("the model's statistics", 2 * statistics.len())?;
+        let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;
         let unit = segment.scale / f64::from(total_weight);
-        let min_variance_ratio = plan.min_variance_ratio.unwrap_or(MIN_VARIANCE_RATIO);
-        for (moments, sums) in statistics.iter_mut().zip(statistics_sum.as_chunks().0) {
-            *moments = apply_change(
-                *moments,
-                sums.map(|sum| f64::from(sum) * unit),
-                min_variance_ratio,
-            );
+        let channel_sums = statistics_sum.chunks_exact(layout.code_count);
+        for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
+            *moments = layout.apply_change(*moments, sums, unit);
         }
     }
 

@@ -300,7 +300,8 @@ impl TrainingSettings {
         if profile.statistic_count == 0 {
             return Ok(None);
         }
-        let dimension = profile.statistic_count.saturating_mul(2);
+        let has_decay = self.get_version() > 1 && self.statistics_bound.is_none();
+        let dimension = (profile.statistic_count).saturating_mul(if has_decay { 3 } else { 2 });
         check_dimension(dimension)?;
         let sqrt_dimension = (dimension as f64).sqrt();
         // The first round moves the statistics of raw features by many orders of magnitude, so an

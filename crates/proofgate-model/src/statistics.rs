@@ -4,10 +4,14 @@
 //! up to 64, so that the mean of the codes gives the arithmetic mean of the statistics. It is
 //! logarithmic beyond, so that one round can cross 21 orders of magnitude.
 //! `journal/statistics-encoding.md` compares the alternatives.
+//!
+//! The adaptive bound of version 2 clips the few banks that have a rare feature, so the others
+//! would take its variance to 0. There, a bank whose input was constant sends its variance's change
+//! as a third code, the decay, which the service omits while the other banks raise the variance.
 
-use crate::Moments;
 use crate::log_scale::{compute_logarithm, compute_power};
 use crate::tensor::saturate_to_f32;
+use crate::{ModelError, Moments, SegmentPlan, TrainingPlan};
 
 /// The largest absolute value of a code.
 pub(crate) const CODE_BOUND: f64 = 128.0;
@@ -20,57 +24,74 @@ const MIN_VARIANCE_UNIT: f64 = 1.0 / (1u32 << 30) as f64;
 /// A variance keeps at least this fraction in any round, so that rounding cannot make it negative.
 pub(crate) const MIN_VARIANCE_RATIO: f64 = 1.0 / 256.0;
 
-/// The error of a running average in `f32`, as a fraction of its initial value.
-const DECAY_TOLERANCE: f64 = 3e-7;
+/// The positions and the units of the codes in a plan's statistics segment.
+pub(crate) struct CodeLayout {
+    /// The codes per channel: the shift of the mean, the growth of the variance and, if 3, its decay.
+    pub code_count: usize,
+    /// The code of a decay to 0. Every channel can have it within the segment's L2 bound.
+    decay_unit: f64,
+    min_variance_ratio: f64,
+}
 
-/// Keeps the model's variance in those `channels` of one layer whose input was constant at this bank.
-///
-/// The few banks that have a rare feature are clipped, so the others would take its variance to 0.
-/// A constant input leaves the least fraction of the variance that the layer's momentum allows. The
-/// fraction is recognized if two different variances share it, or if a mean fell by it too.
-pub(crate) fn skip_constant_channels(channels: &mut [[Moments; 2]]) {
-    let compute_ratio =
-        |[base, trained]: &[Moments; 2]| f64::from(trained.variance) / f64::from(base.variance);
-    let min_ratio = channels.iter().map(compute_ratio).fold(1.0, f64::min);
-    let is_minimal = |ratio: f64| (ratio - min_ratio).abs() <= DECAY_TOLERANCE;
-    let channel_count = channels.len();
-    let constant = Vec::from_iter(
-        channels
-            .iter_mut()
-            .filter(|channel| is_minimal(compute_ratio(channel))),
-    );
-    let is_recognized = constant.iter().any(|[base, trained]| {
-        base.variance != constant[0][0].variance
-            || is_minimal(f64::from(trained.mean) / f64::from(base.mean))
-    });
-    if is_recognized && constant.len() < channel_count {
-        constant
-            .into_iter()
-            .for_each(|[base, trained]| trained.variance = base.variance);
+impl CodeLayout {
+    /// Refuses a `segment` of `plan` that does not fit the `channel_count` channels of `subject`.
+    pub fn new(
+        plan: &TrainingPlan,
+        segment: &SegmentPlan,
+        subject: &'static str,
+        channel_count: usize,
+    ) -> Result<Self, ModelError> {
+        let has_decay = plan.get_required_version() > 1 && segment.dimension != 2 * channel_count;
+        let code_count = if has_decay { 3 } else { 2 };
+        segment.check_length(subject, code_count * channel_count)?;
+        Ok(Self {
+            code_count,
+            decay_unit: segment.get_coordinate_bound() / 2.0,
+            min_variance_ratio: plan.min_variance_ratio.unwrap_or(MIN_VARIANCE_RATIO),
+        })
+    }
+
+    /// Writes the `code_count` codes of one channel.
+    pub fn encode_channel(&self, codes: &mut [f32], change: [Moments; 2], is_constant: bool) {
+        let [shift, growth] = encode_change(change[0], change[1]);
+        match codes {
+            [first, _, decay] if is_constant => {
+                (*first, *decay) = (shift, growth * self.decay_unit as f32);
+            }
+            _ => codes[..2].copy_from_slice(&[shift, growth]),
+        }
+    }
+
+    /// Returns `base` after the change with the mean codes `sums * unit`. Zero codes leave it unchanged.
+    pub fn apply_change(&self, base: Moments, sums: &[i32], unit: f64) -> Moments {
+        let get_code = |index| sums.get(index).map_or(0.0, |&sum| f64::from(sum) * unit);
+        let [shift, growth] = [0, 1].map(get_code).map(expand);
+        let decay = (get_code(2) / self.decay_unit).min(0.0);
+        // `1 + decay` is at least the share of the banks whose input varied.
+        let change = if growth > 0.0 {
+            growth / (1.0 + decay).max(1.0 / LINEAR_BOUND)
+        } else {
+            growth + decay
+        };
+        let (variance_unit, variance) = (get_variance_unit(base), f64::from(base.variance));
+        Moments {
+            mean: saturate_to_f32(
+                f64::from(base.mean) + shift * compute_mean_unit(variance_unit, growth),
+            ),
+            variance: saturate_to_f32(
+                (variance + change * variance_unit).max(variance * self.min_variance_ratio),
+            ),
+        }
     }
 }
 
 /// Returns the codes of the mean and of the variance.
-pub(crate) fn encode_change(base: Moments, trained: Moments) -> [f32; 2] {
+fn encode_change(base: Moments, trained: Moments) -> [f32; 2] {
     let variance_unit = get_variance_unit(base);
     let growth = (f64::from(trained.variance) - f64::from(base.variance)) / variance_unit;
     let shift =
         (f64::from(trained.mean) - f64::from(base.mean)) / compute_mean_unit(variance_unit, growth);
     [shift, growth].map(|change| compress(change) as f32)
-}
-
-/// Returns `base` after the change with these codes. Zero codes leave it unchanged.
-pub(crate) fn apply_change(base: Moments, codes: [f64; 2], min_variance_ratio: f64) -> Moments {
-    let [shift, growth] = codes.map(expand);
-    let (variance_unit, variance) = (get_variance_unit(base), f64::from(base.variance));
-    Moments {
-        mean: saturate_to_f32(
-            f64::from(base.mean) + shift * compute_mean_unit(variance_unit, growth),
-        ),
-        variance: saturate_to_f32(
-            (variance + growth * variance_unit).max(variance * min_variance_ratio),
-        ),
-    }
 }
 
 fn get_variance_unit(base: Moments) -> f64 {

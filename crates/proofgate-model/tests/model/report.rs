@@ -259,7 +259,7 @@ proptest! {
         settings in "(scale = 1e-?[0-9]{1,2}\n|bits = [289]\n)?(coordinate_bound = 1e-?[0-9]\n)?(min_l2_bound = 1e-?[0-9]\n)?(max_l2_bound = 1e-?[0-9]\n)?",
         exponents in [-40..40, -40..40],
         dimension in 1..=MAX_DIMENSION,
-        statistic_count in 0..=MAX_DIMENSION / 2,
+        statistic_count in 0..=MAX_DIMENSION / 3,
     ) {
         let [median, bound] = exponents.map(|exponent| 1.7f64.powi(exponent));
         let summary = Some(NormSummary { median, bound });

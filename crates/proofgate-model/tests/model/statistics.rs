@@ -1,6 +1,7 @@
 //! The statistics segment, compared with the arithmetic mean of plain FedAvg.
 
-use proofgate_model::{Model, ModelUpdate, Moments, UpdateProfile, encode_update};
+use half::{bf16, f16};
+use proofgate_model::{Dtype, Model, ModelUpdate, Moments, UpdateProfile, encode_update};
 use proptest::prelude::*;
 
 use crate::support::*;
@@ -119,12 +120,21 @@ fn unchanged_and_omitted_statistics_leave_the_model_unchanged() {
 /// The expected values follow from the formulas in `docs/models.md`.
 #[test]
 fn server_step_matches_its_specification() {
-    let mut training = Training::new("", create_model(&[[1.0, 4.0]; 3]));
+    let mut training = Training::new("", create_model(&[[1.0, 4.0]; 6]));
     let mut values = training.encode(&vec![0.0].into());
-    values[1..7].copy_from_slice(&[32767, -32767, 128, 256, -16768, 17152]);
+    let codes = [
+        [32767, -32767, 0],
+        [128, 256, 0],
+        [-16768, 17152, 0],
+        [0, 256, -8192],
+        [0, -32, -8192],
+        [0, 0, 8192],
+    ];
+    values[1..19].copy_from_slice(codes.as_flattened());
     training.publish_round(&[values]);
     let [code_1, code_2] = [16768.0, 17152.0].map(|steps| steps * (128.0 / 32767.0));
     let (shift, growth): (f64, f64) = (-128.0 * (code_1 - 64.0), 512.0 * (code_2 - 66.0));
+    let (unit, decay) = (128.0 / 32767.0, -2.0 * 8192.0 / 32767.0);
     let expected = [
         [1.0 + 2.0 * 2f64.powi(70), 4.0 / 256.0],
         [
@@ -135,6 +145,9 @@ fn server_step_matches_its_specification() {
             1.0 + shift * (4.0 * growth / 64.0).sqrt(),
             4.0 + 4.0 * growth,
         ],
+        [1.0, 4.0 + 4.0 * 256.0 * unit / (1.0 + decay)],
+        [1.0, 4.0 + 4.0 * (decay - 32.0 * unit)],
+        [1.0, 4.0],
     ];
     assert_eq!(
         read_channels(&training.model),
@@ -182,32 +195,130 @@ fn one_bank_with_a_scaled_column_is_counted_and_moves_the_statistics_little() {
     assert_eq!(encoded.largest_change, Some((1, update.statistics[1])));
 }
 
+/// The dtype of a normalization layer's statistics, its momentum, and its batches per round.
+type Layer = (Dtype, f64, usize);
+
+const LAYERS: [Layer; 7] = [
+    (Dtype::F32, 0.1, 10),
+    (Dtype::F32, 0.1, 300),
+    (Dtype::F32, 0.01, 40),
+    (Dtype::F16, 0.1, 20),
+    (Dtype::F16, 0.1, 300),
+    (Dtype::BF16, 0.1, 5),
+    (Dtype::BF16, 0.1, 40),
+];
+
+/// Returns the update of a layer whose batches have `features`. It rounds after each batch.
+fn train_layer(model: &Model, features: &[[f64; 2]], layer: Layer) -> ModelUpdate {
+    let (dtype, momentum, batch_count) = layer;
+    let round_value = |value: f64| match dtype {
+        Dtype::F16 => f16::from_f32(value as f32).into(),
+        Dtype::BF16 => bf16::from_f32(value as f32).into(),
+        _ => f64::from(value as f32),
+    };
+    let channels = read_channels(model);
+    let train_tensor = |name, index: usize| {
+        let values = channels.iter().zip(features).map(|(old, new)| {
+            (0..batch_count).fold(round_value(old[index]), |value, _| {
+                round_value((1.0 - momentum) * value + momentum * new[index])
+            })
+        });
+        create_tensor(name, dtype, &[features.len()], &Vec::from_iter(values))
+    };
+    let tensors = [
+        create_vector("weight", &[0.0]),
+        train_tensor("norm.running_mean", 0),
+        train_tensor("norm.running_var", 1),
+    ];
+    model.compute_update(&tensors).unwrap()
+}
+
+/// Returns the variances of `get_features(bank)` after 30 rounds. The layer also has a common feature.
+fn train_variances(
+    settings: &str,
+    layer: Layer,
+    get_features: impl Fn(usize) -> Vec<[f64; 2]>,
+) -> Vec<f64> {
+    let feature_count = get_features(0).len();
+    let mut training = Training::new(settings, create_model(&vec![[0.0, 1.0]; feature_count + 1]));
+    for _ in 0..30 {
+        let updates = Vec::from_iter((0..BANK_COUNT).map(|bank| {
+            let features = [get_features(bank), vec![list_features(bank)[0]]].concat();
+            train_layer(&training.model, &features, layer)
+        }));
+        training.run_round(&updates);
+    }
+    let channels = read_channels(&training.model);
+    Vec::from_iter(channels[..feature_count].iter().map(|channel| channel[1]))
+}
+
+/// Version 1 gives the mean over all banks. The weights were trained with the owner's variance.
 #[test]
 fn a_feature_that_one_bank_has_keeps_its_variance() {
-    // One feature that is 0 at the other banks, and two standardized ones.
-    for absent_values in [&[0.0][..], &[-0.1, -0.3]] {
-        let mut training =
-            Training::new("", create_model(&vec![[0.0, 1.0]; 1 + absent_values.len()]));
-        for _ in 0..30 {
-            let updates = Vec::from_iter((0..BANK_COUNT).map(|bank| {
-                let rare = absent_values.iter().enumerate().map(|(owner, &absent)| {
-                    if bank == owner {
-                        [0.5, 0.25 - absent]
-                    } else {
-                        [absent, 0.0]
-                    }
-                });
-                let common = [0.0, 1.0 + bank as f64 / 100.0];
-                approach_target(&training.model, &Vec::from_iter(rare.chain([common])))
-            }));
-            training.run_round(&updates);
-        }
-        for ([mean, variance], absent) in read_channels(&training.model)
-            .into_iter()
-            .zip(absent_values)
+    // The value at the other banks and the owner's statistics: standardized, flags, and an amount.
+    let features = [
+        (-0.14, [2.7, 12.0]),
+        (-0.3, [5.0, 3.0]),
+        (0.0, [0.5, 0.25]),
+        (1.0, [0.999, 0.001]),
+        (0.0, [40.0, 900.0]),
+    ];
+    // With two constant inputs, the momentum can be any.
+    let pair_case = ((Dtype::F32, 0.07, 20), &features[..2]);
+    let selections = features.chunks(1).chain([&features[..]]);
+    let cases = selections.flat_map(|features| LAYERS.map(|layer| (layer, features)));
+    for (layer, features) in cases.chain([pair_case]) {
+        let get_features = |bank| {
+            let select = |(owner, &(constant, moments))| match bank == owner {
+                true => moments,
+                false => [constant, 0.0],
+            };
+            Vec::from_iter(features.iter().enumerate().map(select))
+        };
+        let [variances, references] =
+            ["", "version = 1"].map(|settings| train_variances(settings, layer, get_features));
+        for ((variance, reference), (_, [_, own])) in variances.iter().zip(references).zip(features)
         {
-            assert_near(mean, *absent, 0.05);
-            assert!((0.1..0.6).contains(&variance), "{variance}");
+            assert!(
+                (0.9 * reference..1.1 * own).contains(variance),
+                "{variance}, expected {reference} to {own} with {layer:?}"
+            );
+        }
+    }
+}
+
+/// While the running average is far above it, such a variance looks like that of a constant input.
+#[test]
+fn a_small_variance_at_all_banks_is_reached() {
+    for layer in LAYERS {
+        let variances = train_variances("", layer, |_| vec![[0.01, 1e-4], [0.0, 2e-4]]);
+        assert_near(variances[0], 1e-4, 2e-5);
+        assert_near(variances[1], 2e-4, 4e-5);
+    }
+}
+
+#[test]
+fn a_column_that_is_scaled_from_round_1_is_no_rare_feature() {
+    for layer in LAYERS {
+        // The variance 10,000 fits `f16`.
+        let get_features = |bank| vec![if bank == 0 { [200.0, 1e4] } else { [2.0, 1.0] }];
+        let variance = train_variances("", layer, get_features)[0];
+        assert!((0.9..1.3).contains(&variance), "{variance} with {layer:?}");
+    }
+}
+
+#[test]
+fn a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little() {
+    for [growth, decay] in [[-32767, -32767], [0, -32767], [32767, -32767]] {
+        let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
+        for round in 1..=40 {
+            let update = train_layer(&training.model, &[[0.0, 1.0]; 4], LAYERS[0]);
+            let mut updates = vec![training.encode(&update); 32];
+            if round > 7 {
+                updates[0][2..4].copy_from_slice(&[growth, decay]);
+            }
+            training.publish_round(&updates);
+            assert_near(read_channels(&training.model)[0][1], 1.0, 0.1);
         }
     }
 }
@@ -313,7 +424,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 4 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 6 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,
