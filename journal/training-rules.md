@@ -37,10 +37,40 @@ in those rounds the worst of several directions on 600 rows of its own. The rare
 - Halving at most was not enough by itself: it does not stop a variance from growing, and a persistent attacker halves it again in each round.
 - The bound follows the largest code, not the L2 norm, because one channel is enough to ruin a model, and an L2 bound grows with the number of channels.
 - With the multiple `k`, a share `f` of the banks overcomes the others once `k * f > 1 - f`. With 4, one bank in five would.
-- **The first version lost 0.035 on rare features**, which the service cannot tell from a column in the wrong unit. The bank can: a constant input leaves exactly the layer's retention of the variance. The rule for two or more
-  constant inputs, which covers the last column, was added after this simulation and has only a unit test. A single standardized rare feature still loses its variance.
+- **The first version lost 0.035 on rare features**, which the service cannot tell from a column in the wrong unit. The bank can: a constant input leaves exactly the layer's retention of the variance. The next section has the rule that replaced it.
 
 On a cluster, the model with one bank in cents now stays within 0.001 of its control in every round, and each of those rounds counts one clipped bank.
+
+## Rare features
+
+The first rule left a variance unchanged at a bank that recognized its input as constant: an input of 0, or two constant inputs, in `float32`. A single standardized feature and half-precision statistics still lost their
+variance, which release 0.2 kept. The rule also ran under version 1.
+
+A layer leaves `r * v + (1 - r) * s` of the model's variance `v`, where `s` is the batches' variance. No tensor states `r`, so one channel cannot show that `s` is 0. Only the last option was built:
+
+| Option | Verdict |
+|---|---|
+| A wider tolerance for half precision | A variance of 1e-4 looks constant from the initial 1. All banks would leave it unchanged forever |
+| A clipped bank may veto any fall | A hostile bank, or one in cents from round 1, inflates a variance in the warm-up and then holds it |
+| The same, for the steepest fall of each layer | It holds that channel |
+| `r` from the bank's previous round | Needs state at the bank, and equal step counts |
+| **Replay the decay for the common momenta, and send it as a third code** | A false match costs nothing unless another bank raises that variance |
+
+The service omits the third code while the second is positive, and divides a rise by `1 + decay`, which is at least the share of the banks whose input varied. Without the division, one owner in 20 raises a variance by a twentieth of the bound
+per round, where version 1 gave it 32 twentieths.
+
+The simulation above, with four standardized flags, and with exact recognition of constant inputs. The attacker can also forge the third code:
+
+| The flags at the other banks | Version 1 | 3 times the median | With the third code | That, with the attacker |
+|---|---|---|---|---|
+| Absent | 0.7370 | 0.6954 | 0.7448 | 0.726 |
+| At 0.2% of the owner's rate | 0.7437 | 0.7318 | 0.7391 | 0.698 |
+| At 1% | 0.7475 | 0.7445 | 0.7448 | 0.696 |
+| At 10% | 0.7693 | 0.7692 | 0.7692 | 0.739 |
+| No flags, raw features | 0.7395 | 0.7398 | 0.7398 | 0.724 |
+
+**The second and third rows still lose 0.005 and 0.003.** One bank there has 100 to 500 times the others' variance, which is also what a column in the wrong unit gives. No rule that sees only the statistics can admit one and refuse the other.
+The attacker gains more with flags than without, and the cause was not examined.
 
 ## Momentum
 

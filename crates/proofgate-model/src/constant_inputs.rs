@@ -48,22 +48,25 @@ fn compute_ratio([base, trained]: &[Moments; 2]) -> f64 {
 
 /// Returns whether a whole number of batches with a variance of 0 gives the bank's variance.
 fn matches_decay(channel: &[Moments; 2], momentum: f64, dtype: Dtype) -> bool {
-    let retention = 1.0 - momentum;
-    let step_count = (compute_ratio(channel).ln() / retention.ln()).round();
-    let tolerance = (step_count + 4.0) * f64::from(f32::EPSILON) / 2.0;
     let round_value = |value: f64| f64::from(round_to_dtype(value as f32, dtype));
-    // At this precision, most values would match some number of batches.
-    if tolerance > momentum / 16.0 || round_value(1.0 + momentum / 16.0) == 1.0 {
-        return false;
-    }
     let [base, trained] = channel.map(|moments| f64::from(moments.variance));
-    let start = round_value(base);
-    [
-        (0..step_count as u32).fold(start, |value, _| round_value(value * retention)),
-        // The layer had `f32` statistics, which were converted after loading or after training.
-        round_value(start * retention.powf(step_count)),
-        round_value(base * retention.powf(step_count)),
-    ]
-    .iter()
-    .any(|expected| (trained - expected).abs() <= tolerance * expected)
+    let matches_retention = |retention: f64| {
+        let step_count = (compute_ratio(channel).ln() / retention.ln()).round();
+        let tolerance = (step_count + 4.0) * f64::from(f32::EPSILON) / 2.0;
+        // At such a precision, most values would match some number of batches.
+        if tolerance > momentum / 16.0 || round_value(1.0 + momentum / 16.0) == 1.0 {
+            return false;
+        }
+        let start = round_value(base);
+        [
+            (0..step_count as u32).fold(start, |value, _| round_value(value * retention)),
+            // The layer had `f32` statistics, which were converted for loading or after training.
+            round_value(start * retention.powf(step_count)),
+            round_value(base * retention.powf(step_count)),
+        ]
+        .iter()
+        .any(|expected| (trained - expected).abs() <= tolerance * expected)
+    };
+    // On a CPU, PyTorch rounds the retention to the dtype too.
+    matches_retention(1.0 - momentum) || matches_retention(round_value(1.0 - momentum))
 }

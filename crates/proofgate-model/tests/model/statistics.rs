@@ -287,6 +287,27 @@ fn a_feature_that_one_bank_has_keeps_its_variance() {
     }
 }
 
+/// The first variance is that of PyTorch 2.10 on a CPU, after 20 or 40 batches of a constant.
+#[test]
+fn constant_input_of_a_half_precision_layer_is_recognized() {
+    let model = create_model(&[[0.0, 1.0]; 2]);
+    for (dtype, variance, expected) in [
+        (Dtype::BF16, 0.11767578125, true),
+        (Dtype::BF16, 0.01373291015625, true),
+        (Dtype::F16, 0.12152099609375, true),
+        (Dtype::F16, 0.01477813720703125, true),
+        (Dtype::BF16, 0.14, false),
+        (Dtype::F32, 0.14, false),
+    ] {
+        let tensors = [
+            create_vector("weight", &[0.0]),
+            create_tensor("norm.running_var", dtype, &[2], &[variance, 0.9]),
+        ];
+        let update = model.compute_update(&tensors).unwrap();
+        assert_eq!(update.constant_inputs, [expected, false], "{variance}");
+    }
+}
+
 /// While the running average is far above it, such a variance looks like that of a constant input.
 #[test]
 fn a_small_variance_at_all_banks_is_reached() {
