@@ -2,11 +2,14 @@
 //! it, and keeps their signatures: they show who left the bank out, and why.
 
 use std::{
+    collections::VecDeque,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, CommitteeChain, Digest, Header, Refusal, RefusalNotice, Signed,
     Statement, Violation,
@@ -15,8 +18,9 @@ use proofgate_proto::{
     FileError,
     bank::{SignRefusal, SignRevocation},
 };
-use proofgate_transport::{Endpoint, Rpc, Status, call_hedged};
+use proofgate_transport::{Endpoint, Rpc, Status, run_hedged};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{Session, run_blocking, storage};
 
@@ -130,10 +134,24 @@ impl Session {
         scope: NoticeScope,
     ) -> Result<Refusal, String> {
         let coordinators = self.list_coordinators(None);
-        let attempts: Vec<_> = (coordinators.iter())
-            .map(|(_, endpoint)| self.request_notice(endpoint, request.clone(), scope))
-            .collect();
-        let notices = (call_hedged(attempts, 2, HEDGE_DELAY).await)
+        // While a silent coordinator keeps this call open, those that have failed are asked again.
+        let due = &Mutex::new(VecDeque::from_iter(
+            coordinators.into_iter().map(|(_, it)| it),
+        ));
+        let failed = &Mutex::new(Vec::new());
+        let attempts = std::iter::from_fn(move || {
+            let (endpoint, request) = (due.lock().pop_front()?, request.clone());
+            Some(async move {
+                let result = self.request_notice(&endpoint, request, scope).await;
+                result.inspect_err(|_| failed.lock().push(endpoint))
+            })
+        });
+        let triggers =
+            stream::iter(0..CALL_TIMEOUT.div_duration_f32(HEDGE_DELAY) as u32).then(|_| async {
+                sleep(HEDGE_DELAY).await;
+                due.lock().extend(failed.lock().drain(..));
+            });
+        let notices = (run_hedged(attempts, 2, triggers).await)
             .map_err(|status| status.message().to_owned())?;
         let notices = (<[_; 2]>::try_from(notices).ok())
             .filter(|[first, second]| first.statement == second.statement)
@@ -158,7 +176,12 @@ impl Session {
         request: impl Rpc<Response = Option<Signed<RefusalNotice>>>,
         scope: NoticeScope,
     ) -> Result<Signed<RefusalNotice>, Status> {
-        let notice = (self.0.client.call(endpoint, request, CALL_TIMEOUT).await?)
+        let response = tokio::select! {
+            biased;
+            response = self.0.client.call(endpoint, request, CALL_TIMEOUT) => response?,
+            never = self.0.client.monitor_call(endpoint, HEDGE_DELAY) => match never {},
+        };
+        let notice = response
             .ok_or_else(|| Status::not_found(format!("{} has no refusal", endpoint.principal)))?;
         let statement = &notice.statement;
         let is_valid = notice.signer == endpoint.principal

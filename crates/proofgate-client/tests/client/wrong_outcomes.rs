@@ -301,3 +301,31 @@ async fn a_saved_refusal_verifies_only_with_two_signatures_on_the_same_notice() 
     let error = read_refusal(&path).unwrap_err().to_string();
     assert!(error.contains("format_version is 2"), "{error}");
 }
+
+/// During an eviction, the others restart while the evicted coordinator may be silent.
+#[tokio::test]
+async fn a_failed_call_for_a_notice_is_repeated_while_another_coordinator_is_silent() {
+    let (cluster, prepared) = start_cluster().await;
+    let (source, submission) = (&cluster.source, prepared.load_submission().await.unwrap());
+    source.lock_service().abort_round();
+    source.set_fault(1, Fault::Failing(Status::unavailable("restarting")));
+    source.set_fault(2, Fault::Paused);
+    let bank = source.open_bank(BANK.0);
+    let options = SendOptions {
+        first_coordinator: Some(CoordinatorId(1)),
+        ..SendOptions::default()
+    };
+    let recover = async {
+        crate::mock_cluster::wait_until(|| source.count_calls("SignRefusal") >= 3).await;
+        source.set_fault(1, Fault::None);
+        source.count_calls("Submit")
+    };
+    let (outcome, submit_count) =
+        tokio::join!(bank.get_session().send(&submission, options), recover);
+    assert_eq!(
+        outcome.unwrap(),
+        Outcome::Refused(Refusal::Late { round: 1 })
+    );
+    // After the timeout of the silent call, the bank would have sent its header again.
+    assert_eq!(source.count_calls("Submit"), submit_count);
+}
