@@ -2,9 +2,9 @@
 
 use super::MemberState;
 use crate::{
-    BlobRef, Consortium, Participants, Signed, Statement, Violation,
+    BlobRef, Consortium, Digest, Participants, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
-    state::{ClusterState, ReceiptBatch, Restart, StateError, Transcript},
+    state::{ClusterState, ReceiptBatch, Restart, RestartOrder, StateError, Transcript},
 };
 
 /// One coordinator, as it is between two restarts of its process.
@@ -78,6 +78,17 @@ impl Responder<'_> {
             return Err(Violation::WrongContext { signer, domain });
         }
         Ok(eviction.statement.epoch > self.get_epoch())
+    }
+
+    /// Returns whether `restart`, which a peer has sent, is worth [`Self::check_restart`]. That decodes the state
+    /// and verifies all of it, and the evicted coordinator must not cause such work. An operator whom this
+    /// coordinator does not know yet needs a second peer: `other_orders` are those that other peers have sent.
+    pub fn is_authentic(&self, restart: &Restart, other_orders: &[Signed<RestartOrder>]) -> bool {
+        let order = &restart.order;
+        let is_signed = self.state.operator_chain.verify(order).is_ok()
+            && !self.state.roster.is_revoked(order.signer);
+        (is_signed || other_orders.contains(order))
+            && order.statement.state == Digest::compute(&restart.state)
     }
 
     /// Verifies `restart`, and returns whether the coordinator must store it and restart its process.

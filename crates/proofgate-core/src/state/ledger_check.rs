@@ -250,13 +250,15 @@ impl Round {
             })
     }
 
-    /// Returns whether the accepted submissions are exactly the leaves of the batches.
+    /// Returns whether the accepted submissions are exactly the leaves of the batches. No batch is empty, so
+    /// the roster bounds their number.
     pub(super) fn has_consistent_batches(&self) -> bool {
         let ledger = &self.ledger;
         let mut accepted = ledger.list_accepted(0);
         let are_leaves_accepted = ledger.batches.iter().zip(0..).all(|(batch, batch_index)| {
             let root = AcceptanceTree::build(batch.leaves.iter().copied()).get_root();
             root == batch.endorsed.statement.root
+                && !batch.leaves.is_empty()
                 && batch.leaves.iter().zip(0..).all(|(leaf, leaf_index)| {
                     accepted.next().is_some_and(|attempt| {
                         (attempt.id.bank, attempt.id.digest) == (leaf.bank, leaf.submission)

@@ -221,10 +221,12 @@ impl ClusterState {
         (self.retained_announcements.iter()).find(|signed| signed.statement.round == number)
     }
 
+    /// Returns whether a certificate names `announcement`, and a majority has signed it.
     pub(super) fn is_certified_announcement(&self, announcement: &Endorsed<Announcement>) -> bool {
         let digest = announcement.statement.compute_digest();
         let certificate = self.get_certificate(announcement.statement.round);
         certificate.is_some_and(|certificate| certificate.statement.announcement == digest)
+            && self.committees.verify_announcement(announcement).is_ok()
     }
 }
 

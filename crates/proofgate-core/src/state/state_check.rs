@@ -166,11 +166,10 @@ impl ClusterState {
         let later = later
             .filter(|_| self.get_epoch() == own.get_epoch())
             .map(|certificate| certificate.statement.round);
-        let has_receipts = |round: &Round| round.ledger.unsigned_batches.is_empty();
         let is_kept = (numbers.filter(|&number| number > last_dropped))
             .all(|number| self.get_round(number).is_ok())
             && (later.filter(|&number| number > last_dropped))
-                .all(|number| self.get_round(number).is_ok_and(has_receipts));
+                .all(|number| self.get_round(number).is_ok_and(Round::is_certified));
         let awaits_upgrade = self.operator_chain.get_charter().is_none();
         require_kept("retained rounds", is_kept || awaits_upgrade)
     }

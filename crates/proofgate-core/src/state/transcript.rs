@@ -138,7 +138,6 @@ impl ClusterState {
     fn restore_archive(&mut self, transcripts: &[&Transcript], settings_by_head: &SettingsByHead) {
         let announcements = (transcripts.iter().flat_map(|it| &it.announcements))
             .filter(|announcement| self.is_certified_announcement(announcement))
-            .filter(|announcement| self.committees.verify_announcement(announcement).is_ok())
             .sorted_by_key(|announcement| announcement.statement.round)
             .dedup_by(|first, second| first.statement.round == second.statement.round)
             .collect_vec();

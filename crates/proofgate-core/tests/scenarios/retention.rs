@@ -1,6 +1,6 @@
 //! Which models and audit records the state keeps.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{state::*, *};
 
@@ -72,7 +72,7 @@ fn snapshot_neither_drops_nor_forges_an_announcement() {
     snapshot.merge_announcements(&own);
     assert_eq!(snapshot, cluster.state);
 
-    let forged = std::sync::Arc::make_mut(&mut snapshot.retained_announcements[0]);
+    let forged = Arc::make_mut(&mut snapshot.retained_announcements[0]);
     forged.statement.bank_count += 1;
     let error = snapshot.verify_evidence(&create_consortium(3)).unwrap_err();
     assert!(
@@ -108,4 +108,47 @@ fn one_model_per_day_is_kept_until_the_operator_sets_another_policy() {
     cluster.operate(create_policy(1)).unwrap();
     end_rounds(&mut cluster, "p");
     assert_eq!(list_rounds(&cluster), [9, 11]);
+}
+
+/// An eviction keeps only what a majority has signed, and reads all of it in one message.
+#[test]
+fn snapshot_neither_strips_nor_pads_the_signatures_of_a_retained_announcement() {
+    let mut cluster = Cluster::start();
+    end_rounds(&mut cluster, "ppaa");
+    let edits: [fn(&mut Endorsed<Announcement>); 2] = [
+        |signed| signed.signatures.clear(),
+        |signed| {
+            let signature = *signed.signatures.values().next().unwrap();
+            (signed.signatures).extend((10..1_000).map(|id| (CoordinatorId(id), signature)));
+        },
+    ];
+    for edit in edits {
+        let mut snapshot = cluster.state.clone();
+        edit(Arc::make_mut(&mut snapshot.retained_announcements[0]));
+        let error = snapshot.check_snapshot(&create_consortium(3), &cluster.state);
+        let error = error.unwrap_err().to_string();
+        assert!(error.contains("retained announcements"), "{error}");
+    }
+    let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
+    assert_eq!(list_auditable_rounds(&restored), [1, 2]);
+}
+
+/// An eviction drops such rounds. Its state would then lack the published rounds that they have
+/// expired, and no coordinator would install it as a snapshot.
+#[test]
+fn snapshot_archives_no_round_without_a_signed_announcement() {
+    let (consortium, mut cluster) = (create_consortium(3), Cluster::start());
+    end_rounds(&mut cluster, "p");
+    let own = cluster.state.clone();
+    end_rounds(&mut cluster, "paaa");
+    let mut snapshot = cluster.state.clone();
+    snapshot.check_snapshot(&consortium, &own).unwrap();
+    for round in &mut snapshot.archive {
+        let announcement = &mut Arc::make_mut(round).announcement;
+        Arc::make_mut(announcement).signatures.clear();
+    }
+    let restored = evict_in_chain(&snapshot, CoordinatorId(1));
+    restored.verify_evidence(&consortium).unwrap_err();
+    let error = snapshot.check_snapshot(&consortium, &own).unwrap_err();
+    assert!(error.to_string().contains("retained rounds"), "{error}");
 }

@@ -403,6 +403,28 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
     let state = restart.verify(&consortium, &own).unwrap();
     assert!(state.roster.is_revoked(CoordinatorId(1).into()) && state.round.is_none());
 
+    let record =
+        create_signer(CoordinatorId(2), &consortium, Default::default()).summarize_record();
+    let responder = eviction::Responder {
+        consortium: &consortium,
+        state: &own,
+        record: &record,
+        restart_epoch: 0,
+        is_suspended: true,
+    };
+    let unknown = create_restart(&restored, Principal::new(Role::Operator, 99));
+    let mut replayed = restart.clone();
+    replayed.state = own.encode().into();
+    for (offered, other_order, expected) in [
+        (&restart, &unknown.order, true),
+        (&unknown, &restart.order, false),
+        (&unknown, &unknown.order, true),
+        (&replayed, &restart.order, false),
+    ] {
+        let is_authentic = responder.is_authentic(offered, std::slice::from_ref(other_order));
+        assert_eq!(is_authentic, expected);
+    }
+
     let older = create_restart(
         &evict_in_chain(&Cluster::start().state, CoordinatorId(1)),
         OPERATOR,
@@ -427,4 +449,28 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
         let error = forged.verify(&consortium, &own).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+/// Signers would sign any number of them, and an eviction keeps every batch that a majority has signed.
+#[test]
+fn snapshot_holds_no_empty_batch() {
+    use proofgate_core::protobuf::Convert;
+    let own = create_state();
+    let mut message = schema::ClusterState::from_value(&own);
+    let ledger = message.round.as_mut().unwrap().ledger.as_mut().unwrap();
+    let (mut batch, index) = (ledger.batches[0].clone(), ledger.batches.len() as u32);
+    let signed: Endorsed<AcceptanceBatch> = batch.endorsed.into_value().unwrap();
+    batch.endorsed = Convert::from_value(&Endorsed::new(AcceptanceBatch {
+        index,
+        leaf_count: 0,
+        root: AcceptanceTree::build([]).get_root(),
+        ..signed.statement
+    }));
+    batch.leaves.clear();
+    ledger.batches.push(batch);
+    ledger.unsigned_batches.push(index);
+    let padded: ClusterState = message.into_value().unwrap();
+    let error = padded.check_snapshot(&create_consortium(3), &own);
+    let error = error.unwrap_err().to_string();
+    assert!(error.contains("acceptances"), "{error}");
 }

@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     AcceptanceBatch, BlobRef, Participants, Role, Signed,
     eviction::{MemberState, Responder},
@@ -331,7 +332,7 @@ impl Evictor {
         tokio::spawn(install).await.map_err(to_retry)?
     }
 
-    /// Asks each peer in turn for a restart that this coordinator has missed.
+    /// Asks each peer that is not revoked for a restart that this coordinator has missed.
     async fn follow_restarts(self: Arc<Self>) -> Infallible {
         let configured = self
             .node
@@ -344,16 +345,31 @@ impl Evictor {
                 committee.version
             });
             let epoch = get_epoch(&self.restart).max(self.applied.read().get_epoch());
-            let polls = committee.members.iter().map(async |member| {
-                let request = GetRestart(epoch);
-                let response = self.node.client.call(&get_endpoint(member), request, POLL_TIMEOUT).await;
-                if let Ok(Some(restart)) = response
+            let is_revoked = |peer| {
+                self.exclusions.revoked_principals.contains(&peer)
+                    || self.applied.read().roster.is_revoked(peer)
+            };
+            let peers = (committee.members.iter()).filter(|member| !is_revoked(member.id.into()));
+            let mut polls = FuturesUnordered::from_iter(peers.map(async |member| {
+                let (client, endpoint) = (&self.node.client, get_endpoint(member));
+                let response = client.call(&endpoint, GetRestart(epoch), POLL_TIMEOUT);
+                (member.id, response.await)
+            }));
+            let mut orders = Vec::new();
+            while let Some((peer, response)) = polls.next().await {
+                let Ok(Some(restart)) = response else {
+                    continue;
+                };
+                let (offered, other_orders) = (restart.clone(), orders.clone());
+                orders.push(restart.order.clone());
+                let check =
+                    self.run_responder(move |it, _| it.is_authentic(&offered, &other_orders));
+                if check.await
                     && let Err(status) = self.clone().install_restart(restart).await
                 {
-                    tracing::warn!(peer = %member.id, cause = status.message(), "cannot follow a restart");
+                    tracing::warn!(%peer, cause = status.message(), "cannot follow a restart");
                 }
-            });
-            futures::future::join_all(polls).await;
+            }
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -4,21 +4,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use proofgate_core::{
-    CoordinatorId, Refusal, Role, Signed,
+    CoordinatorId, Digest, Principal, Refusal, Role, Signed,
     decision::Decisions,
     protobuf::Convert,
     schema,
     signer::SubsetKey,
-    state::{ClusterState, OperationRecord},
+    state::{ClusterState, OperationRecord, Restart, RestartOrder},
 };
+use proofgate_node::rpc::GetRestart;
 use proofgate_proof::SecretKey;
-use proofgate_transport::Identity;
+use proofgate_transport::{BankLimits, Identity, Router, serve};
+use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
     eviction::{evict, expect_eviction_abort},
     lying_raft::Liar,
-    support::{Cluster, Setup},
+    support::{Cluster, Setup, wait_until},
 };
 
 define_tests! {
@@ -133,4 +136,56 @@ async fn snapshot_drains_no_node_and_its_other_changes_end_with_the_eviction() {
     assert_eq!(administration.roster.exclusions.drained_nodes, [].into());
     assert!((administration.operations.iter()).all(|record| record.error.is_none()));
     cluster.run_round().await;
+}
+
+/// A coordinator asks its peers for a restart that it may have missed, even while it is suspended.
+#[tokio::test]
+async fn forged_restart_is_not_decoded_and_its_evicted_sender_is_not_asked_again() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let liar = Liar::take_over_follower(&cluster).await;
+    let directory = cluster.nodes.get_directory().get_node(liar.principal);
+    let identity = Identity::load(&directory.get_identity_path()).unwrap();
+    let state = Bytes::from_static(b"no state");
+    let order = RestartOrder {
+        epoch: u32::MAX,
+        state: Digest::compute(&state),
+        voters: [].into(),
+    };
+    let signer = Principal::new(Role::Operator, 99);
+    let order = Signed::sign(order, signer, identity.get_signing_key());
+    // Each poll has the epoch of its sender.
+    let polled_epochs = Arc::new(Mutex::new(Vec::new()));
+    let restart = Restart { order, state };
+    let offer_restart = move |epochs: Arc<Mutex<Vec<u32>>>, _, GetRestart(epoch)| {
+        epochs.lock().push(epoch);
+        std::future::ready(Ok(Some(restart.clone())))
+    };
+    let committees = cluster.operator.get_session().get_committees();
+    let member = (committees.get_latest()).find_member(CoordinatorId(liar.principal.id));
+    let listener = TcpListener::bind(&member.unwrap().address).await.unwrap();
+    let router = Router::new().route(&polled_epochs, offer_restart);
+    let mut server = JoinSet::new();
+    server.spawn(serve(
+        listener,
+        identity,
+        router,
+        BankLimits::default(),
+        Arc::new(|_, _| Ok(())),
+    ));
+    let has_polled_twice = async || polled_epochs.lock().len() > liar.victims.len();
+    wait_until("a second poll for a restart", has_polled_twice).await;
+
+    evict(&cluster, liar.principal).await;
+    cluster.run_round().await;
+    for &victim in &liar.victims {
+        let path = cluster
+            .nodes
+            .get_directory()
+            .get_node(victim)
+            .get_log_path();
+        let log = std::fs::read_to_string(path).unwrap();
+        assert!(!log.contains("the restart is invalid"), "{log}");
+    }
+    assert!(!polled_epochs.lock().contains(&1));
+    cluster.assert_no_exits();
 }
