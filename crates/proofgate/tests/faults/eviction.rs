@@ -184,8 +184,12 @@ async fn crash_during_eviction(failpoint: &str, is_disk_lost: bool) {
     tokio::join!(crash_victim, evict);
     expect_eviction_abort(&round).await;
     wait_for_voters(&cluster, &coordinators[1..]).await;
-    // It needs the signer and the disk of each of the three.
+    // It needs the signer of each of the three.
     cluster.run_round().await;
+    // Once the seat is filled, every Raft majority without another member needs the victim's disk.
+    let mut members = coordinators[1..].to_vec();
+    replace_evicted(&cluster, &mut members).await;
+    cluster.kill_nodes(&coordinators[3..]);
     cluster.run_round().await;
 }
 
@@ -249,11 +253,17 @@ async fn evict_without_a_member(is_frozen: bool) {
     expect_eviction_abort(&round).await;
     cluster.run_round().await;
 
-    // The member follows when it is back, and every majority of the five then needs its signer.
+    // The member follows when it is back. Without another one, every statement needs its signer.
     cluster.start_nodes(&[absent]);
     wait_for_voters(&cluster, &coordinators[1..]).await;
     cluster.run_round().await;
     cluster.kill_nodes(&coordinators[1..2]);
+    cluster.run_round().await;
+
+    // Once the seat is filled, the committee survives two crashes again.
+    cluster.start_nodes(&coordinators[1..2]);
+    replace_evicted(&cluster, &mut coordinators[1..].to_vec()).await;
+    cluster.kill_nodes(&coordinators[1..3]);
     cluster.run_round().await;
 }
 
