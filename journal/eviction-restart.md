@@ -50,6 +50,19 @@ A leader can still make the round unfinishable. The library's refusal to resend 
 A notice was accepted from a member of the named round's committee, or of the latest one. A bank can ask after a change, or before the round for `wrong_round`, so the signer may be in neither once a further change has
 replaced it. Any committee from the named round on now counts. This cause was found by reading; the original failure had no script.
 
+## What a review found
+
+`restore` is only as good as what a snapshot may hold, and the simulation's mutations had missed three fields. Each case was accepted before its fix.
+
+- The signatures of retained announcements were not checked. Without them, an eviction deleted those rounds' models and audit data. Padded, they could exceed the 1 GiB of a transcript.
+- A batch could be empty. Signers signed any number of them, and the eviction kept them all.
+- An archived abort needed no signed announcement. The eviction dropped such rounds, and its state then failed the snapshot check, so no new disk could join until a further round had ended.
+
+A coordinator also asked the evicted one for a missed restart, even while suspended and after the eviction. It decoded and verified the answer before it looked at the operator's signature, and held the lock that
+each step needs. The signature now comes first. The answer is still read, up to 1 GiB, until its sender is revoked.
+
+One size has no bound: a leader can abort rounds as fast as the others sign, and the transcript has every certificate.
+
 ## Measurements
 
 The ignored test `eviction_under_load` ran 100 evictions at random moments, each on a new cluster of four sites with 24 banks. The evicted coordinator kept running, or was paused or killed. It was a test build on 32 cores at a

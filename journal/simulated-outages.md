@@ -49,7 +49,7 @@ No violation named an advised bank or a bank with an outage. The causes:
 | A header sent in the last 1.1 s goes out on a connection that a NAT has dropped after 1 s or 3 s | 17, 33, 41, 64, 74, 82 | The checker's rule was changed |
 
 The first rule let an idle timeout excuse nothing. The library promises to notice a stall within about a second, so a bank on a schedule behind a NAT is now on time only if it leaves 1 s and
-three round trips to reconnect. Advised banks get no such allowance. Seed 82 also refused a bank that sent 2.6 s before the deadline, with both an idle timeout and an unreachable leader, which that rule does not excuse.
+three round trips to reconnect. Advised banks get no such allowance, and neither does an idle timeout that the pings prevent. Seed 82 also refused a bank that sent 2.6 s before the deadline, with both an idle timeout and an unreachable leader, which that rule does not excuse.
 In five of these runs, a bank behind a NAT learned of its refusal only 12 to 14 s after the deadline. The cause of that delay was not found.
 
 ## Open files
