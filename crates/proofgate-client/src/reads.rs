@@ -107,6 +107,7 @@ impl Session {
     ) -> Result<CertifiedRound, Error> {
         let wait = async {
             let (mut uploads, mut pending_count) = (UploadHistory::default(), 0);
+            let mut body_request_count = 0;
             loop {
                 // The poll outlasts the deadline, so that no bank is between two polls at publication.
                 let remainder = deadline.map_or(Duration::ZERO, |deadline| {
@@ -124,7 +125,11 @@ impl Session {
                     committee_version: self.get_committees().get_latest().version,
                 };
                 let check = |end: &RoundEnd| self.check_round_end(round, end);
-                match self.call_coordinators(request, schedule, check).await? {
+                let end = self.call_coordinators(request, schedule, check).await?;
+                if matches!(end, RoundEnd::NeedsBody(_)) {
+                    self.count_body_request(&mut body_request_count);
+                }
+                match end {
                     RoundEnd::Certified {
                         certificate,
                         model,

@@ -243,11 +243,15 @@ impl Session {
             (idle_history.take_if(|_| knows_node)).map(|history| start_upload(targets, history));
         let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
         let (mut is_header_logged, mut log_index, mut pending_count) = (false, 0, 0);
+        let mut body_request_count = 0;
         loop {
             tokio::select! {
                 biased;
                 progress = &mut call => {
                     is_header_logged = true;
+                    if matches!(progress, Ok(Progress::NeedsBody(_))) {
+                        self.count_body_request(&mut body_request_count);
+                    }
                     match progress? {
                         Progress::Decided(outcome) => return Ok(outcome),
                         Progress::NeedsBody(targets) => if let Some(history) = idle_history.take() {
@@ -276,6 +280,15 @@ impl Session {
                 }
             }
             call = start_poll(log_index, upload.is_some(), pending_count);
+        }
+    }
+
+    /// Prefers the next coordinator from the second request for the body on. One that is evicted or cut off
+    /// never learns of an upload, and would ask again without end.
+    pub(crate) fn count_body_request(&self, request_count: &mut u32) {
+        *request_count += 1;
+        if *request_count > 1 {
+            self.skip_preferred_coordinator();
         }
     }
 

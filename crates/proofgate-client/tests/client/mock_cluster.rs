@@ -45,6 +45,8 @@ pub enum Fault {
     ForgedResult,
     /// Answers nothing but the subscriptions that it has.
     OnlyResults,
+    /// Answers `Submit` and `AwaitCertificate` with `NeedsBody`.
+    RequestingBodies,
     /// Applies an operation, and then fails.
     LosingResponses,
 }
@@ -326,6 +328,9 @@ impl Node {
 
     async fn submit(self: Arc<Self>, _: Peer, request: Submit) -> Result<Progress, Status> {
         let fault = self.begin_call("Submit").await?;
+        if matches!(fault, Fault::RequestingBodies) {
+            return Ok(Progress::NeedsBody(Vec::new()));
+        }
         let (header, mut service) = (&request.header.statement, self.service.lock());
         let key = (header.round, header.bank);
         if let Some(refusal) = service.find_refusal(header) {
@@ -405,6 +410,9 @@ impl Node {
         request: AwaitCertificate,
     ) -> Result<RoundEnd, Status> {
         let fault = self.begin_call("AwaitCertificate").await?;
+        if matches!(fault, Fault::RequestingBodies) {
+            return Ok(RoundEnd::NeedsBody(Vec::new()));
+        }
         let service = self.service.lock();
         let Some(certificate) = service
             .certificates

@@ -329,3 +329,21 @@ async fn a_failed_call_for_a_notice_is_repeated_while_another_coordinator_is_sil
     // After the timeout of the silent call, the bank would have sent its header again.
     assert_eq!(source.count_calls("Submit"), submit_count);
 }
+
+/// An evicted coordinator keeps its last state, in which the round may need the body.
+#[tokio::test]
+async fn a_bank_leaves_a_coordinator_that_keeps_asking_for_its_body() {
+    let (cluster, prepared) = start_cluster().await;
+    let (source, submission) = (&cluster.source, prepared.load_submission().await.unwrap());
+    source.lock_service().abort_round();
+    source.set_fault(0, Fault::RequestingBodies);
+    let bank = source.open_bank(BANK.0);
+    let send = bank.get_session().send(&submission, SendOptions::default());
+    assert!(matches!(send.await.unwrap(), Outcome::Refused(_)));
+    let bank = source.open_bank(BANK.0);
+    let end = bank.get_session().await_certificate(1, None, None);
+    end.await.unwrap();
+    for name in ["Submit", "AwaitCertificate"] {
+        assert!(source.count_calls(name) < 10, "{name}");
+    }
+}
