@@ -66,12 +66,19 @@ One size has no bound: a leader can abort rounds as fast as the others sign, and
 ## Measurements
 
 The ignored test `eviction_under_load` ran 100 evictions at random moments, each on a new cluster of four sites with 24 banks. The evicted coordinator kept running, or was paused or killed. It was a test build on 32 cores at a
-load average of 80 to 300. Times count from the start of the command.
+load average of 130 to 400. Times count from the start of the command.
 
 | | Median | Maximum |
 |---|---|---|
-| The command | 1.36 s | 2.88 s |
-| The last answer to a waiting bank | 2.10 s | 10.80 s |
-| The next round, which was published every time | 2.22 s | 3.84 s |
+| The command | 1.39 s | 4.72 s |
+| The last answer to a waiting bank | 2.24 s | 5.37 s |
+| The opening of the next round | 2.29 s | 5.23 s |
 
-One eviction missed the goal of 10 s for every answer; the next slowest took 4.49 s. The cause is not known. The time suggests a bank's call to a paused coordinator that ran into a timeout of 10 s.
+The table has 99 evictions, whose next round was published. After the other one, the next round accepted no update in its 1.5 s and was aborted, so the test failed. The cause is not known; banks may
+not have been back from their backoff.
+
+Two earlier runs missed the goal of 10 s for every answer:
+
+- Once in 100, at 10.80 s. To confirm a refusal, a bank asked each coordinator once. If the others were restarting, it then waited 10 s for the paused one. It now asks them again meanwhile.
+- Four times in 55, at 20 s to 104 s, with two further next rounds aborted. A coordinator answers `NeedsBody` without a leader, so an evicted one could hold a bank until its next cross-check. The bank now goes to the next
+  coordinator from the second such answer on. This cause was found by reading, and no such wait followed the change.
