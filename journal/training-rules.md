@@ -72,6 +72,9 @@ The simulation above, with four standardized flags, and with exact recognition o
 **The second and third rows still lose 0.005 and 0.003.** One bank there has 100 to 500 times the others' variance, which is also what a column in the wrong unit gives. No rule that sees only the statistics can admit one and refuse the other.
 The attacker gains more with flags than without, and the cause was not examined.
 
+The first replay passed its unit tests and failed on a cluster with a real `bfloat16` layer: on a CPU, PyTorch rounds the retention 0.9 to the dtype too. With both retentions, a standardized flag that one bank in eight has
+keeps a variance of 2.1 to 4.3 in all three dtypes, where its owner has 4.3. The first rule had another fault: it took two small variances for constant inputs, and left one at 0.2 instead of 1e-4.
+
 ## Momentum
 
 The condition for the default was that no documented model loses more than 0.005. In floating point, with momentum 0.5 from the first round and three seeds:
