@@ -56,6 +56,7 @@ their time; [docs/](../docs) has the current ones.
 | [real-round-runs.md](real-round-runs.md) | What the real round takes with batches on separate machines, against release 0.2 and the floor |
 | [release-figures.md](release-figures.md) | What release 0.1 measured on one machine, against its targets |
 | [service-cost.md](service-cost.md) | What an update costs the service, and how evidence slowed small ones |
+| [batch-figures.md](batch-figures.md) | What batched decisions gained and cost on one machine, against release 0.2 and the targets |
 | [simulator.md](simulator.md) | How to run thousands of banks without measuring the simulator |
 | [simulated-links.md](simulated-links.md) | How to shape a bank's link without privileges, and what the floor measures |
 | [simulated-outages.md](simulated-outages.md) | How to pause, restart and cut off one bank of many, and what random rounds with such outages found |
