@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -21,6 +21,7 @@ use proofgate_proto::{
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
     Round, SendOptions, Session, Update,
+    deadline::prepare_connections,
     delivery::ModelHolder,
     fingerprint::UpdateFingerprint,
     read_receipt, run_blocking, run_computation,
@@ -31,10 +32,6 @@ use crate::{
 
 /// A larger body stays on disk until a node asks for it.
 const MAX_RESIDENT_BODY_BYTES: usize = 256 * 1_024;
-
-/// A bank that has no outcome this many seconds before the deadline checks its coordinator. The
-/// deadline does not wait for one that has been down for longer.
-const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
 
 /// A member bank. Clones share their state. Every call may be cancelled and repeated.
 #[derive(Clone)]
@@ -148,7 +145,9 @@ impl Bank {
         }
         let number = announcement.statement.round;
         self.0.history.lock().joined = Some((number, deadline));
-        tokio::spawn(check_coordinator(Arc::downgrade(&self.0), number, deadline));
+        let bank = Arc::downgrade(&self.0);
+        let get_session = move || Some(bank.upgrade()?.session.clone());
+        tokio::spawn(prepare_connections(get_session, number, deadline.into()));
         Round {
             announcement,
             model,
@@ -182,10 +181,7 @@ impl Bank {
             };
             let announcement = &current.announcement;
             let round = announcement.statement.round;
-            // The time is not signed, so it is limited to what the announcement permits.
-            let max_remaining_ms = announcement.statement.duration_ms.saturating_mul(2);
-            let deadline =
-                Instant::now() + Duration::from_millis(current.remaining_ms.min(max_remaining_ms));
+            let deadline = Instant::now() + Duration::from_millis(current.remaining_ms);
             let has_submission = self.complete_submissions(round).await?.contains(&round);
             if has_submission || (current.phase == Phase::Open && current.is_on_roster) {
                 return Ok((current, deadline, info));
@@ -539,25 +535,5 @@ impl Bank {
     ) -> T {
         let bank = self.clone();
         run_blocking(move || access(&bank.0.store)).await
-    }
-}
-
-/// Makes a call shortly before `deadline`, so that a header at the last moment goes to a coordinator
-/// that is up, on a connection that works.
-async fn check_coordinator(bank: Weak<BankState>, round: u64, deadline: Instant) {
-    let lead_time = Duration::from_secs_f64(rand::random_range(COORDINATOR_CHECK_SECONDS));
-    let Some(delay) = deadline
-        .saturating_duration_since(Instant::now())
-        .checked_sub(lead_time)
-    else {
-        return;
-    };
-    tokio::time::sleep(delay).await;
-    let is_undecided = |bank: &Arc<BankState>| {
-        (bank.history.lock().decided.as_ref())
-            .is_none_or(|decided| decided.get_header().round < round)
-    };
-    if let Some(bank) = bank.upgrade().filter(is_undecided) {
-        _ = tokio::time::timeout(lead_time, Box::pin(bank.session.get_round())).await;
     }
 }

@@ -47,7 +47,9 @@ pub(crate) struct Schedule<'a> {
     pub attempt_timeout: Duration,
     /// The coordinator to call first, instead of the preferred one.
     pub first_coordinator: Option<CoordinatorId>,
-    /// Whether to call all coordinators at once.
+    /// Whether to call all coordinators at once, and prefer the first that answers.
+    pub is_urgent: bool,
+    /// Whether to call all coordinators at once, in case the preferred one withholds the event.
     pub is_broadcast: bool,
     /// The data that follows the request, in chunks.
     pub attachments: &'a [Bytes],
@@ -60,6 +62,7 @@ impl Schedule<'_> {
         hedge_delay: Duration::from_millis(200),
         attempt_timeout: Duration::from_secs(4),
         first_coordinator: None,
+        is_urgent: false,
         is_broadcast: false,
         attachments: &[],
     };
@@ -107,7 +110,7 @@ async fn wait_for_turn(
     schedule: Schedule<'_>,
     extension: Duration,
 ) {
-    if schedule.is_broadcast {
+    if schedule.is_broadcast || schedule.is_urgent {
         return;
     }
     let mut delay = match position {
@@ -149,6 +152,17 @@ impl Session {
         let call = self.call_until_answered(&request, schedule, &check);
         self.run_with_timeout("request", Some(timeout), Box::pin(call))
             .await
+    }
+
+    /// Does the same with the shortest hedge delay, however slow an earlier call was, since the round waits only briefly.
+    pub(crate) async fn call_promptly<R: Request>(
+        &self,
+        request: R,
+        schedule: Schedule<'_>,
+        check: impl Fn(&R::Response) -> Result<(), AnswerError>,
+    ) -> Result<R::Response, Error> {
+        *self.0.hedge_extension.lock() = Duration::ZERO;
+        self.call_coordinators(request, schedule, check).await
     }
 
     /// Returns the response that a majority of the coordinators gives, for one that nobody has signed.
@@ -253,11 +267,7 @@ impl Session {
             [] => {
                 let expected_duration =
                     schedule.wait + schedule.hedge_delay + *self.0.hedge_extension.lock();
-                tokio::select! {
-                    biased;
-                    result = client.call(endpoint, request.clone(), timeout) => result,
-                    never = client.monitor_call(endpoint, expected_duration) => match never {},
-                }
+                (client.call_monitored(endpoint, request.clone(), expected_duration, timeout)).await
             }
             attachments => {
                 let attachments = attachments.to_owned();

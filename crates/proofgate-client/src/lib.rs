@@ -25,6 +25,7 @@ mod catch_up;
 mod chain;
 mod config;
 mod cross_check;
+mod deadline;
 mod delivery;
 pub mod doctor;
 mod download;

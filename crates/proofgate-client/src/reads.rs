@@ -73,17 +73,29 @@ impl Session {
             committee_version: self.get_committees().get_latest().version,
             protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
-        let info = self
+        let mut info = self
             .call_coordinators(request, schedule, |info| {
                 self.0.chain.lock().check_round_info(info)
             })
             .await?;
+        let answered_at = Instant::now();
         info.upload_targets
             .clone_into(&mut self.0.upload_targets.lock());
         if let Some(certificate) = &info.latest_certificate {
             self.advance_head(certificate).await?;
         }
         self.save_chain().await?;
+        if let Some(current) = &mut info.current {
+            // The time is not signed, so it is limited to what the announcement permits.
+            let announcement = &current.announcement.statement;
+            let remaining_ms =
+                (current.remaining_ms).min(announcement.duration_ms.saturating_mul(2));
+            let deadline = answered_at + Duration::from_millis(remaining_ms);
+            self.record_deadline(announcement.round, deadline.into());
+            // Saving the chain has taken some of it.
+            current.remaining_ms =
+                remaining_ms.saturating_sub(answered_at.elapsed().as_millis() as u64);
+        }
         Ok(info)
     }
 

@@ -176,12 +176,8 @@ impl Session {
         request: impl Rpc<Response = Option<Signed<RefusalNotice>>>,
         scope: NoticeScope,
     ) -> Result<Signed<RefusalNotice>, Status> {
-        let response = tokio::select! {
-            biased;
-            response = self.0.client.call(endpoint, request, CALL_TIMEOUT) => response?,
-            never = self.0.client.monitor_call(endpoint, HEDGE_DELAY) => match never {},
-        };
-        let notice = response
+        let call = (self.0.client).call_monitored(endpoint, request, HEDGE_DELAY, CALL_TIMEOUT);
+        let notice = (call.await?)
             .ok_or_else(|| Status::not_found(format!("{} has no refusal", endpoint.principal)))?;
         let statement = &notice.statement;
         let is_valid = notice.signer == endpoint.principal

@@ -16,7 +16,7 @@ use proofgate_transport::{Client, Endpoint, Identity, Status};
 
 use crate::{
     Answer, ClientConfig, Error, Observation, Observer, Timeouts, chain::Chain,
-    cross_check::CrossCheck, observation::Request, run_blocking, storage,
+    cross_check::CrossCheck, deadline::Deadline, observation::Request, run_blocking, storage,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,6 +45,7 @@ pub(crate) struct SessionState {
     /// The rate of the latest large download, in bytes per second.
     pub download_rate: Mutex<Option<f64>>,
     pub cross_check: Mutex<CrossCheck>,
+    pub deadline: Mutex<Option<Deadline>>,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
     directory: PathBuf,
@@ -102,6 +103,7 @@ impl Session {
             hedge_extension: Mutex::default(),
             download_rate: Mutex::default(),
             cross_check: Mutex::new(CrossCheck::new(0)),
+            deadline: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
             directory,

@@ -7,13 +7,14 @@ use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Role, Statement,
-    Submission,
+    Submission, timeouts::STALL_TIMEOUT,
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
     upload::EAGER_BYTES,
 };
 use proofgate_transport::{Code, Endpoint, Identity};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Error, Session,
@@ -77,6 +78,15 @@ impl Outgoing {
         }
     }
 
+    /// Returns once no status of an upload has arrived for [`STALL_TIMEOUT`], counting from `start` at the earliest.
+    async fn wait_for_stall(&self, start: Instant) {
+        let get_stall_time =
+            || start.max(self.record.lock().get_update_time().unwrap_or(start)) + STALL_TIMEOUT;
+        while Instant::now() < get_stall_time() {
+            sleep_until(get_stall_time()).await;
+        }
+    }
+
     fn has_small_body(&self) -> bool {
         matches!(&self.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES)
     }
@@ -119,8 +129,9 @@ impl Session {
 
     /// Logs `commitment` without a header. A refusal is [`Error::Refused`].
     pub async fn commit(&self, commitment: Arc<BankSigned<Commitment>>) -> Result<(), Error> {
+        let round = commitment.statement.round;
         Ok(self
-            .call_coordinators(Commit(commitment), Schedule::IMMEDIATE, |_| Ok(()))
+            .call_before_deadline(round, Commit(commitment), Schedule::IMMEDIATE, |_| Ok(()))
             .await??)
     }
 
@@ -202,7 +213,8 @@ impl Session {
         let start_upload = |targets: Vec<Endpoint>, mut history: UploadHistory| {
             let is_first = history.attempt_count == 0;
             let duration = options.upload_duration * u32::from(is_first);
-            history.may_poll.send_replace(false);
+            // The body of an earlier upload may still get a receipt.
+            history.may_poll.send_replace(!is_first);
             Box::pin(async move {
                 let is_stored =
                     (self.supply_body(outgoing, &targets, duration, &mut history)).await?;
@@ -244,6 +256,8 @@ impl Session {
         let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
         let (mut is_header_logged, mut log_index, mut pending_count) = (false, 0, 0);
         let mut body_request_count = 0;
+        // The time from which a stall of the upload counts. It is `None` while `call` is one that does not wait.
+        let mut probed_at = None;
         loop {
             tokio::select! {
                 biased;
@@ -252,6 +266,7 @@ impl Session {
                     if matches!(progress, Ok(Progress::NeedsBody(_))) {
                         self.count_body_request(&mut body_request_count);
                     }
+                    probed_at.get_or_insert_with(Instant::now);
                     match progress? {
                         Progress::Decided(outcome) => return Ok(outcome),
                         Progress::NeedsBody(targets) => if let Some(history) = idle_history.take() {
@@ -277,6 +292,15 @@ impl Session {
                     if !is_header_logged || (is_stored && is_polling) {
                         continue;
                     }
+                    probed_at.get_or_insert_with(Instant::now);
+                }
+                // A long poll would find a coordinator that the bank can reach only after the silence limit.
+                Some(()) = OptionFuture::from(probed_at.map(|time| outgoing.wait_for_stall(time))), if upload.is_some() => {
+                    let request = self.create_poll(outgoing, log_index, true, Schedule::IMMEDIATE);
+                    let check = |progress: &Progress| self.check_progress(outgoing, progress);
+                    call = self.call_promptly(request, Schedule::IMMEDIATE, check).boxed();
+                    probed_at = None;
+                    continue;
                 }
             }
             call = start_poll(log_index, upload.is_some(), pending_count);
@@ -337,8 +361,6 @@ impl Session {
         is_uploading: bool,
         options: SendOptions,
     ) -> Result<Progress, Error> {
-        // The deadline waits only briefly for a silent coordinator, however slow an earlier call was.
-        *self.0.hedge_extension.lock() = Duration::ZERO;
         let schedule = Schedule {
             first_coordinator: options.first_coordinator,
             wait: SMALL_BODY_WAIT * u32::from(is_uploading && outgoing.has_small_body()),
@@ -348,8 +370,11 @@ impl Session {
             commitment: (!options.omit_commitment).then(|| outgoing.commitment.clone()),
             ..self.create_poll(outgoing, 0, is_uploading, schedule)
         };
+        let round = outgoing.header.statement.round;
         let check = |progress: &Progress| self.check_progress(outgoing, progress);
-        self.call_coordinators(request, schedule, check).await
+        let progress = (self.call_before_deadline(round, request, schedule, check)).await?;
+        self.record_logged_header(round);
+        Ok(progress)
     }
 
     /// Returns the request that asks for the progress of a header in the log.

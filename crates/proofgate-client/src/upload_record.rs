@@ -87,6 +87,11 @@ impl UploadRecord {
         self.updated_at = Some(Instant::now());
     }
 
+    /// Returns the time of the latest status, or else of the start of the upload.
+    pub fn get_update_time(&self) -> Option<Instant> {
+        self.updated_at
+    }
+
     /// Records a status that confirms `byte_count` further bytes.
     pub fn record_status(&mut self, byte_count: u64) {
         let silence =

@@ -22,7 +22,9 @@ pub const QUIET_COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A coordinator whose answers are later than usual by this much is slow, unless all are.
 pub const SLOW_COORDINATOR_DELAY: Duration = Duration::from_millis(200);
 /// A leader hands over once it has been slow for this long.
-pub const HANDOVER_DELAY: Duration = Duration::from_millis(500);
+pub const HANDOVER_DELAY: Duration = Duration::from_millis(400);
+/// The followers refuse the Raft messages of a leader that has resigned for this long, or until another is elected.
+pub const RESIGNATION_DURATION: Duration = Duration::from_secs(3);
 /// No leader hands over earlier after its election, in case leading is what makes it slow.
 pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 /// A holder whose copies are behind by this much is slow, unless most are.
@@ -266,6 +268,11 @@ impl Timeouts {
 pub fn compute_prefetch_delay(sum_length: usize) -> Duration {
     let transfer = compute_share_duration(0, sum_length).div_f64(HEALTHY_RATE_FACTOR);
     transfer.max(MIN_PREFETCH_DELAY)
+}
+
+/// Returns how long before the deadline a bank at a distance of `round_trip` stops trying one coordinator at a time.
+pub fn compute_broadcast_lead_time(round_trip: Duration) -> Duration {
+    Duration::from_millis(300) + round_trip.min(MAX_CLIENT_ROUND_TRIP) * RECONNECT_ROUND_TRIP_COUNT
 }
 
 /// Returns the longest time to add `length` bytes of `body_count` bodies, and to send their sum.

@@ -27,11 +27,12 @@ use crate::{
 };
 
 /// A connection or the attempt to open it. The error is the root cause of the failure.
-type SharedConnection = Shared<BoxFuture<'static, Result<Arc<Connection>, ConnectError>>>;
+pub(crate) type SharedConnection =
+    Shared<BoxFuture<'static, Result<Arc<Connection>, ConnectError>>>;
 
 /// Why there is no connection. Every caller that waits for it gets a copy.
 #[derive(Clone, Debug, thiserror::Error)]
-enum ConnectError {
+pub(crate) enum ConnectError {
     #[error("no response within {0:?}")]
     Timeout(Duration),
     #[error("{}", find_root_cause(&**.0))]
@@ -254,7 +255,7 @@ impl Client {
             .map_err(mark_connection_failure)
     }
 
-    fn get_or_open_connection(&self, endpoint: &Endpoint) -> SharedConnection {
+    pub(crate) fn get_or_open_connection(&self, endpoint: &Endpoint) -> SharedConnection {
         let mut connections = self.connections.lock();
         if let Some(shared) = connections.get(endpoint) {
             match shared.peek() {

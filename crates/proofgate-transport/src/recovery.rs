@@ -10,7 +10,7 @@ use proofgate_core::timeouts::STALL_TIMEOUT;
 use tokio::time::sleep;
 use tonic::Status;
 
-use crate::{Client, Endpoint, connector::Connection, dial::compute_dial_interval};
+use crate::{Client, Endpoint, Rpc, connector::Connection, dial::compute_dial_interval};
 
 /// A connection that has received nothing for this long may have been dropped by a NAT or a firewall.
 const MAX_TRUSTED_IDLE_TIME: Duration = Duration::from_secs(3);
@@ -37,13 +37,34 @@ impl Client {
         })
     }
 
-    /// Runs beside a call to `endpoint` that should end within `expected_duration`. After that time, a silent
+    /// Does the same as [`Self::call`] for a call that should end within `expected_duration`. After that time, a silent
     /// connection is replaced, and the call fails as [`is_connection_failure`](crate::is_connection_failure).
-    pub async fn monitor_call(
+    pub async fn call_monitored<R: Rpc>(
         &self,
         endpoint: &Endpoint,
+        request: R,
         expected_duration: Duration,
-    ) -> Infallible {
+        timeout: Duration,
+    ) -> Result<R::Response, Status> {
+        tokio::select! {
+            biased;
+            result = self.call(endpoint, request, timeout) => result,
+            never = self.monitor_call(endpoint, expected_duration) => match never {},
+        }
+    }
+
+    /// Opens a connection to `endpoint` in the background, unless the current one has received a byte within
+    /// `max_silence`. Calls in progress continue on the old one.
+    pub fn renew_connection(&self, endpoint: &Endpoint, max_silence: Duration) {
+        if let Some(Ok(connection)) = self.get_or_open_connection(endpoint).peek()
+            && connection.activity.get_silence() > max_silence
+        {
+            connection.activity.retire();
+            drop(self.get_or_open_connection(endpoint));
+        }
+    }
+
+    async fn monitor_call(&self, endpoint: &Endpoint, expected_duration: Duration) -> Infallible {
         if let Ok(handle) = self.get_connection(endpoint).await {
             let may_be_dropped = handle.may_be_dropped();
             sleep(expected_duration).await;

@@ -430,7 +430,7 @@ impl SimulatedBank {
             advice: outgoing.advice,
             link: link.map(|link| history::LinkTimes {
                 header_transit_s: link
-                    .compute_header_transit_s(self.shard.parameters.get_commitment_len()),
+                    .compute_transfer_s(self.shard.parameters.get_commitment_len(), 1.0),
                 is_too_slow: link.is_too_slow(self.shard.get_body_length(), margin_s),
             }),
         }));

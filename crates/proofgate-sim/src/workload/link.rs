@@ -15,12 +15,6 @@ const BODY_WINDOW_RATE: f64 = 500e3;
 const PROTOCOL_OVERHEAD: f64 = 0.01;
 /// The round trips of a header, of a new connection and of an upload.
 const UPLOAD_ROUND_TRIP_COUNT: f64 = 5.0;
-/// The library promises to notice a stalled connection within this time.
-const STALL_DETECTION_S: f64 = 1.0;
-/// The library's pings keep a connection alive under an idle timeout of this long or longer.
-const MIN_SURVIVED_IDLE_TIMEOUT_S: f64 = 25.0;
-/// The round trips of TCP and TLS.
-const CONNECTION_ROUND_TRIP_COUNT: f64 = 3.0;
 
 /// The banks that have one kind of link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,16 +42,6 @@ impl LinkShare {
         let bit_count = byte_count as f64 * 8.0 * (1.0 + PROTOCOL_OVERHEAD);
         round_trip_count * self.round_trip_ms / 1e3
             + self.mbit_s.map_or(0.0, |mbit_s| bit_count / mbit_s / 1e6)
-    }
-
-    /// Returns the time that a header with a commitment of `commitment_length` needs. Behind a NAT that
-    /// is faster than the pings, the bank may first have to notice that its connection was dropped, and open another.
-    pub fn compute_header_transit_s(&self, commitment_length: usize) -> f64 {
-        let reconnection_s =
-            STALL_DETECTION_S + self.compute_transfer_s(0, CONNECTION_ROUND_TRIP_COUNT);
-        let may_be_dropped =
-            (self.idle_timeout_s).is_some_and(|it| it < MIN_SURVIVED_IDLE_TIMEOUT_S);
-        self.compute_transfer_s(commitment_length, 1.0) + f64::from(may_be_dropped) * reconnection_s
     }
 
     /// Returns whether a body whose sending starts `margin_s` before the deadline misses the body window.

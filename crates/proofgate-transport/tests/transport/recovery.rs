@@ -114,10 +114,8 @@ async fn monitored_call_replaces_a_dropped_connection_and_keeps_a_working_one() 
     server.state.is_gate_closed.send_replace(true);
     // Keepalives alone would close the connection after 16 s.
     let call_with_monitor = async |timeout| {
-        tokio::select! {
-            result = client.call(&server.endpoint, Store(0), timeout) => result.unwrap_err(),
-            never = client.monitor_call(&server.endpoint, SHORT_TIMEOUT) => match never {},
-        }
+        let call = client.call_monitored(&server.endpoint, Store(0), SHORT_TIMEOUT, timeout);
+        call.await.unwrap_err()
     };
     let status = call_with_monitor(Duration::from_secs(4)).await;
     assert_eq!(status.code(), Code::DeadlineExceeded);

@@ -1,11 +1,15 @@
 //! The promises to a bank: outages of its link, dropped connections, and nodes that only banks cannot reach.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use futures::future::join_all;
-use proofgate_client::{Bank, Error, PreparedSubmission, Round, SendOptions};
+use proofgate_client::{Answer, Bank, Error, PreparedSubmission, Round, SendOptions};
 use proofgate_core::{Refusal, Role, state::Phase};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::join;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
 
@@ -20,7 +24,16 @@ struct LinkedBank {
 
 impl LinkedBank {
     async fn prepare(cluster: &Cluster, id: u32) -> Self {
+        Self::prepare_behind(BankLink::start().await, cluster, id).await
+    }
+
+    async fn prepare_distant(cluster: &Cluster, id: u32) -> Self {
         let link = BankLink::start().await;
+        link.state.lock().round_trip = Duration::from_millis(200);
+        Self::prepare_behind(link, cluster, id).await
+    }
+
+    async fn prepare_behind(link: BankLink, cluster: &Cluster, id: u32) -> Self {
         let bank = link.open_bank(cluster, id);
         let round = bank.await_next_round().await.unwrap();
         let update = vec![1_i16; round.model.get_dimension()];
@@ -45,6 +58,23 @@ impl LinkedBank {
         self.link.schedule_outage(self.body_length * percent / 100);
     }
 
+    async fn connect_to_coordinators(&self, cluster: &Cluster) {
+        let client = self.bank.get_session().get_client();
+        for node in cluster.list_coordinators() {
+            (client.get_connection(&cluster.get_endpoint(node)).await).unwrap();
+        }
+    }
+
+    /// Reads the round, and returns the addresses of the coordinator that answers and of the next one.
+    async fn list_first_coordinators(&self, cluster: &Cluster) -> [String; 2] {
+        let (session, (sender, receiver)) = (self.bank.get_session(), mpsc::channel());
+        session.set_observer(Arc::new(move |call| _ = sender.send(call.node)));
+        session.get_round().await.unwrap();
+        let (first, nodes) = (receiver.try_iter().last(), cluster.list_coordinators());
+        let index = nodes.iter().position(|&node| Some(node) == first).unwrap();
+        [index, index + 1].map(|index| cluster.get_endpoint(nodes[index % nodes.len()]).address)
+    }
+
     async fn expect_receipt(&self) {
         let send = run_with_timeout("a receipt", self.bank.send(&self.prepared));
         send.await.unwrap();
@@ -55,6 +85,14 @@ fn create_setup(dimension: usize, duration_s: u64) -> Setup {
     let mut setup = Setup::new(3, 3);
     (setup.dimension, setup.settings.duration) = (dimension, Duration::from_secs(duration_s));
     setup
+}
+
+/// Five coordinators take bodies that are short enough to be sent with their headers.
+fn create_small_body_setup(duration_s: u64) -> Setup {
+    Setup {
+        topology: Setup::new(5, 0).topology,
+        ..create_setup(20_000, duration_s)
+    }
 }
 
 /// Runs the clock, and returns the deadline.
@@ -126,17 +164,72 @@ async fn header_is_on_time_although_a_nat_has_dropped_every_connection() {
     let cluster = Cluster::start(create_setup(100_000, 5)).await;
     cluster.open_round().await;
     let bank = LinkedBank::prepare(&cluster, 1).await;
-    for node in cluster.list_coordinators() {
-        let (client, endpoint) = (
-            bank.bank.get_session().get_client(),
-            cluster.get_endpoint(node),
-        );
-        client.get_connection(&endpoint).await.unwrap();
-    }
+    bank.connect_to_coordinators(&cluster).await;
     sleep_until(start_clock(&cluster).await - Duration::from_millis(3_500)).await;
     bank.link.state.lock().drop_connections();
     bank.expect_receipt().await;
     cluster.assert_no_exits();
+}
+
+/// Hedges in turn need 0.9 s to reach the third coordinator, and 1 s to replace a dropped connection.
+#[tokio::test]
+async fn header_of_the_last_moment_passes_unreachable_coordinators_and_a_nat() {
+    let cluster = Cluster::start(create_small_body_setup(4)).await;
+    cluster.open_round().await;
+    let banks = join_all([1, 2].map(|id| LinkedBank::prepare_distant(&cluster, id))).await;
+    banks[1].connect_to_coordinators(&cluster).await;
+    let deadline = start_clock(&cluster).await;
+    sleep_until(deadline - Duration::from_millis(1_500)).await;
+    let (unreachable, _) = join!(
+        banks[0].list_first_coordinators(&cluster),
+        banks[1].list_first_coordinators(&cluster)
+    );
+    banks[0]
+        .link
+        .state
+        .lock()
+        .blocked_addresses
+        .extend(unreachable);
+    banks[1].link.state.lock().drop_connections();
+    sleep_until(deadline - Duration::from_millis(700)).await;
+    join_all(banks.iter().map(LinkedBank::expect_receipt)).await;
+    cluster.assert_no_exits();
+}
+
+/// The coordinators become unreachable once the header is logged. Long polls would find the third after the silence limit.
+#[tokio::test]
+async fn small_body_passes_two_unreachable_coordinators_within_the_silence_limit() {
+    let cluster = Cluster::start(create_small_body_setup(2)).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare_distant(&cluster, 1).await;
+    let unreachable = bank.list_first_coordinators(&cluster).await;
+    let link = bank.link.state.clone();
+    link.lock().is_slow = true;
+    (bank.bank.get_session()).set_observer(Arc::new(move |call| {
+        if matches!(call.answer, Answer::Submit(..)) {
+            link.lock().blocked_addresses.extend(unreachable.clone());
+        }
+    }));
+    join!(bank.expect_receipt(), start_clock(&cluster));
+    cluster.assert_no_exits();
+}
+
+/// A call for a signature would time out after 10 s on a dropped connection.
+#[tokio::test]
+async fn refusal_is_confirmed_although_a_nat_has_dropped_every_connection() {
+    let cluster = Cluster::start(create_setup(4_096, 1)).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare(&cluster, 1).await;
+    bank.connect_to_coordinators(&cluster).await;
+    cluster.release_clock();
+    (cluster
+        .get_session(2)
+        .await_certificate(1, None, None)
+        .await)
+        .unwrap();
+    bank.link.state.lock().drop_connections();
+    let result = timeout(Duration::from_secs(9), bank.bank.send(&bank.prepared)).await;
+    assert!(matches!(result, Ok(Err(Error::Refused(_)))), "{result:?}");
 }
 
 #[tokio::test]
@@ -153,7 +246,7 @@ async fn refused_upload_makes_training_stop_earlier() {
     let result = bank.bank.send_with_options(&bank.prepared, options).await;
     let is_missing = matches!(result, Err(Error::Refused(Refusal::BodyMissing { .. })));
     assert!(is_missing, "{result:?}");
-    let announcement = std::sync::Arc::make_mut(&mut bank.round.announcement);
+    let announcement = Arc::make_mut(&mut bank.round.announcement);
     announcement.statement.duration_ms = 600_000;
     bank.round.deadline += Duration::from_secs(600);
     let get_lead_time = || bank.round.deadline - bank.bank.get_training_deadline(&bank.round);

@@ -8,8 +8,9 @@ use proofgate_core::BankId;
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
+    sync::mpsc,
     task::JoinSet,
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{Cluster, wait_until};
@@ -24,6 +25,10 @@ pub struct LinkState {
     pub outage_offset: Option<usize>,
     /// Whether that outage spares what open connections receive.
     pub is_upstream_only: bool,
+    /// Whether new bytes are sent at a quarter of the usual rate.
+    pub is_slow: bool,
+    /// The delay of what new connections receive.
+    pub round_trip: Duration,
     pub blocked_addresses: BTreeSet<String>,
     pub sent_bytes: usize,
     /// The connections with a smaller index have been dropped.
@@ -121,18 +126,22 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
     };
     let ((client_reader, client_writer), (server_reader, server_writer)) =
         (tokio::io::split(client), server.split());
+    let get_time_per_byte = || UPSTREAM_TIME_PER_BYTE * if state.lock().is_slow { 4 } else { 1 };
+    let round_trip = state.lock().round_trip;
     tokio::try_join!(
         forward_bytes(
             client_reader,
             server_writer,
             passes_upstream,
-            UPSTREAM_TIME_PER_BYTE
+            get_time_per_byte,
+            Duration::ZERO
         ),
         forward_bytes(
             server_reader,
             client_writer,
             passes_downstream,
-            Duration::ZERO
+            || Duration::ZERO,
+            round_trip
         )
     )
     .map(drop)
@@ -142,17 +151,29 @@ async fn forward_bytes(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     passes: impl Fn(usize) -> bool,
-    time_per_byte: Duration,
+    get_time_per_byte: impl Fn() -> Duration,
+    delay: Duration,
 ) -> std::io::Result<()> {
-    let mut buffer = vec![0; 16 * 1_024];
-    loop {
-        match reader.read(&mut buffer).await? {
-            length if !passes(length) => return std::future::pending().await,
-            0 => return writer.shutdown().await,
-            length => {
-                writer.write_all(&buffer[..length]).await?;
-                sleep(time_per_byte * length as u32).await;
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let read = async move {
+        let mut buffer = vec![0; 16 * 1_024];
+        loop {
+            match reader.read(&mut buffer).await? {
+                length if !passes(length) => return std::future::pending().await,
+                0 => return Ok(()),
+                length => {
+                    _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
+                    sleep(get_time_per_byte() * length as u32).await;
+                }
             }
         }
-    }
+    };
+    let write = async {
+        while let Some((arrives_at, chunk)) = receiver.recv().await {
+            sleep_until(arrives_at).await;
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    tokio::try_join!(read, write).map(drop)
 }

@@ -1,0 +1,115 @@
+//! Gets a header to a coordinator before the deadline, when no time is left to fail over in turn.
+//!
+//! The leader cannot extend the deadline for a failure that only banks see: a coordinator that they cannot reach,
+//! or a connection that a NAT has dropped. So at the *broadcast time*, one reconnection before the deadline, a bank
+//! without a logged header connects to every coordinator, and from then on sends its header to all at once.
+
+use std::time::Duration;
+
+use proofgate_core::timeouts::{STALL_TIMEOUT, compute_broadcast_lead_time};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::{Error, Session, answer_error::AnswerError, failover::Schedule, observation::Request};
+
+/// A bank that has no logged header this many seconds before the deadline checks its coordinator. The
+/// deadline does not wait for one that has been down for longer.
+const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
+/// At the broadcast time, a ping takes too long, so a connection that has been silent for this long is replaced.
+const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
+
+/// The latest deadline that a coordinator has reported.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline {
+    round: u64,
+    time: Instant,
+    is_header_logged: bool,
+}
+
+impl Session {
+    pub(crate) fn record_deadline(&self, round: u64, time: Instant) {
+        let is_header_logged =
+            (self.0.deadline.lock()).is_some_and(|it| it.round == round && it.is_header_logged);
+        *self.0.deadline.lock() = Some(Deadline {
+            round,
+            time,
+            is_header_logged,
+        });
+    }
+
+    pub(crate) fn record_logged_header(&self, round: u64) {
+        if let Some(deadline) = &mut *self.0.deadline.lock() {
+            deadline.is_header_logged |= deadline.round == round;
+        }
+    }
+
+    /// Returns the broadcast time of `round`, unless its header is logged or its deadline has passed.
+    fn find_broadcast_time(&self, round: u64) -> Option<Instant> {
+        let deadline = (*self.0.deadline.lock())
+            .filter(|it| it.round == round && !it.is_header_logged && Instant::now() < it.time)?;
+        let lead_time = compute_broadcast_lead_time(self.find_round_trip().unwrap_or_default());
+        deadline.time.checked_sub(lead_time)
+    }
+
+    /// Does the same as [`Self::call_promptly`] for a request that must precede the deadline of `round`.
+    pub(crate) async fn call_before_deadline<R: Request>(
+        &self,
+        round: u64,
+        request: R,
+        schedule: Schedule<'_>,
+        check: impl Fn(&R::Response) -> Result<(), AnswerError>,
+    ) -> Result<R::Response, Error> {
+        let call = Box::pin(self.call_promptly(request.clone(), schedule, &check));
+        let broadcast = async {
+            self.wait_for_broadcast(round).await;
+            let schedule = Schedule {
+                is_urgent: true,
+                ..schedule
+            };
+            Box::pin(self.call_promptly(request, schedule, &check)).await
+        };
+        tokio::select! {
+            biased;
+            result = call => result,
+            result = broadcast => result,
+        }
+    }
+
+    /// Returns when a request of `round` whose first call starts now must go to all coordinators. It never
+    /// returns if the ordinary hedges have enough time, so that an overload causes no further calls.
+    async fn wait_for_broadcast(&self, round: u64) {
+        let is_near = |time: &Instant| *time <= Instant::now() + STALL_TIMEOUT;
+        let Some(time) = self.find_broadcast_time(round).filter(is_near) else {
+            return std::future::pending().await;
+        };
+        sleep_until(time).await;
+        self.connect_to_coordinators(time);
+    }
+
+    /// Keeps the connections that were opened at `broadcast_time`.
+    fn connect_to_coordinators(&self, broadcast_time: Instant) {
+        let max_silence = MAX_TRUSTED_SILENCE + broadcast_time.elapsed();
+        for (_, endpoint) in &self.list_coordinators(None) {
+            self.0.client.renew_connection(endpoint, max_silence);
+        }
+    }
+}
+
+/// Prepares the connections for a header of `round` at the last moment. `get_session` returns `None` once the bank is dropped.
+pub(crate) async fn prepare_connections(
+    get_session: impl Fn() -> Option<Session>,
+    round: u64,
+    deadline: Instant,
+) -> Option<()> {
+    let find_broadcast_time = || get_session()?.find_broadcast_time(round);
+    let lead_time = Duration::from_secs_f64(rand::random_range(COORDINATOR_CHECK_SECONDS));
+    if let Some(check_time) = (deadline.checked_sub(lead_time)).filter(|it| Instant::now() < *it) {
+        sleep_until(check_time).await;
+        _ = timeout_at(find_broadcast_time()?, Box::pin(get_session()?.get_round())).await;
+    }
+    // An answer in the meantime may show that the deadline was extended.
+    while Instant::now() < find_broadcast_time()? {
+        sleep_until(find_broadcast_time()?).await;
+    }
+    get_session()?.connect_to_coordinators(find_broadcast_time()?);
+    Some(())
+}
