@@ -2,6 +2,7 @@
 //!
 //! Every node polls every coordinator. The time by which an answer is later than usual is that
 //! coordinator's queueing delay, or the node's own. The median over sites tells the two apart.
+//! A coordinator's own polls share their connections with its Raft messages, so they show a backlog of those too.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +14,7 @@ use crate::{
 /// A coordinator is slow if its delay is this many times the shortest. When all are late, the service is saturated.
 const SLOW_FACTOR: u32 = 4;
 
-/// The queueing delay of each coordinator, in milliseconds, as other sites see it.
+/// The queueing delay of each coordinator, in milliseconds: of its answers, or of its own calls if that is longer.
 #[derive(Clone, Debug, Default)]
 pub struct CoordinatorDelays(BTreeMap<CoordinatorId, u32>);
 
@@ -23,8 +24,9 @@ impl CoordinatorDelays {
         registry: &NodeRegistry,
         reports: impl IntoIterator<Item = (Principal, &'a [(CoordinatorId, u32)])>,
     ) -> Self {
+        let reports = Vec::from_iter(reports);
         let mut votes = BTreeMap::<_, BTreeMap<_, u32>>::new();
-        for (node, delays) in reports {
+        for &(node, delays) in &reports {
             for &(coordinator, delay_ms) in delays {
                 let sites = registry
                     .get_site(node)
@@ -39,13 +41,23 @@ impl CoordinatorDelays {
                 }
             }
         }
-        let find_median = |(coordinator, votes): (_, BTreeMap<_, u32>)| {
-            let mut delays_ms: Vec<_> = votes.into_values().collect();
-            delays_ms.sort_unstable();
-            // One site alone must not be able to depose a leader.
-            (delays_ms.len() > 1).then(|| (coordinator, delays_ms[(delays_ms.len() - 1) / 2]))
-        };
-        Self(votes.into_iter().filter_map(find_median).collect())
+        let answer_delays: BTreeMap<_, _> = (votes.into_iter())
+            .filter_map(|(coordinator, votes)| {
+                Some((coordinator, find_median(votes.into_values())?))
+            })
+            .collect();
+        let mut combined = answer_delays.clone();
+        for (node, delays) in reports {
+            let own_id = CoordinatorId(node.id);
+            let others = delays.iter().filter(|(callee, _)| *callee != own_id);
+            let excesses = others.filter_map(|(callee, delay_ms)| {
+                Some(delay_ms.saturating_sub(*answer_delays.get(callee)?))
+            });
+            if let Some(delay_ms) = combined.get_mut(&own_id).filter(|_| node == own_id.into()) {
+                *delay_ms = find_median(excesses).unwrap_or(0).max(*delay_ms);
+            }
+        }
+        Self(combined)
     }
 
     /// Returns whether `coordinator` answers much later than the best one.
@@ -55,6 +67,13 @@ impl CoordinatorDelays {
             (best_ms.saturating_mul(SLOW_FACTOR)).max(SLOW_COORDINATOR_DELAY.as_millis() as u32);
         (self.0.get(&coordinator)).is_some_and(|&delay_ms| delay_ms > threshold_ms)
     }
+}
+
+/// Returns the lower median of two values or more, so that one site alone cannot depose a leader.
+fn find_median(delays_ms: impl Iterator<Item = u32>) -> Option<u32> {
+    let mut delays_ms = Vec::from_iter(delays_ms);
+    delays_ms.sort_unstable();
+    (delays_ms.len() > 1).then(|| delays_ms[(delays_ms.len() - 1) / 2])
 }
 
 /// Decides when a leader that stays slow gives way. Times count from its election.
@@ -103,6 +122,15 @@ mod tests {
         );
         assert!(list_slow_ids([[0; 4], late_first, [0; 4], [0; 4]]).is_empty());
         assert!(list_slow_ids([[900, 400, 400, 400]; 4]).is_empty());
+    }
+
+    #[test]
+    fn coordinator_whose_own_calls_queue_is_slow() {
+        assert_eq!(
+            list_slow_ids([[0, 900, 900, 900], [0; 4], [0; 4], [0; 4]]),
+            [0]
+        );
+        assert_eq!(list_slow_ids([[0, 0, 900, 900]; 4]), [2, 3]);
     }
 
     #[test]

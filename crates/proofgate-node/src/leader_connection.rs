@@ -29,7 +29,7 @@ use self::delays::DelayMeter;
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
-    view::View,
+    view::{View, is_up},
 };
 
 /// The least time between heartbeats, however often a fresh view is requested.
@@ -100,7 +100,7 @@ pub(crate) struct LeaderConnection {
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
     delays: DelayMeter,
-    /// Whether the deadline is far, and this node has had no upload since its previous heartbeat.
+    /// Whether the deadline is far, and no node has an upload.
     is_quiet: watch::Sender<bool>,
 }
 
@@ -275,6 +275,11 @@ impl LeaderConnection {
             }
             let (state, answered_at) = (self.get_state(), Instant::now());
             let is_quiet = !is_busy
+                && state
+                    .view
+                    .ingest
+                    .iter()
+                    .all(|it| it.upload_count == 0 || !is_up(it.silent_ms))
                 && state.is_fresh()
                 && Duration::from_millis(state.view.remaining_ms) > QUIET_MARGIN;
             (self.is_quiet)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proofgate_core::{
-    BankId, Principal, Role,
+    BankId, Principal, Role, SiteId,
     decision::VerifierSites,
     placement::{Candidate, Placement},
 };
@@ -55,14 +55,28 @@ impl View {
         let verifiers = (self.verifiers.iter().copied().chain(coordinators))
             .filter(|(node, silent_ms)| is_up(*silent_ms) && !drained.contains(node));
         let get_site = |node| self.registry.get_site(node);
-        VerifierSites::new(
-            &self
-                .to_placement()
-                .list_nodes()
-                .filter_map(get_site)
-                .collect(),
-            &verifiers.filter_map(|(node, _)| get_site(node)).collect(),
-        )
+        let body_sites: BTreeSet<_> = self
+            .to_placement()
+            .list_nodes()
+            .filter_map(get_site)
+            .collect();
+        let mut verifier_sites: BTreeSet<_> =
+            verifiers.filter_map(|(node, _)| get_site(node)).collect();
+        if body_sites.is_subset(&verifier_sites) {
+            verifier_sites = &verifier_sites - &self.list_slow_sites();
+        }
+        VerifierSites::new(&body_sites, &verifier_sites)
+    }
+
+    /// Lists the sites that take no bodies, and have a node that is left out for being slow.
+    pub(crate) fn list_slow_sites(&self) -> BTreeSet<SiteId> {
+        let (placement, get_site) = (self.to_placement(), |node| self.registry.get_site(node));
+        let nodes = self.ingest.iter().map(|ingest| ingest.endpoint.principal);
+        let sites: BTreeSet<_> = nodes
+            .filter(|&node| placement.is_slow(node))
+            .filter_map(get_site)
+            .collect();
+        &sites - &placement.list_nodes().filter_map(get_site).collect()
     }
 
     pub(crate) fn find_endpoint(&self, node: Principal) -> Option<Endpoint> {

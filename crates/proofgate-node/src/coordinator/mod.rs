@@ -166,7 +166,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     );
 
     node.run_until_signal(&mut tasks).await?;
-    replica.hand_over(|_| true).await;
+    replica.hand_over().await;
     Ok(())
 }
 

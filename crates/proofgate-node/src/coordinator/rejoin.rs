@@ -53,7 +53,7 @@ impl Coordinator {
                 (state.roster.is_revoked(self.node.principal), is_leaving)
             };
             if is_revoked || is_leaving {
-                self.replica.hand_over(|_| true).await;
+                self.replica.hand_over().await;
                 ensure!(
                     !is_revoked && !self.is_denied_by_committee().await,
                     "coordinator {} was revoked or replaced",

@@ -176,6 +176,12 @@ impl UploadPlan for CopyPlan {
             };
             !get_site(&node).is_some_and(are_independent)
         };
+        // Only a copy shows whether an upload is slow because of its bank or of its node.
+        let needs_measurement = |node| {
+            self.bodies.get_body_length() > BLOCK_BYTES
+                && view.find_ingest(node).is_some_and(|it| it.upload_count > 0)
+                && !partners.delays.lock().contains_key(&node)
+        };
         let target = (view.to_placement().list_successors(own).into_iter())
             .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
             .min_by_key(|&node| {
@@ -184,6 +190,7 @@ impl UploadPlan for CopyPlan {
                     partners.has_failed(node),
                     shares_verifier(node),
                     partners.count_copies(node),
+                    !needs_measurement(node),
                 )
             })?;
         let token = partners.tokens.lock().entry(target).or_default().clone();

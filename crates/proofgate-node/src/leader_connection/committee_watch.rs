@@ -31,11 +31,11 @@ impl LeaderConnection {
             let start = Instant::now();
             self.poll_committee().await;
             // The polls also measure each coordinator's delay, which matters only under load.
-            _ = timeout(
-                QUIET_COORDINATOR_POLL_INTERVAL,
-                is_quiet.wait_for(|is_quiet| !is_quiet),
-            )
-            .await;
+            // One late answer must not count for a whole quiet interval.
+            if !self.delays.has_late_answer() {
+                let is_busy = is_quiet.wait_for(|is_quiet| !is_quiet);
+                _ = timeout(QUIET_COORDINATOR_POLL_INTERVAL, is_busy).await;
+            }
             sleep_until(start + COORDINATOR_POLL_INTERVAL).await;
         }
     }

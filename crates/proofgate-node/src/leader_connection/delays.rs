@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use proofgate_core::{CoordinatorId, timeouts::RoundTripFilter};
+use proofgate_core::{
+    CoordinatorId,
+    timeouts::{RoundTripFilter, SLOW_COORDINATOR_DELAY},
+};
 use tokio::time::Instant;
 
 #[derive(Default)]
@@ -32,6 +35,14 @@ impl DelayMeter {
         (samples.latest, samples.pending_since) = (start.elapsed(), None);
         samples.usual.record_sample(samples.latest);
         Ok(response)
+    }
+
+    /// Returns whether a coordinator has answered its latest call, and late.
+    pub fn has_late_answer(&self) -> bool {
+        self.0.lock().values().any(|samples| {
+            let usual = Duration::from_millis(samples.usual.get_minimum_ms().into());
+            samples.pending_since.is_none() && samples.latest > usual + SLOW_COORDINATOR_DELAY
+        })
     }
 
     /// Lists the delays in milliseconds.

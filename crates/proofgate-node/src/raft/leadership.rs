@@ -48,8 +48,8 @@ impl Replica {
         }
     }
 
-    /// If this coordinator leads, passes leadership to the most up-to-date other voter that `is_suitable`.
-    pub async fn hand_over(&self, is_suitable: impl Fn(CoordinatorId) -> bool) {
+    /// If this coordinator leads, passes leadership to the most up-to-date other voter.
+    pub async fn hand_over(&self) {
         let (own_id, voters) = (self.get_raft_id(), self.list_voters());
         let replication = self
             .raft
@@ -58,9 +58,9 @@ impl Replica {
             .replication
             .clone()
             .unwrap_or_default();
-        let successors = replication.into_iter().filter(|(raft_id, _)| {
-            *raft_id != own_id && voters.get(raft_id).is_some_and(|&id| is_suitable(id))
-        });
+        let successors = replication
+            .into_iter()
+            .filter(|(raft_id, _)| *raft_id != own_id && voters.contains_key(raft_id));
         if let Some((successor, _)) = successors.max_by_key(|(_, matched)| *matched)
             && self.raft.trigger().transfer_leader(successor).await.is_ok()
         {

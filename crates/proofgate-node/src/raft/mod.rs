@@ -16,6 +16,7 @@ mod message_check;
 mod network;
 mod record_file;
 mod replica;
+mod resignation;
 mod restart;
 mod routes;
 mod signatures;

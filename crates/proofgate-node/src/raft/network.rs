@@ -38,8 +38,11 @@ pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
 type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
+#[derive(Clone)]
 pub(super) struct Network {
     pub client: Client,
+    /// Transfers of leadership have their own connections, so that they do not wait behind a backlog of entries.
+    pub election_client: Client,
     pub claims: Arc<WriteClaims>,
 }
 
@@ -49,6 +52,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
     async fn new_client(&mut self, target: u64, owner: &DiskOwner) -> Connection {
         Connection {
             client: self.client.clone(),
+            election_client: self.election_client.clone(),
             claims: self.claims.clone(),
             target,
             endpoint: owner.to_endpoint(),
@@ -58,6 +62,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
 
 pub(super) struct Connection {
     client: Client,
+    election_client: Client,
     claims: Arc<WriteClaims>,
     target: u64,
     endpoint: Endpoint,
@@ -189,8 +194,11 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: TransferLeaderRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<RaftTypes>, RPCError<RaftTypes>> {
-        self.call(RaftTransfer(self.create_envelope(), request))
-            .await
+        let request = RaftTransfer(self.create_envelope(), request);
+        let call = self
+            .election_client
+            .call(&self.endpoint, request, CALL_TIMEOUT);
+        Ok(self.open_response(call.await)?)
     }
 
     async fn full_snapshot(

@@ -11,7 +11,7 @@ use proofgate_core::{
     timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
-use proofgate_transport::{Router, Status};
+use proofgate_transport::{Client, Router, Status};
 use tokio::time::sleep;
 
 use super::{
@@ -22,6 +22,7 @@ use super::{
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     log_store::LogStore,
     network::Network,
+    resignation::Resignation,
     routes,
     signatures::memoize_signatures,
     write_claims::{ClaimVerdict, WriteClaims},
@@ -52,6 +53,8 @@ pub(crate) struct Replica {
     pub(super) appends: tokio::sync::watch::Sender<()>,
     /// The bytes of each ingest role's batches that are on their way into the log.
     pub proposed_bytes: PeerLimiter,
+    pub(super) network: Network,
+    pub(super) resignation: parking_lot::Mutex<Option<Resignation>>,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
@@ -68,13 +71,14 @@ impl Replica {
         let is_founding_voter = disk.is_founding_voter();
         let network = Network {
             client: node.client.clone(),
+            election_client: Client::new(&node.identity, node.config.proxy.as_ref()),
             claims: claims.clone(),
         };
         let config = Arc::new(create_config(node.config.election_timeout).validate()?);
         let raft = Raft::new(
             claims.get_raft_id(),
             config,
-            network,
+            network.clone(),
             disk.log.clone(),
             disk.state_machine,
         )
@@ -120,6 +124,8 @@ impl Replica {
             claims,
             appends: tokio::sync::watch::Sender::new(()),
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
+            network,
+            resignation: parking_lot::Mutex::default(),
             entries,
             proposals,
             reads,

@@ -51,6 +51,10 @@ async fn handle_transfer(
     RaftTransfer(envelope, request): RaftTransfer,
 ) -> Result<(TransferLeaderResponse<RaftTypes>, WriteClaim), Status> {
     replica.check_sender(&peer, envelope, request.from_leader())?;
+    if *request.to_node_id() == envelope.sender.raft_id {
+        replica.accept_resignation(peer.principal, request);
+        return Ok((Ok(()), replica.claims.issue_claim()));
+    }
     replica.add_claim(replica.raft.handle_transfer_leader(request).await)
 }
 
@@ -68,6 +72,7 @@ async fn handle_append(
         _ = timeout(CALL_TIMEOUT, replica.log.wait_for_index(previous.index)).await;
     }
     let _shared = replica.snapshot_install.read().await;
+    replica.check_not_resigned(peer.principal)?;
     check_append(&request, replica.get_committed_for(&request.vote))
         .map_err(|error| replica.refuse_message(&peer, error))?;
     let result = replica.raft.append_entries(request).await;
@@ -85,6 +90,7 @@ async fn handle_vote(
     vote: RaftVote,
 ) -> Result<(VoteResponse<RaftTypes>, WriteClaim), Status> {
     replica.check_sender(&peer, vote.envelope, &vote.request.vote)?;
+    replica.check_not_resigned(peer.principal)?;
     replica.add_claim(if vote.is_pre_vote {
         replica.raft.pre_vote(vote.request).await
     } else {

@@ -34,6 +34,7 @@ mod lying_proposals;
 mod lying_raft;
 mod lying_signers;
 mod sizes;
+mod slow_nodes;
 mod support;
 mod unmasking;
 mod uploads;

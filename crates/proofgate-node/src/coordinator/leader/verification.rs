@@ -12,7 +12,7 @@ use proofgate_core::{
 use proofgate_transport::{Peer, Status};
 use tokio::{
     sync::{Notify, mpsc},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Coordinator, Leader};
@@ -117,6 +117,16 @@ impl Leader {
         self.coordinator.applied.wait_for_ledger(follow_state).await
     }
 
+    /// Returns whether submissions wait, and the site of `verifier` is slow.
+    fn should_defer_lease(&self, verifier: Principal) -> bool {
+        if self.verification.queue.lock().1.count_jobs() == 0 {
+            return false;
+        }
+        let view = &self.coordinator.leader_connection.get_state().view;
+        (view.registry.get_site(verifier))
+            .is_some_and(|site| view.list_slow_sites().contains(&site))
+    }
+
     fn lease_submissions(&self, verifier: VerifierId, is_drained: bool) -> Option<Lease> {
         let (coordinator, now) = (&self.coordinator, self.verification.started_at.elapsed());
         let received = coordinator.leader_connection.get_state();
@@ -196,6 +206,10 @@ pub(super) async fn handle_lease(
     failpoint::wait_while_armed("grant_lease").await;
     let (leader, start) = (coordinator.get_leader()?, Instant::now());
     loop {
+        // A lease that expires costs seconds, so a slow site gets only what the others have left.
+        if leader.should_defer_lease(peer.principal) {
+            sleep(MIN_LEASE_DURATION).await;
+        }
         let work_added = leader.verification.work_added.notified();
         let lease = leader.lease_submissions(
             VerifierId {

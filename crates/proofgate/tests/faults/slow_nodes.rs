@@ -1,0 +1,56 @@
+//! Nodes that are up, on a link that has become too slow for their work.
+
+use proofgate_core::{BankId, Principal, Role, timeouts::MIN_LEADERSHIP_DURATION};
+use tokio::time::sleep;
+
+use crate::support::{Cluster, Setup, run_with_timeout, wait_until};
+
+/// A body has over 3 bytes for each coordinate.
+const BODY_DIMENSION: usize = 1_000_000;
+
+/// Starts a cluster in which the traffic between nodes can be throttled.
+async fn start_cluster(dimension: usize) -> Cluster {
+    let mut setup = Setup::new(4, 4);
+    setup.dimension = dimension;
+    Cluster::start_with(setup, |cluster| cluster.nodes.enable_partitions().unwrap()).await
+}
+
+/// The leader's Raft messages keep arriving, ever later, so no follower would start an election.
+#[tokio::test]
+async fn leader_on_a_full_link_resigns() {
+    let cluster = start_cluster(Setup::default().dimension).await;
+    let round = cluster.open_round().await;
+    let leader = cluster.wait_for_leader().await;
+    sleep(MIN_LEADERSHIP_DURATION).await;
+    cluster.nodes.throttle_node(leader, Some(0.3));
+    let is_replaced = async || (cluster.nodes.find_leader().await).is_some_and(|it| it != leader);
+    tokio::join!(
+        round.submit_all(),
+        wait_until("another leader", is_replaced)
+    );
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+/// The throttled node sends its statuses, and would need 13 s for the copy.
+#[tokio::test]
+async fn lagging_copy_is_replaced_and_its_node_gets_no_uploads() {
+    let cluster = start_cluster(BODY_DIMENSION).await;
+    cluster.open_round().await;
+    let list_targets = async || {
+        let info = cluster.get_session(1).get_round().await.unwrap();
+        Vec::from_iter(info.upload_targets.iter().map(|it| it.principal))
+    };
+    // The first partner of a node is its successor in the ring.
+    let slow_node = Principal::new(Role::Ingest, list_targets().await[0].id % 4 + 1);
+    cluster.arm_failpoint(slow_node, "replica_stored", "fail");
+    cluster.nodes.throttle_node(slow_node, Some(2.0));
+    let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let submit = bank.submit(&round, vec![1_i16; round.model.get_dimension()]);
+    run_with_timeout("a receipt", submit).await.unwrap();
+    assert!(!cluster.has_fired(slow_node, "replica_stored"));
+    let is_left_out = async || !list_targets().await.contains(&slow_node);
+    wait_until("a placement without the slow node", is_left_out).await;
+    cluster.assert_no_exits();
+}
