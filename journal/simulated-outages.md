@@ -44,13 +44,32 @@ No violation named an advised bank or a bank with an outage. The causes:
 
 | Cause | Seeds | State |
 |---|---|---|
-| A header sent in the last 0.7 s goes first to a coordinator that banks cannot reach. The hedge and its handshake come too late, and the leader extends nothing, since it sees that coordinator as healthy | 15, 35, 65, 70, 75, 108 | Open. Seed 15 failed in both of two runs |
-| A small body goes to a coordinator that banks cannot reach, and the bank counts as silent before it has tried enough others, at 2 s each | 35, 87 | Open, and inferred from the times. A second run of seed 35 had no violation |
-| A header sent in the last 1.1 s goes out on a connection that a NAT has dropped after 1 s or 3 s | 17, 33, 41, 64, 74, 82 | The checker's rule was changed |
+| A header sent in the last 0.7 s goes first to a coordinator that banks cannot reach. The hedge and its handshake come too late, and the leader extends nothing, since it sees that coordinator as healthy | 15, 35, 65, 70, 75, 108 | Fixed, see below. Seed 15 had failed in both of two runs |
+| A small body goes to a coordinator that banks cannot reach, and the bank counts as silent before it has tried enough others, at 2 s each | 35, 87 | Fixed, see below. It was inferred from the times |
+| A header sent in the last 1.1 s goes out on a connection that a NAT has dropped after 1 s or 3 s | 17, 33, 41, 64, 74, 82 | First excused by the checker, then fixed |
 
-The first rule let an idle timeout excuse nothing. The library promises to notice a stall within about a second, so a bank on a schedule behind a NAT is now on time only if it leaves 1 s and
-three round trips to reconnect. Advised banks get no such allowance, and neither does an idle timeout that the pings prevent. Seed 82 also refused a bank that sent 2.6 s before the deadline, with both an idle timeout and an unreachable leader, which that rule does not excuse.
-In five of these runs, a bank behind a NAT learned of its refusal only 12 to 14 s after the deadline. The cause of that delay was not found.
+The checker briefly gave a bank behind a NAT 1 s and three round trips to reconnect. That was reverted: the one second in the promises is about uploads whose header is on time, and the bank guide
+says without a limit that the library replaces dropped connections. A bank knows its deadline, so it need not wait to notice a stall.
+
+### The header of the last moment
+
+| Option | Result |
+|---|---|
+| Extend the deadline when banks report an unreachable coordinator | Not built. The first report can arrive after the deadline, and any bank could cost each round a second |
+| Connect every bank to every coordinator before the burst | Not built. Three more handshakes for each bank and round, at the worst time |
+| One reconnection before the deadline, a bank without a logged header connects to a majority, and sends to all of those | Seed 82 still refused a bank. Of its three coordinators, one was unreachable, and the handshake with a second that had just recovered was probably still stalled |
+| The same with all coordinators, 150 ms and four round trips ahead | At a load average of 500, seed 82 refused 6 submissions. A handshake takes three round trips, and the bank's estimate of the deadline is half of one late, so little slack was left |
+| **The same, 300 ms and four round trips ahead** | Chosen. A header that was sent a second earlier is left to the ordinary hedges, so an overload causes no broadcast |
+
+A commitment without a header takes the same path; seeds 17 and 87 refused one while it did not. The bank's estimate of the deadline also no longer includes the sync of its chain file.
+
+### The other refusals and delays
+
+- **Small bodies.** Each hedge of a long poll waited for a second itself, so a bank found a reachable coordinator after 2.4 s at best. A stalled upload now starts a poll that does not wait.
+  A restarted upload had also gone to the unreachable node again, because the saved holders listed it.
+- **Refusals after 12 to 14 s.** The calls for the two signatures had no monitor, and ran into their timeout of 10 s on a dropped connection.
+- **The two advised banks on 1 Mbit/s** were not refused again in three rounds. Such uploads took 13.1 to 14.2 s, where the bytes alone need about 13 s. The checker allows 1% and five round trips beside the bytes, and
+  the simulated link makes up for only 4 ms of a late timer. At a load of 470 the link was probably slower than its setting, but that was not shown.
 
 ## Open files
 
