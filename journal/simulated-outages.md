@@ -65,7 +65,8 @@ A commitment without a header takes the same path; seeds 17 and 87 refused one w
 
 ### The other refusals and delays
 
-- **Small bodies.** Each hedge of a long poll waited for a second itself, so a bank found a reachable coordinator after 2.4 s at best. A stalled upload now starts a poll that does not wait.
+- **Small bodies.** Each hedge of a long poll waited for a second itself, so a bank found a reachable coordinator after 2.4 s at best. A stalled upload now asks all coordinators at once, without a wait. Asking them in turn
+  left only about 0.3 s at a round trip of 200 ms, and its test failed once in six runs.
   A restarted upload had also gone to the unreachable node again, because the saved holders listed it.
 - **Refusals after 12 to 14 s.** The calls for the two signatures had no monitor, and ran into their timeout of 10 s on a dropped connection.
 - **The two advised banks on 1 Mbit/s** were not refused again in three rounds. Such uploads took 13.1 to 14.2 s, where the bytes alone need about 13 s. The checker allows 1% and five round trips beside the bytes, and

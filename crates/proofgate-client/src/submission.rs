@@ -298,7 +298,8 @@ impl Session {
                 Some(()) = OptionFuture::from(probed_at.map(|time| outgoing.wait_for_stall(time))), if upload.is_some() => {
                     let request = self.create_poll(outgoing, log_index, true, Schedule::IMMEDIATE);
                     let check = |progress: &Progress| self.check_progress(outgoing, progress);
-                    call = self.call_promptly(request, Schedule::IMMEDIATE, check).boxed();
+                    let schedule = Schedule { is_urgent: true, ..Schedule::IMMEDIATE };
+                    call = self.call_coordinators(request, schedule, check).boxed();
                     probed_at = None;
                     continue;
                 }

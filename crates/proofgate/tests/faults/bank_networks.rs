@@ -174,7 +174,8 @@ async fn header_is_on_time_although_a_nat_has_dropped_every_connection() {
 /// Hedges in turn need 0.9 s to reach the third coordinator, and 1 s to replace a dropped connection.
 #[tokio::test]
 async fn header_of_the_last_moment_passes_unreachable_coordinators_and_a_nat() {
-    let cluster = Cluster::start(create_small_body_setup(4)).await;
+    // The banks check their coordinator after the clock has started, and so learn the real deadline.
+    let cluster = Cluster::start(create_small_body_setup(9)).await;
     cluster.open_round().await;
     let banks = join_all([1, 2].map(|id| LinkedBank::prepare_distant(&cluster, id))).await;
     banks[1].connect_to_coordinators(&cluster).await;
