@@ -61,6 +61,9 @@ says without a limit that the library replaces dropped connections. A bank knows
 | The same with all coordinators, 150 ms and four round trips ahead | At a load average of 500, seed 82 refused 6 submissions. A handshake takes three round trips, and the bank's estimate of the deadline is half of one late, so little slack was left |
 | **The same, 300 ms and four round trips ahead** | Chosen. A header that was sent a second earlier is left to the ordinary hedges, so an overload causes no broadcast |
 
+The test of this failed in 12 of 36 runs, which was first blamed on load and on its held clock. The lead time was computed anew for the header, from the open connections, and at that moment all were
+being renewed, so the round trip counted as zero. That may also explain seed 82.
+
 A commitment without a header takes the same path; seeds 17 and 87 refused one while it did not. The bank's estimate of the deadline also no longer includes the sync of its chain file.
 
 ### The other refusals and delays

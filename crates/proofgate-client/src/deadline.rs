@@ -22,6 +22,8 @@ const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
 pub(crate) struct Deadline {
     round: u64,
     time: Instant,
+    /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
+    lead_time: Duration,
     is_header_logged: bool,
 }
 
@@ -29,9 +31,11 @@ impl Session {
     pub(crate) fn record_deadline(&self, round: u64, time: Instant) {
         let is_header_logged =
             (self.0.deadline.lock()).is_some_and(|it| it.round == round && it.is_header_logged);
+        let lead_time = compute_broadcast_lead_time(self.find_round_trip().unwrap_or_default());
         *self.0.deadline.lock() = Some(Deadline {
             round,
             time,
+            lead_time,
             is_header_logged,
         });
     }
@@ -46,8 +50,7 @@ impl Session {
     fn find_broadcast_time(&self, round: u64) -> Option<Instant> {
         let deadline = (*self.0.deadline.lock())
             .filter(|it| it.round == round && !it.is_header_logged && Instant::now() < it.time)?;
-        let lead_time = compute_broadcast_lead_time(self.find_round_trip().unwrap_or_default());
-        deadline.time.checked_sub(lead_time)
+        deadline.time.checked_sub(deadline.lead_time)
     }
 
     /// Does the same as [`Self::call_promptly`] for a request that must precede the deadline of `round`.
