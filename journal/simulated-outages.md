@@ -75,6 +75,9 @@ A commitment without a header takes the same path; seeds 17 and 87 refused one w
 - **The two advised banks on 1 Mbit/s** were not refused again in three rounds. Such uploads took 13.1 to 14.2 s, where the bytes alone need about 13 s. The checker allows 1% and five round trips beside the bytes, and
   the simulated link makes up for only 4 ms of a late timer. At a load of 470 the link was probably slower than its setting, but that was not shown.
 
+With the restored rule, 35 rounds ran on the first of these designs and 48 on the second, with the violations above. 25 rounds (9 workloads, seeds 15, 17, 82 and 87 among them) ran with the lead time of 300 ms,
+and had none. They preceded the last two fixes, of the round trip and of the stalled upload's poll.
+
 ## Open files
 
 With 3,000 banks in one process, a shaped bank took about 10 files: a listener, and three sockets for each connection. The relays of a throttled site took another 17,900 in the simulator.
