@@ -11,7 +11,7 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
-    upload::EAGER_BYTES,
+    upload::{EAGER_BYTES, STATUS_INTERVAL},
 };
 use proofgate_transport::{Code, Endpoint, Identity};
 use tokio::time::{Instant, sleep_until};
@@ -242,7 +242,7 @@ impl Session {
             .boxed()
         };
         let targets = self.list_upload_targets(options.first_coordinator);
-        // A small body at a coordinator is given up when another coordinator takes over the bank's calls.
+        // A small body at a silent coordinator is given up when another coordinator takes over the bank's calls.
         let is_small = outgoing.has_small_body() && options.upload_duration.is_zero();
         let follows_calls = |targets: &[Endpoint]| {
             is_small && (targets.first()).is_some_and(|it| it.principal.role == Role::Coordinator)
@@ -277,7 +277,9 @@ impl Session {
                             pending_count += 1;
                             let digest = outgoing.header.statement.compute_digest();
                             self.record_cause(format!("submission {digest} awaits a decision"));
-                            if upload.is_some() && followed.is_some_and(|it| it != get_callee(None)) {
+                            let updated_at = outgoing.record.lock().get_update_time();
+                            let is_silent = updated_at.is_none_or(|it| it.elapsed() > 2 * STATUS_INTERVAL);
+                            if upload.is_some() && is_silent && followed.is_some_and(|it| it != get_callee(None)) {
                                 let history = UploadHistory::from_sender(poll_sender.clone());
                                 (upload, idle_history) = (None, Some(history));
                             }

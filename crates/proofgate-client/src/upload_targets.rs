@@ -68,7 +68,9 @@ impl UploadTargets {
     ) -> Self {
         let mut targets = Vec::<Target>::new();
         // A node without a byte may be why the previous upload ended. Only a restarted bank knows no other.
-        let holders = holders.iter().filter(|it| it.1 > 0 || assigned.is_empty());
+        // A small body is always sent whole, so it gains nothing at a node that has some of it.
+        let holders =
+            (holders.iter()).filter(|it| (it.1 > 0 && !is_small_body) || assigned.is_empty());
         let holders = holders.map(|(node, bytes)| (node, *bytes, false));
         let assigned = assigned.iter().map(|node| (node, 0, false));
         let fallbacks = fallbacks.iter().map(|node| (node, 0, true));
