@@ -76,7 +76,8 @@ A commitment without a header takes the same path; seeds 17 and 87 refused one w
   the simulated link makes up for only 4 ms of a late timer. At a load of 470 the link was probably slower than its setting, but that was not shown.
 
 With the restored rule, 35 rounds ran on the first of these designs and 48 on the second, with the violations above. 25 rounds (9 workloads, seeds 15, 17, 82 and 87 among them) ran with the lead time of 300 ms,
-and had none. They preceded the last two fixes, of the round trip and of the stalled upload's poll.
+and had none. They preceded the last fixes, of the round trip and of small bodies. The test of those then failed in 4 of 11 runs, and in none of 12 once a small body
+neither returned to a silent node that had a part of it, nor left a node that was answering.
 
 ## Open files
 
