@@ -339,6 +339,9 @@ impl Bank {
         let is_repeated = (self.0.history.lock().decided.as_ref())
             .is_some_and(|decided| decided.get_header() == prepared.get_header());
         if !is_repeated {
+            if matches!(sent, Ok(Outcome::Accepted(_))) {
+                (prepared.outgoing.record.lock()).record_receipt(prepared.body_length);
+            }
             session.record_timing(prepared);
         }
         let outcome = match sent {

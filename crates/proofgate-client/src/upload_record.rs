@@ -101,6 +101,16 @@ impl UploadRecord {
         self.confirmed_bytes = self.confirmed_bytes.saturating_add(byte_count);
     }
 
+    /// Records a receipt, which can overtake the last status and then confirms the remaining bytes.
+    pub fn record_receipt(&mut self, body_length: usize) {
+        let held_bytes = self.holders.first().map_or(0, |holder| holder.1);
+        let remaining_bytes =
+            (body_length as u64).saturating_sub(self.confirmed_bytes.max(held_bytes));
+        if self.updated_at.is_some() && remaining_bytes > 0 {
+            self.record_status(remaining_bytes);
+        }
+    }
+
     /// Returns the time for `body_length` bytes at the measured rate, if enough has been measured.
     pub fn estimate_duration(&self, body_length: usize) -> Option<Duration> {
         let share = self.confirmed_bytes as f64 / body_length as f64;
