@@ -30,7 +30,7 @@ static OPTIMIZER_STATES: Interner<OptimizerState> = Interner(Mutex::new(BTreeMap
 
 impl<T> Interner<T> {
     /// Returns the shared copy of `value`, which the caller has verified against `blob`.
-    fn intern(&self, blob: BlobRef, value: T) -> Held<T> {
+    fn intern(&self, blob: BlobRef, value: T) -> CachedValue<T> {
         let mut values = self.0.lock();
         values.retain(|_, value| value.strong_count() > 0);
         let value = values
@@ -38,14 +38,14 @@ impl<T> Interner<T> {
             .and_then(Weak::upgrade)
             .unwrap_or_else(|| Arc::new(value));
         values.insert(blob.hash, Arc::downgrade(&value));
-        Held(Some((blob, value)))
+        CachedValue(Some((blob, value)))
     }
 }
 
 /// At most one verified value.
-struct Held<T>(Option<(BlobRef, Arc<T>)>);
+struct CachedValue<T>(Option<(BlobRef, Arc<T>)>);
 
-impl<T> Held<T> {
+impl<T> CachedValue<T> {
     fn find(&self, blob: BlobRef) -> Option<Arc<T>> {
         self.0
             .as_ref()
@@ -58,8 +58,8 @@ impl<T> Held<T> {
 pub(crate) struct ModelHolder {
     session: Session,
     delivery: ModelDelivery,
-    model: Mutex<Held<Model>>,
-    optimizer_state: Mutex<Held<OptimizerState>>,
+    model: Mutex<CachedValue<Model>>,
+    optimizer_state: Mutex<CachedValue<OptimizerState>>,
     /// The latest round that the bank joined, unless its model comes with the certificate.
     joined: Mutex<Option<Arc<JoinedRound>>>,
     /// The stream that has followed the latest certificate, and its blob.
@@ -82,8 +82,8 @@ impl ModelHolder {
         Arc::new(Self {
             session,
             delivery,
-            model: Mutex::new(Held(None)),
-            optimizer_state: Mutex::new(Held(None)),
+            model: Mutex::new(CachedValue(None)),
+            optimizer_state: Mutex::new(CachedValue(None)),
             joined: Mutex::default(),
             result_stream: Mutex::default(),
         })
@@ -321,7 +321,7 @@ impl ModelHolder {
                 return Ok(None);
             }
         };
-        *self.optimizer_state.lock() = state.map_or(Held(None), |state| {
+        *self.optimizer_state.lock() = state.map_or(CachedValue(None), |state| {
             OPTIMIZER_STATES.intern(expected.optimizer_state, state)
         });
         Ok(Some(model))

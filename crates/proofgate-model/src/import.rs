@@ -7,7 +7,7 @@ use safetensors::tensor::Metadata;
 use wildmatch::WildMatch;
 
 use crate::annotations::{Annotations, Framework, Version};
-use crate::layout::{Layout, Treatment};
+use crate::layout::{Layout, UpdateRule};
 use crate::normalization::{find_normalizations, is_running, list_paired_names};
 use crate::tensor::{list_tensors, parse_header, parse_safetensors};
 use crate::{
@@ -65,7 +65,7 @@ impl Model {
         let undecided_names =
             list_paired_names(&tensors).filter(|name| !options.parameter_names.contains(name));
         options.excluded_names.extend(undecided_names);
-        assign_treatments(&tensors, &options, &mut annotations)?;
+        assign_update_rules(&tensors, &options, &mut annotations)?;
         match Layout::from_shapes(&tensors, annotations) {
             Err(ModelError::Settings(SettingsError::InvalidDimension(dimension)))
                 if dimension > MAX_DIMENSION =>
@@ -174,14 +174,14 @@ fn encode_model(
     options: &ImportOptions,
     mut annotations: Annotations,
 ) -> Result<Model, ModelError> {
-    assign_treatments(tensors, options, &mut annotations)?;
+    assign_update_rules(tensors, options, &mut annotations)?;
     let layout = Layout::new(tensors, annotations)?;
     let mut file = layout.header.clone();
     file.resize(layout.file_length, 0);
     for tensor in tensors {
         let entry = &layout.entries[layout.find_index(&tensor.name)?];
         let data = &mut file[layout.get_file_range(entry)];
-        if entry.treatment == Treatment::Excluded {
+        if entry.update_rule == UpdateRule::Excluded {
             data.copy_from_slice(tensor.data);
         } else {
             let values = data.as_chunks_mut().0;
@@ -192,7 +192,7 @@ fn encode_model(
     Model::decode(file.into())
 }
 
-fn assign_treatments(
+fn assign_update_rules(
     tensors: &[TensorView],
     options: &ImportOptions,
     annotations: &mut Annotations,

@@ -18,7 +18,7 @@ const METADATA_KEY: &str = "__metadata__";
 
 /// What a round does to a tensor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Treatment {
+pub(crate) enum UpdateRule {
     Trained,
     Statistic,
     /// Overwritten with the trained tensor or the statistic at `source_index`.
@@ -34,7 +34,7 @@ pub(crate) struct Entry {
     pub name: String,
     pub dtype: Dtype,
     pub shape: Vec<usize>,
-    pub treatment: Treatment,
+    pub update_rule: UpdateRule,
     /// Byte range, relative to the end of the header.
     pub range: Range<usize>,
 }
@@ -79,7 +79,7 @@ impl Layout {
         mark_tied_tensors(&mut entries, &annotations)?;
 
         // Descending element size aligns every tensor, which memory-mapping readers require.
-        let is_trained = |entry: &Entry| entry.treatment == Treatment::Trained;
+        let is_trained = |entry: &Entry| entry.update_rule == UpdateRule::Trained;
         let mut file_order: Vec<_> = entries.iter_mut().collect();
         file_order.sort_by_key(|entry| (Reverse(entry.dtype.bitsize()), !is_trained(entry)));
         let mut data_length = 0;
@@ -128,8 +128,8 @@ impl Layout {
     pub fn list_ties(&self) -> impl Iterator<Item = (&Entry, &Entry)> {
         self.entries
             .iter()
-            .filter_map(|entry| match entry.treatment {
-                Treatment::Tied { source_index } => Some((entry, &self.entries[source_index])),
+            .filter_map(|entry| match entry.update_rule {
+                UpdateRule::Tied { source_index } => Some((entry, &self.entries[source_index])),
                 _ => None,
             })
     }
@@ -150,18 +150,18 @@ fn create_entry(tensor: &TensorView, is_excluded: bool) -> Result<Entry, ModelEr
         return Err(ModelError::ReservedName { name });
     }
     let element_count: usize = tensor.shape.iter().product();
-    let (treatment, dtype, byte_count) = if is_excluded {
+    let (update_rule, dtype, byte_count) = if is_excluded {
         let byte_count = element_count * tensor.dtype.bitsize() / 8;
-        (Treatment::Excluded, tensor.dtype, byte_count)
+        (UpdateRule::Excluded, tensor.dtype, byte_count)
     } else {
         let byte_count = element_count * size_of::<f32>();
-        (Treatment::Trained, Dtype::F32, byte_count)
+        (UpdateRule::Trained, Dtype::F32, byte_count)
     };
     Ok(Entry {
         name,
         dtype,
         shape: tensor.shape.clone(),
-        treatment,
+        update_rule,
         range: 0..byte_count,
     })
 }
@@ -187,16 +187,16 @@ fn check_annotations(entries: &[Entry], annotations: &Annotations) -> Result<(),
 }
 
 fn mark_statistics(entries: &mut [Entry], annotations: &Annotations) -> Result<(), ModelError> {
-    let expected_treatment = match annotations.version {
-        Version::One => Treatment::Excluded,
-        Version::Two => Treatment::Trained,
+    let expected_update_rule = match annotations.version {
+        Version::One => UpdateRule::Excluded,
+        Version::Two => UpdateRule::Trained,
     };
     for layer in &annotations.statistics {
         let mut layer_shape = None;
         for name in layer.list_names() {
             let entry = &mut entries[find_index(entries, name)?];
             entry.check_shape(layer_shape.get_or_insert_with(|| entry.shape.clone()))?;
-            entry.replace_treatment(expected_treatment, Treatment::Statistic)?;
+            entry.replace_update_rule(expected_update_rule, UpdateRule::Statistic)?;
         }
         if layer_shape.is_none() {
             return Err(ModelError::NotCanonical(
@@ -218,7 +218,7 @@ fn mark_tied_tensors(entries: &mut [Entry], annotations: &Annotations) -> Result
         let source_shape = entries[source_index].shape.clone();
         let entry = &mut entries[find_index(entries, name)?];
         entry.check_shape(&source_shape)?;
-        entry.replace_treatment(Treatment::Trained, Treatment::Tied { source_index })?;
+        entry.replace_update_rule(UpdateRule::Trained, UpdateRule::Tied { source_index })?;
     }
     Ok(())
 }
@@ -236,8 +236,12 @@ impl Entry {
         Ok(())
     }
 
-    fn replace_treatment(&mut self, expected: Treatment, new: Treatment) -> Result<(), ModelError> {
-        if std::mem::replace(&mut self.treatment, new) != expected {
+    fn replace_update_rule(
+        &mut self,
+        expected: UpdateRule,
+        new: UpdateRule,
+    ) -> Result<(), ModelError> {
+        if std::mem::replace(&mut self.update_rule, new) != expected {
             return Err(ModelError::ConflictingTreatment {
                 name: self.name.clone(),
             });

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::annotations::{Annotations, Version};
 use crate::hashed_bytes::HashedBytes;
-use crate::layout::{Entry, Layout, Treatment};
+use crate::layout::{Entry, Layout, UpdateRule};
 use crate::normalization::{find_normalizations, is_running};
 use crate::tensor::{parse_safetensors, read_f32_values};
 use crate::{Dtype, ModelError, Moments, Normalization, TensorView};
@@ -54,10 +54,10 @@ impl Model {
             ));
         }
         for (entry, tensor) in layout.entries.iter().zip(&tensors) {
-            match entry.treatment {
-                Treatment::Trained => tensor.visit_floats(|_, _| ())?,
-                Treatment::Tied { source_index } => tensor.check_tie(&tensors[source_index])?,
-                Treatment::Statistic | Treatment::Excluded => {}
+            match entry.update_rule {
+                UpdateRule::Trained => tensor.visit_floats(|_, _| ())?,
+                UpdateRule::Tied { source_index } => tensor.check_tie(&tensors[source_index])?,
+                UpdateRule::Statistic | UpdateRule::Excluded => {}
             }
         }
         for layer in &layout.annotations.statistics {
@@ -118,14 +118,14 @@ impl Model {
         let tensor = self.view_entry(entry);
         let is_counter = name.ends_with("num_batches_tracked")
             || (tensor.is_integer() && entry.shape.iter().all(|&length| length == 1));
-        Ok(match entry.treatment {
-            Treatment::Trained => TensorRole::Trained,
-            Treatment::Statistic => TensorRole::Statistic,
-            Treatment::Tied { source_index } => {
+        Ok(match entry.update_rule {
+            UpdateRule::Trained => TensorRole::Trained,
+            UpdateRule::Statistic => TensorRole::Statistic,
+            UpdateRule::Tied { source_index } => {
                 self.get_role(&self.layout.entries[source_index].name)?
             }
-            Treatment::Excluded if is_counter || is_running(name) => TensorRole::Local,
-            Treatment::Excluded => TensorRole::Frozen,
+            UpdateRule::Excluded if is_counter || is_running(name) => TensorRole::Local,
+            UpdateRule::Excluded => TensorRole::Frozen,
         })
     }
 

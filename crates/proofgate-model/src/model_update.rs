@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::constant_inputs::find_constant_inputs;
-use crate::layout::Treatment;
+use crate::layout::UpdateRule;
 use crate::tensor::{round_to_dtype, saturate_to_f32};
 use crate::{Dtype, Model, ModelError, Moments, Normalization, TensorView};
 
@@ -71,7 +71,7 @@ impl Model {
         let mut update = ModelUpdate::from(Vec::with_capacity(self.get_dimension()));
         let mut ranges_by_content = BTreeMap::<_, Vec<_>>::new();
         for (entry, tensor) in self.layout.entries.iter().zip(&matches) {
-            if entry.treatment != Treatment::Trained {
+            if entry.update_rule != UpdateRule::Trained {
                 continue;
             }
             let tensor = tensor.ok_or_else(|| ModelError::MissingTensor {
@@ -158,7 +158,7 @@ impl Model {
             }
         }
         for (index, entry) in self.layout.entries.iter().enumerate() {
-            if let Treatment::Tied { source_index } = entry.treatment
+            if let UpdateRule::Tied { source_index } = entry.update_rule
                 && let Some(copy) = matches[index]
             {
                 copy.check_tie(matches[source_index].get_or_insert(copy))?;

@@ -105,7 +105,7 @@ pub fn verify(
             return Err(AuditError::ClassFloor { found, required });
         }
         let settings = (orders.as_ref()).map_or(TrainingSettings::UNVERSIONED, |orders| {
-            orders.mandate.settings.training.clone()
+            orders.ordered_state.settings.training.clone()
         });
         verify_result(
             announcement,

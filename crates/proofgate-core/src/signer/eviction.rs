@@ -24,7 +24,7 @@ use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
     CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
     encoding,
-    state::{Mandate, Order},
+    state::{Order, OrderedState},
 };
 
 /// What an operator's order says. The caller verifies the order.
@@ -159,10 +159,15 @@ impl Resolution {
         consortium: &Consortium,
         committees: &CommitteeChain,
     ) -> Result<Settlement, Denial> {
-        let mandate = Mandate::replay(consortium, committees, &self.orders);
-        let mandate = mandate.map_err(|_| Rule::SignedPredecessor)?;
+        let ordered_state = OrderedState::replay(consortium, committees, &self.orders);
+        let ordered_state = ordered_state.map_err(|_| Rule::SignedPredecessor)?;
         let (committee, round) = (committees.get_latest(), self.get_round());
-        let excluded = Vec::from_iter(mandate.chain.list_evicted().chain([self.eviction.evicted]));
+        let excluded = Vec::from_iter(
+            ordered_state
+                .chain
+                .list_evicted()
+                .chain([self.eviction.evicted]),
+        );
         let absent_count = self.count_absent(committee, &excluded);
         rules.check(Rule::MajorityOfReports, absent_count.is_some())?;
         let absent_count = absent_count.unwrap_or_default();
@@ -210,7 +215,7 @@ impl Resolution {
         };
         let mut announced = self.announcements.iter().map(|signed| &signed.statement);
         let announced = announced.find(|statement| statement.compute_digest() == announcement);
-        let loaded = mandate.initial_model.map(|(model, _)| model);
+        let loaded = ordered_state.initial_model.map(|(model, _)| model);
         let base = (previous.map(|previous| previous.state))
             .or(announced.map(|statement| statement.base))
             .or(loaded);

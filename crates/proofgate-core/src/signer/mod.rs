@@ -39,7 +39,7 @@ pub use sums::{
 };
 pub use tally::Tally;
 
-use self::{record::Promises, round::OpenRound, rule::Rules};
+use self::{record::SignedState, round::OpenRound, rule::Rules};
 use crate::{
     Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, Signed,
     Statement,
@@ -179,11 +179,11 @@ impl Signer {
         }
         // A successor that was to take over a round has lost to the certificate of that round.
         if number != promises.round || is_new_committee {
-            *promises = Promises {
+            *promises = SignedState {
                 committee_version: version,
                 freeze: promises.freeze,
                 round: number,
-                ..Promises::default()
+                ..SignedState::default()
             };
             (self.record.certificate, self.record.successor, self.round) = (None, None, None);
         }

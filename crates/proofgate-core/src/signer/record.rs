@@ -17,7 +17,7 @@ const SECTOR_BYTES: usize = 512;
 /// What the signer has promised in its latest round. Its size does not grow with the round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Record {
-    pub(super) promises: Promises,
+    pub(super) promises: SignedState,
     /// The statements that `promises` names, for the report of an eviction.
     pub(super) certificate: Option<Certificate>,
     pub(super) successor: Option<Committee>,
@@ -28,7 +28,7 @@ pub struct Record {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Promises {
+pub(super) struct SignedState {
     pub committee_version: u32,
     /// The signed successor of `committee_version`.
     pub successor: Option<Digest>,
@@ -111,7 +111,7 @@ impl Record {
             return Err(RecordError::Checksum);
         }
         let versioned = postcard::from_bytes(payload).map_err(DecodeError::from)?;
-        let promises: Promises = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
+        let promises: SignedState = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
         let ((certificate, successor), rest): ((Option<Certificate>, Option<Committee>), _) =
             postcard::take_from_bytes(statements).unwrap_or_default();
         let (predecessor, committee_change) = postcard::from_bytes(rest).unwrap_or_default();

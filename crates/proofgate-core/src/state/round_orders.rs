@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Mandate, Operation, Order, derive_model_round, find_due_replacement};
+use super::{Operation, Order, OrderedState, derive_model_round, find_due_replacement};
 use crate::{
     AbortReason, Announcement, BankId, Certificate, CommitteeChain, Consortium, Endorsed,
     ModelState, PublicKey, Replacement, Signed, Statement, Violation, WeightClasses,
@@ -11,7 +11,7 @@ use crate::{
 /// The operators' chain, split at the head that a round's announcement names.
 pub struct RoundOrders<'a> {
     /// The result of the orders up to that head.
-    pub mandate: Mandate,
+    pub ordered_state: OrderedState,
     /// The weight classes that follow from those orders.
     pub classes: WeightClasses,
     later: &'a [Arc<Signed<Order>>],
@@ -41,7 +41,7 @@ impl<'a> RoundOrders<'a> {
         certificates: &[Arc<Endorsed<Certificate>>],
         announcement: &Announcement,
     ) -> Result<Option<Self>, OrdersError> {
-        let chain = Mandate::replay(consortium, committees, orders)?.chain;
+        let chain = OrderedState::replay(consortium, committees, orders)?.chain;
         let charter = (consortium.get_charter()).or_else(|| chain.get_charter().cloned());
         let Some(head) = announcement.operator_chain else {
             let is_earlier = charter.is_none_or(|charter| announcement.round < charter.first_round);
@@ -49,23 +49,24 @@ impl<'a> RoundOrders<'a> {
         };
         let position = (orders.iter()).position(|order| order.statement.compute_digest() == head);
         let (earlier, later) = orders.split_at(position.ok_or(OrdersError::UnknownHead)? + 1);
-        let mandate = Mandate::replay(consortium, committees, earlier)?;
+        let ordered_state = OrderedState::replay(consortium, committees, earlier)?;
 
         let (settings, base, bank_count) = (
-            &mandate.settings,
+            &ordered_state.settings,
             announcement.base,
-            mandate.banks.len() as u32,
+            ordered_state.banks.len() as u32,
         );
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         let model = (base, announcement.plan.dimension as u64);
         let model_round = derive_model_round(certificates, announcement.round);
         let plan = settings.resolve_plan(model_round, bank_count, model);
-        let is_loaded = mandate
+        let is_loaded = ordered_state
             .initial_model
             .is_none_or(|(initial, _)| initial == base);
         let classes =
-            (mandate.chain.derive_classes(announcement)).ok_or(OrdersError::UnknownHead)?;
-        let max_total_weight = classes.compute_max_total_weight(mandate.banks.keys().copied());
+            (ordered_state.chain.derive_classes(announcement)).ok_or(OrdersError::UnknownHead)?;
+        let max_total_weight =
+            classes.compute_max_total_weight(ordered_state.banks.keys().copied());
         let checks = [
             ("bank_count", announcement.bank_count == max_total_weight),
             (
@@ -83,7 +84,7 @@ impl<'a> RoundOrders<'a> {
         match checks.into_iter().find(|(_, holds)| !holds) {
             Some((field, _)) => Err(OrdersError::UnorderedField(field)),
             None => Ok(Some(Self {
-                mandate,
+                ordered_state,
                 classes,
                 later,
             })),
@@ -92,7 +93,7 @@ impl<'a> RoundOrders<'a> {
 
     /// Returns the number of orders that the announcement covers.
     pub fn count_orders(&self) -> usize {
-        self.mandate.chain.get_orders().len()
+        self.ordered_state.chain.get_orders().len()
     }
 
     /// Returns the replacement with which the round must end, if it follows `certificates`.
@@ -100,14 +101,15 @@ impl<'a> RoundOrders<'a> {
         &self,
         certificates: &[Arc<Endorsed<Certificate>>],
     ) -> Option<(Replacement, ModelState)> {
-        find_due_replacement(self.mandate.chain.get_orders(), certificates)
+        find_due_replacement(self.ordered_state.chain.get_orders(), certificates)
     }
 
     /// Returns whether an operator enrolled `bank` before the round, and has given it `key`.
     pub fn is_enrolled(&self, bank: BankId, key: PublicKey) -> bool {
         let rotation = Operation::RotateKey(bank, key);
         let is_rotated = || (self.later.iter()).any(|order| order.statement.operation == rotation);
-        (self.mandate.banks.get(&bank)).is_some_and(|&enrolled| enrolled == key || is_rotated())
+        (self.ordered_state.banks.get(&bank))
+            .is_some_and(|&enrolled| enrolled == key || is_rotated())
     }
 
     /// Returns whether `reason` for the abort of `round` names no operator, or has an order.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::{
-    Attempt, AttemptStatus, ClusterState, Mandate, Operation, OrdersError, Phase, Round,
+    Attempt, AttemptStatus, ClusterState, Operation, OrderedState, OrdersError, Phase, Round,
     RoundOrders,
     ledger_check::{LedgerCheck, RoundTerms},
 };
@@ -100,7 +100,7 @@ impl ClusterState {
     /// without an order, which only a coordinator that has the upgrade can know.
     fn check_exclusions(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         let orders = self.operator_chain.get_orders();
-        let ordered = Mandate::replay(consortium, &self.committees, orders)?.exclusions;
+        let ordered = OrderedState::replay(consortium, &self.committees, orders)?.exclusions;
         let (found, known) = (&self.roster.exclusions, &own.roster.exclusions);
         let mut undrained = BTreeSet::new();
         for operation in self.list_later_operations(own) {
@@ -198,8 +198,11 @@ impl ClusterState {
         require_support("committees", committees == self.committees)?;
         self.verify_certificates()?;
         require_support("retained announcements", self.has_valid_announcements())?;
-        let (mandate, terms) = self.replay_orders(consortium)?;
-        require_support("operators' keys", mandate.chain == self.operator_chain)?;
+        let (ordered_state, terms) = self.replay_orders(consortium)?;
+        require_support(
+            "operators' keys",
+            ordered_state.chain == self.operator_chain,
+        )?;
         require_support(
             "acceptances",
             self.list_rounds().all(Round::has_consistent_batches),
@@ -209,11 +212,11 @@ impl ClusterState {
             self.list_rounds().all(Round::has_consistent_counts),
         )?;
         // Until the upgrade, no operation of a version-1 cluster is signed.
-        let Some(charter) = mandate.chain.get_charter() else {
+        let Some(charter) = ordered_state.chain.get_charter() else {
             return require_kept("the charter", consortium.get_charter().is_none());
         };
-        self.verify_administration(&mandate)?;
-        self.verify_succession(&mandate)?;
+        self.verify_administration(&ordered_state)?;
+        self.verify_succession(&ordered_state)?;
         self.verify_archive()?;
         // Coordinators delete the blobs of a round that is not archived. An eviction may publish a round
         // whose ledger the evicted leader has replaced everywhere.
@@ -222,7 +225,7 @@ impl ClusterState {
         require_support("choice of retained rounds", is_complete)?;
         self.round
             .iter()
-            .try_for_each(|round| self.verify_round(round, consortium, &mandate))?;
+            .try_for_each(|round| self.verify_round(round, consortium, &ordered_state))?;
         self.list_rounds().try_for_each(Round::verify_receipts)?;
         // Version 1 logged no evidence.
         for round in (self.list_rounds()).filter(|round| round.get_number() >= charter.first_round)
@@ -233,8 +236,8 @@ impl ClusterState {
             let check = LedgerCheck {
                 round,
                 terms,
-                bank_keys: &mandate.issued_keys,
-                revoked_keys: &mandate.exclusions.revoked_keys,
+                bank_keys: &ordered_state.issued_keys,
+                revoked_keys: &ordered_state.exclusions.revoked_keys,
                 is_archived: self.get_certificate(number).is_some(),
             };
             check.verify_ledger()?;
@@ -258,7 +261,7 @@ impl ClusterState {
     fn replay_orders(
         &self,
         consortium: &Consortium,
-    ) -> Result<(Mandate, BTreeMap<u64, RoundTerms>), Violation> {
+    ) -> Result<(OrderedState, BTreeMap<u64, RoundTerms>), Violation> {
         let numbers_by_head = (self.list_rounds())
             .map(|round| {
                 (
@@ -268,10 +271,10 @@ impl ClusterState {
             })
             .into_group_map();
         let (mut terms, mut registry) = (BTreeMap::<_, RoundTerms>::new(), NodeRegistry::default());
-        let record_terms = |mandate: &Mandate| {
+        let record_terms = |ordered_state: &OrderedState| {
             // A node may be registered during a round, but its site changes only between rounds.
-            if mandate.registry != registry {
-                registry = mandate.registry.clone();
+            if ordered_state.registry != registry {
+                registry = ordered_state.registry.clone();
                 for RoundTerms { registry: own, .. } in terms.values_mut() {
                     *own = registry.list_nodes().chain(own.list_nodes()).collect();
                 }
@@ -282,22 +285,23 @@ impl ClusterState {
                 ..
             }) = terms.values_mut().next_back()
             {
-                *minimum = mandate.settings.retained_rounds.min(*minimum);
+                *minimum = ordered_state.settings.retained_rounds.min(*minimum);
             }
-            let numbers = numbers_by_head.get(&Some(mandate.chain.get_head()));
+            let numbers = numbers_by_head.get(&Some(ordered_state.chain.get_head()));
             for &number in numbers.into_iter().flatten() {
                 let round_terms = RoundTerms {
-                    settings: mandate.settings.clone(),
-                    min_retained_rounds: mandate.settings.retained_rounds,
+                    settings: ordered_state.settings.clone(),
+                    min_retained_rounds: ordered_state.settings.retained_rounds,
                     registry: registry.clone(),
-                    revoked_nodes: mandate.exclusions.revoked_principals.clone(),
+                    revoked_nodes: ordered_state.exclusions.revoked_principals.clone(),
                 };
                 terms.insert(number, round_terms);
             }
         };
         let orders = self.operator_chain.get_orders();
-        let mandate = Mandate::replay_each(consortium, &self.committees, orders, record_terms)?;
-        Ok((mandate, terms))
+        let ordered_state =
+            OrderedState::replay_each(consortium, &self.committees, orders, record_terms)?;
+        Ok((ordered_state, terms))
     }
 
     fn verify_certificates(&self) -> Result<(), StateError> {
@@ -317,16 +321,16 @@ impl ClusterState {
         )
     }
 
-    fn verify_administration(&self, mandate: &Mandate) -> Result<(), StateError> {
-        let banks = mandate.banks.iter().map(|(&bank, &key)| (bank, key));
+    fn verify_administration(&self, ordered_state: &OrderedState) -> Result<(), StateError> {
+        let banks = ordered_state.banks.iter().map(|(&bank, &key)| (bank, key));
         let mut first_rounds = self.roster.banks.values().map(|entry| entry.first_round);
         // An eviction may have dropped the round that was in progress at an enrollment.
         let is_due = first_rounds.all(|round| round <= self.certificates.len() as u64 + 2);
         require_support("roster", is_due && self.roster.list_keys().eq(banks))?;
-        require_support("settings", mandate.settings == self.settings)?;
+        require_support("settings", ordered_state.settings == self.settings)?;
         // Version 1 wrote the records before the first order.
         let applied = (self.operations.iter().rev()).filter(|record| record.error.is_none());
-        let orders = mandate.chain.get_orders();
+        let orders = ordered_state.chain.get_orders();
         // The wording of a description may differ between releases.
         let recorded = applied.map(|record| (record.id, record.operator, record.unix_time_s));
         let ordered = (orders.iter().rev()).map(|order| {
@@ -340,9 +344,9 @@ impl ClusterState {
             "record of operations",
             recorded.take(orders.len()).eq(ordered),
         )?;
-        require_support("nodes", mandate.registry == *self.registry)?;
+        require_support("nodes", ordered_state.registry == *self.registry)?;
         let certificates = self.certificates.iter().map(|signed| &signed.statement);
-        let expected = certificates.fold(mandate.initial_model, |model, certificate| {
+        let expected = certificates.fold(ordered_state.initial_model, |model, certificate| {
             let dimension = certificate.get_replacement().map(|it| it.dimension);
             Some((certificate.state, dimension.or(model.map(|(_, it)| it))?))
         });
@@ -351,10 +355,10 @@ impl ClusterState {
         let get_limit = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
         require_support(
             "round limit",
-            get_limit(self.round_limit) <= get_limit(mandate.round_limit),
+            get_limit(self.round_limit) <= get_limit(ordered_state.round_limit),
         )?;
 
-        let (found, ordered) = (&self.roster.exclusions, &mandate.exclusions);
+        let (found, ordered) = (&self.roster.exclusions, &ordered_state.exclusions);
         let has_left = |principal: &Principal| {
             let id = CoordinatorId(principal.id);
             principal.role == Role::Coordinator
@@ -362,10 +366,13 @@ impl ClusterState {
                 && self.committees.get_latest().find_member(id).is_none()
         };
         // Version 1 has revoked keys without an order. A revoked key is denied whatever its role.
-        let node_keys = mandate.registry.list_nodes().map(|(_, entry)| entry.key);
-        let used_keys: BTreeSet<_> = (mandate.banks.values().copied())
+        let node_keys = ordered_state
+            .registry
+            .list_nodes()
+            .map(|(_, entry)| entry.key);
+        let used_keys: BTreeSet<_> = (ordered_state.banks.values().copied())
             .chain(node_keys)
-            .chain(mandate.chain.list_keys())
+            .chain(ordered_state.chain.list_keys())
             .collect();
         let is_unused = |key| !used_keys.contains(key);
         let is_ordered = found
@@ -381,8 +388,8 @@ impl ClusterState {
     }
 
     /// Signers sign `next_committee`, so it must be exactly what the operator has ordered.
-    fn verify_succession(&self, mandate: &Mandate) -> Result<(), StateError> {
-        let (leaver, newcomer) = &mandate.succession;
+    fn verify_succession(&self, ordered_state: &OrderedState) -> Result<(), StateError> {
+        let (leaver, newcomer) = &ordered_state.succession;
         let latest = self.committees.get_latest();
         let mut expected = latest.members.clone();
         let leaver_index = (expected.iter()).position(|member| Some(member.id) == *leaver);
@@ -445,7 +452,7 @@ impl ClusterState {
         &self,
         round: &Round,
         consortium: &Consortium,
-        mandate: &Mandate,
+        ordered_state: &OrderedState,
     ) -> Result<(), StateError> {
         let (announcement, number) = (&round.announcement.statement, round.get_number());
         let is_next = number == self.certificates.len() as u64 + 1
@@ -467,14 +474,18 @@ impl ClusterState {
         else {
             return require_support("announcement", round.is_endorsed(&round.announcement));
         };
-        require_support("round settings", orders.mandate.settings == round.settings)?;
-        let has_model =
-            orders.mandate.initial_model.is_some() || consortium.get_founding_charter().is_none();
+        require_support(
+            "round settings",
+            orders.ordered_state.settings == round.settings,
+        )?;
+        let has_model = orders.ordered_state.initial_model.is_some()
+            || consortium.get_founding_charter().is_none();
         let replacement = orders.find_replacement(&self.certificates);
         let certified =
             (round.certificate.as_ref()).and_then(|it| it.statement.get_replaced_model());
         require_support("replacement of the model", certified == replacement)?;
-        let may_open = has_model && (orders.mandate.round_limit != Some(0) || certified.is_some());
+        let may_open =
+            has_model && (orders.ordered_state.round_limit != Some(0) || certified.is_some());
         require_support("opening of a round", may_open)?;
         let model = (announcement.base, announcement.plan.dimension as u64);
         require_support("announcement", self.model == Some(model))?;
@@ -489,14 +500,14 @@ impl ClusterState {
         };
         require_support("participants", attempts.all(is_admitted))?;
         let is_listed = self.roster.banks.iter().all(|(bank, enrollment)| {
-            enrollment.first_round > number || orders.mandate.banks.contains_key(bank)
+            enrollment.first_round > number || orders.ordered_state.banks.contains_key(bank)
         });
         require_support("roster", is_listed)?;
         if let Some(certificate) = &round.certificate {
             certificate.verify_signatures(&round.committee)?;
             // Signers sign an operator's abort even after the seal.
             let is_ordered = match &certificate.statement.result {
-                RoundResult::Aborted(reason) => is_abort_supported(reason, number, mandate),
+                RoundResult::Aborted(reason) => is_abort_supported(reason, number, ordered_state),
                 RoundResult::Published(_) => {
                     round.is_endorsed(certificate) && round.matches_result(&certificate.statement)
                 }
@@ -509,12 +520,12 @@ impl ClusterState {
         let mut requests = round.abort_request.iter();
         require_support(
             "abort",
-            requests.all(|request| is_abort_supported(&request.reason, number, mandate)),
+            requests.all(|request| is_abort_supported(&request.reason, number, ordered_state)),
         )
     }
 }
 
-fn is_abort_supported(reason: &AbortReason, number: u64, mandate: &Mandate) -> bool {
+fn is_abort_supported(reason: &AbortReason, number: u64, ordered_state: &OrderedState) -> bool {
     let AbortReason::Operator { operator, reason } = reason.clone() else {
         return true;
     };
@@ -522,7 +533,7 @@ fn is_abort_supported(reason: &AbortReason, number: u64, mandate: &Mandate) -> b
         round: number,
         reason,
     };
-    let mut orders = mandate.chain.get_orders().iter();
+    let mut orders = ordered_state.chain.get_orders().iter();
     orders.any(|order| order.signer == operator && order.statement.operation == expected)
 }
 

@@ -13,8 +13,8 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::{
-    AttemptStatus, Batch, ClusterState, Enrollment, Ledger, Mandate, Operation, OperationRecord,
-    Order, Phase, Roster, Round, ledger::find_attempt_mut,
+    AttemptStatus, Batch, ClusterState, Enrollment, Ledger, Operation, OperationRecord, Order,
+    OrderedState, Phase, Roster, Round, ledger::find_attempt_mut,
 };
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankSigned, Certificate, Committee,
@@ -98,22 +98,22 @@ impl ClusterState {
             .flat_map(|it| it.committee_changes.clone());
         let changes = changes.sorted_by_key(|change| change.statement.version);
         let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
-        let (mandate, settings_by_head) = select_chain(consortium, &committees, transcripts);
+        let (ordered_state, settings_by_head) = select_chain(consortium, &committees, transcripts);
         let enroll = |(&bank, &key)| (bank, Enrollment::from_key(key));
-        let orders = mandate.chain.get_orders().iter();
+        let orders = ordered_state.chain.get_orders().iter();
         let mut state = Self {
             certificates: link_certificates(&committees, transcripts),
             committees,
             roster: Arc::new(Roster {
-                banks: mandate.banks.iter().map(enroll).collect(),
-                exclusions: mandate.exclusions,
+                banks: ordered_state.banks.iter().map(enroll).collect(),
+                exclusions: ordered_state.exclusions,
             }),
-            registry: Arc::new(mandate.registry),
+            registry: Arc::new(ordered_state.registry),
             operations: Vec::from_iter(
                 orders.map(|order| OperationRecord::new(order, None).into()),
             ),
-            operator_chain: mandate.chain,
-            settings: mandate.settings,
+            operator_chain: ordered_state.chain,
+            settings: ordered_state.settings,
             ..Self::new(consortium)
         };
         state.restore_archive(transcripts, &settings_by_head);
@@ -121,12 +121,13 @@ impl ClusterState {
         let announced = (state.archive.back()).map(|round| &round.announcement.statement);
         let announced = announced.map(|last| (last.base, last.plan.dimension as u64));
         let certificates = state.certificates.iter().map(|signed| &signed.statement);
-        state.model = (mandate.initial_model.or(announced)).map(|initial| {
+        state.model = (ordered_state.initial_model.or(announced)).map(|initial| {
             certificates.fold(initial, |(_, dimension), certificate| {
                 certificate.to_model(dimension)
             })
         });
-        state.round_limit = (mandate.round_limit).map(|limit| state.count_remaining_rounds(limit));
+        state.round_limit =
+            (ordered_state.round_limit).map(|limit| state.count_remaining_rounds(limit));
         state
     }
 
@@ -243,7 +244,7 @@ fn select_chain(
     consortium: &Consortium,
     committees: &CommitteeChain,
     transcripts: &[&Transcript],
-) -> (Mandate, SettingsByHead) {
+) -> (OrderedState, SettingsByHead) {
     let count_holders = |(index, order): (usize, &Arc<Signed<Order>>)| {
         let held = transcripts.iter().filter_map(|it| it.orders.get(index));
         held.filter(|held| held.signature == order.signature)
@@ -268,14 +269,19 @@ fn select_chain(
     });
     let replay = |orders| {
         let mut settings = SettingsByHead::new();
-        let record_settings = |mandate: &Mandate| {
-            for head in [None, Some(mandate.chain.get_head())] {
-                (settings.entry(head))
-                    .or_insert_with(|| (mandate.settings.clone(), mandate.banks.len() as u32));
+        let record_settings = |ordered_state: &OrderedState| {
+            for head in [None, Some(ordered_state.chain.get_head())] {
+                (settings.entry(head)).or_insert_with(|| {
+                    (
+                        ordered_state.settings.clone(),
+                        ordered_state.banks.len() as u32,
+                    )
+                });
             }
         };
-        let mandate = Mandate::replay_each(consortium, committees, orders, record_settings).ok()?;
-        Some((mandate, settings))
+        let ordered_state =
+            OrderedState::replay_each(consortium, committees, orders, record_settings).ok()?;
+        Some((ordered_state, settings))
     };
     (chains.into_iter().rev().find_map(replay)).expect("an empty chain is valid")
 }

@@ -18,7 +18,7 @@ pub struct Disks {
 
 /// The request of a disk that does not vote.
 #[derive(Clone, Copy, Debug)]
-pub struct Applicant {
+pub struct JoinRequest {
     /// The disk's coordinator.
     pub coordinator: CoordinatorId,
     /// The disk.
@@ -45,21 +45,22 @@ impl Disks {
         &self,
         members: &BTreeSet<CoordinatorId>,
         candidates: &BTreeSet<CoordinatorId>,
-        applicant: Applicant,
+        join_request: JoinRequest,
     ) -> Option<Step> {
         let voters = self.configurations.last()?;
         let is_admitted = |owner| members.contains(owner) || candidates.contains(owner);
-        let owner = self.owners.get(&applicant.raft_id);
-        if !is_admitted(&applicant.coordinator)
-            || owner.is_some_and(|&owner| owner != applicant.coordinator)
+        let owner = self.owners.get(&join_request.raft_id);
+        if !is_admitted(&join_request.coordinator)
+            || owner.is_some_and(|&owner| owner != join_request.coordinator)
         {
             return None;
         }
         if self.configurations.len() > 1 {
             return Some(Step::SetVoters(voters.clone()));
         }
-        let is_superseded =
-            |raft_id: u64, owner| owner == applicant.coordinator && raft_id != applicant.raft_id;
+        let is_superseded = |raft_id: u64, owner| {
+            owner == join_request.coordinator && raft_id != join_request.raft_id
+        };
         let stale_learners: BTreeSet<_> = (self.owners.iter())
             .filter(|(raft_id, _)| !voters.contains(raft_id))
             .filter(|&(&raft_id, owner)| is_superseded(raft_id, *owner) || !is_admitted(owner))
@@ -71,12 +72,12 @@ impl Disks {
         if owner.is_none() {
             return Some(Step::AddLearner);
         }
-        if !applicant.has_caught_up || !members.contains(&applicant.coordinator) {
+        if !join_request.has_caught_up || !members.contains(&join_request.coordinator) {
             return None;
         }
         let mut next = self.owners.clone();
         next.retain(|&raft_id, &mut owner| {
-            raft_id == applicant.raft_id
+            raft_id == join_request.raft_id
                 || voters.contains(&raft_id) && !is_superseded(raft_id, owner)
         });
         // Those that have left the committee keep voting until every member does.
@@ -107,19 +108,20 @@ mod tests {
                 .collect(),
             owners: all_disks.map(|&id| (id, get_owner(id))).collect(),
         };
-        let applicant = Applicant {
+        let join_request = JoinRequest {
             coordinator: get_owner(raft_id),
             raft_id,
             has_caught_up,
         };
         let members = members.iter().copied().map(CoordinatorId).collect();
-        disks.plan_step(&members, &[CoordinatorId(9)].into(), applicant)
+        disks.plan_step(&members, &[CoordinatorId(9)].into(), join_request)
     }
 
     #[test]
     fn new_disk_learns_before_it_supersedes_the_old_one() {
-        let plan =
-            |learners, applicant| plan_step(&[&[10, 20, 30]], learners, &[1, 2, 3], applicant);
+        let plan = |learners, join_request| {
+            plan_step(&[&[10, 20, 30]], learners, &[1, 2, 3], join_request)
+        };
         assert_eq!(plan(&[], (31, true)), Some(AddLearner));
         assert_eq!(plan(&[31], (31, false)), None);
         assert_eq!(
@@ -135,8 +137,9 @@ mod tests {
 
     #[test]
     fn candidate_learns_but_does_not_vote_and_a_stranger_does_neither() {
-        let plan =
-            |learners, applicant| plan_step(&[&[10, 20, 30]], learners, &[1, 2, 3], applicant);
+        let plan = |learners, join_request| {
+            plan_step(&[&[10, 20, 30]], learners, &[1, 2, 3], join_request)
+        };
         assert_eq!(plan(&[], (90, false)), Some(AddLearner));
         assert_eq!(plan(&[90], (90, true)), None);
         assert_eq!(plan(&[], (80, true)), None);
@@ -144,7 +147,7 @@ mod tests {
 
     #[test]
     fn leaver_votes_until_every_member_does() {
-        let plan = |applicant| plan_step(&[&[10, 20, 30]], &[31, 40], &[2, 3, 4], applicant);
+        let plan = |join_request| plan_step(&[&[10, 20, 30]], &[31, 40], &[2, 3, 4], join_request);
         assert_eq!(plan((31, true)), Some(SetVoters([10, 20, 31].into())));
         assert_eq!(plan((40, true)), Some(SetVoters([20, 30, 40].into())));
     }
@@ -167,13 +170,13 @@ mod tests {
             configurations: vec![[1, 2, 3].into()],
             owners: (1..).zip(members).collect(),
         };
-        let applicant = Applicant {
+        let join_request = JoinRequest {
             coordinator: members[0],
             raft_id: 2,
             has_caught_up: true,
         };
         assert_eq!(
-            disks.plan_step(&members.into(), &BTreeSet::new(), applicant),
+            disks.plan_step(&members.into(), &BTreeSet::new(), join_request),
             None
         );
     }

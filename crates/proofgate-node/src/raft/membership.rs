@@ -7,7 +7,7 @@ use openraft::{
 };
 use proofgate_core::{
     CoordinatorId, Member,
-    state::voters::{Applicant, Disks, Step},
+    state::voters::{Disks, JoinRequest, Step},
 };
 use proofgate_transport::Status;
 
@@ -60,13 +60,14 @@ impl Replica {
             configurations: membership.get_joint_config().clone(),
             owners: owners.collect(),
         };
-        let applicant = Applicant {
+        let join_request = JoinRequest {
             coordinator,
             raft_id: join.raft_id,
             has_caught_up: join.has_caught_up,
         };
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect();
-        let change = match disks.plan_step(&list_ids(&members), &list_ids(&newcomers), applicant) {
+        let change = match disks.plan_step(&list_ids(&members), &list_ids(&newcomers), join_request)
+        {
             None => return Ok(()),
             Some(Step::RemoveLearners(learners)) => ChangeMembers::RemoveNodes(learners),
             Some(Step::AddLearner) => {

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle};
 use proofgate_core::{
     BlobRef, Certificate, CommitteeChain, Consortium, RoundSettings, Signed, encoding,
-    state::{ClusterState, Mandate, Order, Roster},
+    state::{ClusterState, Order, OrderedState, Roster},
 };
 use proofgate_proto::read_toml;
 
@@ -135,7 +135,7 @@ fn verify_orders(
     if orders.is_empty() {
         return Ok(0);
     }
-    let ordered = Mandate::replay(consortium, committees, &orders)
+    let ordered = OrderedState::replay(consortium, committees, &orders)
         .with_context(|| format!("the operators' chain in {} is invalid", path.display()))?;
     audit::verify_replacements(&orders, &index.certificates)?;
     let path = directory.get_settings_path();

@@ -28,7 +28,7 @@ enum Step {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Victim {
+enum FaultTarget {
     /// A coordinator that stays, the leader if possible.
     Stayer,
     Newcomer,
@@ -56,10 +56,14 @@ define_tests! {
 async fn inject_faults(coordinator_count: u32, change: Change, step: Step) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
     let mut members = cluster.list_coordinators();
-    for victim in [Victim::Stayer, Victim::Newcomer, Victim::Leaver] {
+    for victim in [
+        FaultTarget::Stayer,
+        FaultTarget::Newcomer,
+        FaultTarget::Leaver,
+    ] {
         // A newcomer does not sign the committee that it joins.
-        if (change, victim) != (Add, Victim::Leaver)
-            && (step, victim) != (Signing, Victim::Newcomer)
+        if (change, victim) != (Add, FaultTarget::Leaver)
+            && (step, victim) != (Signing, FaultTarget::Newcomer)
         {
             println!("the victim is the {victim:?}");
             change_committee(&cluster, &mut members, change, step, victim).await;
@@ -72,7 +76,7 @@ async fn change_committee(
     members: &mut Vec<Principal>,
     change: Change,
     step: Step,
-    victim: Victim,
+    victim: FaultTarget,
 ) {
     let round = cluster.open_round().await;
     round.submit_all().await;
@@ -81,9 +85,9 @@ async fn change_committee(
     let (newcomer, new) = cluster.add_coordinator();
     let leaver = (change == Replace).then(|| members.pop().unwrap());
     let target = match victim {
-        Victim::Stayer => members[0],
-        Victim::Newcomer => newcomer,
-        Victim::Leaver => leaver.unwrap(),
+        FaultTarget::Stayer => members[0],
+        FaultTarget::Newcomer => newcomer,
+        FaultTarget::Leaver => leaver.unwrap(),
     };
     let (scope, failpoint, action) = match step {
         Ordered => (newcomer, "request_log", "fail"),

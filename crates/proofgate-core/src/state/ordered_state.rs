@@ -14,7 +14,7 @@ use crate::{
 /// The result of an operators' chain. Only orders that took effect are in a chain, so each applies
 /// without the checks that depend on the state of a round.
 #[derive(Clone, Debug)]
-pub struct Mandate {
+pub struct OrderedState {
     /// The verified orders, and the operators' keys.
     pub chain: OperatorChain,
     /// The enrolled banks.
@@ -36,7 +36,7 @@ pub struct Mandate {
     pub succession: (Option<CoordinatorId>, Option<Member>),
 }
 
-impl Mandate {
+impl OrderedState {
     /// Verifies that `orders` form a chain from the charter of `consortium`, and applies them.
     pub fn replay(
         consortium: &Consortium,
@@ -54,7 +54,7 @@ impl Mandate {
         mut visit: impl FnMut(&Self),
     ) -> Result<Self, Violation> {
         let mut ids = BTreeSet::new();
-        let mut mandate = Self {
+        let mut ordered_state = Self {
             chain: OperatorChain::new(consortium.get_founding_charter()),
             banks: BTreeMap::new(),
             issued_keys: BTreeSet::new(),
@@ -67,21 +67,24 @@ impl Mandate {
         };
         for order in orders {
             let (signer, domain) = (order.signer, Order::DOMAIN);
-            mandate.chain.verify_order(order, committees)?;
+            ordered_state.chain.verify_order(order, committees)?;
             let is_upgrade = matches!(order.statement.operation, Operation::Upgrade(_));
-            if order.statement.previous != mandate.chain.get_head()
+            if order.statement.previous != ordered_state.chain.get_head()
                 || !ids.insert(order.statement.id)
-                || mandate.exclusions.revoked_principals.contains(&signer)
+                || ordered_state
+                    .exclusions
+                    .revoked_principals
+                    .contains(&signer)
                 || order.statement.operation == Operation::Revoke(signer)
-                || is_upgrade == mandate.chain.get_charter().is_some()
+                || is_upgrade == ordered_state.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });
             }
-            mandate.apply(order.statement.operation.clone(), committees);
-            mandate.chain.push(order.clone());
-            visit(&mandate);
+            ordered_state.apply(order.statement.operation.clone(), committees);
+            ordered_state.chain.push(order.clone());
+            visit(&ordered_state);
         }
-        Ok(mandate)
+        Ok(ordered_state)
     }
 
     fn apply(&mut self, operation: Operation, committees: &CommitteeChain) {
