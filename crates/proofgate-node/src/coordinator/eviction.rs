@@ -64,7 +64,7 @@ pub(super) struct Evictor {
     /// Those of `restart`. The applied state lacks them while a new disk catches up.
     exclusions: Exclusions,
     seal_limit_renewed: Notify,
-    /// CachedValue from a change of the files until the process restarts.
+    /// Held from a change of the files until the process restarts.
     transition: Mutex<()>,
     must_restart: Notify,
 }

@@ -17,7 +17,7 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct HeaderQueue {
-    /// CachedValue shared by each header, so that taking it exclusively flushes them all.
+    /// Held shared by each header, so that taking it exclusively flushes them all.
     in_flight: RwLock<()>,
     last_slow_header: RecentEvent,
     pub probes: BankRuntimeProbes,
