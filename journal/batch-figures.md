@@ -37,3 +37,30 @@ Three more runs with `--stages` had a p99 of 236-366 ms. The median stages were 
 
 On a starved machine, a backlog had drained at about 10 decisions per second, and one run had raised a false `bodies_lost`. Neither appeared here: receipts kept up with
 the 80 submissions per second, and no log named the alarm. But the verifiers used 57-60 s of CPU, against 12-15 s for 0.2, which is about 70% of the increase.
+
+The probable cause, from the code and not from an experiment, is batches of one proof. `compute_verification_interval` gives 10 ms at 200,000 parameters, and each verifier
+gets about 40 proofs per second, so the pacer rarely combines two. The verifiers spend 48-50 ms per update there, as much as the 44-49 ms of `large_burst`, which has
+ten times the parameters and an interval of 100 ms. An interval that follows the round trip between sites was not tried.
+
+## Faults and the idle cluster
+
+These compare `0c510e2` with `651fb9b`, again in three alternating runs. The five workloads ran concurrently. Every run that finished was valid, with all honest banks.
+
+| Workload | Figure | 0.2 | Batched | Target | Result |
+|---|---|--:|--:|--:|---|
+| `dead_follower` | Turnaround, s | 0.06-0.12 | 0.08-0.11 | 0.3 | Met |
+| `slow_follower` | Turnaround, s | 0.43-0.46 | 0.44-0.47 | 2.5 | Met |
+| | Receipt p99, s | 0.42-0.43 | 0.42-0.74 | | |
+| `abandoned_uploads` | Turnaround, s | 0.69-1.01 | 1.71-1.91 | 1.5 | Missed, and slower |
+| | Deadline to publication, s | 0.18-0.28 | 1.17-1.24 | | |
+| `thin_site` | Receipt p99, s | No result | 3.99-4.01 | 4 | Met in one run of two |
+| | Turnaround, s | No result | 3.45 | 4.5 | Met in two runs |
+| Four sites, nearly idle | Cores | 0.32-0.36 | 0.25 | 0.08 | Missed |
+
+The timeout of 78 s was too short for `thin_site`: it ended all runs of 0.2 and one batched run before their reports, so the worst batched run is unknown.
+An earlier measurement of 0.2 gave a p99 of 10.2 s and a turnaround of 7.0 s.
+
+The extra second of `abandoned_uploads` precedes publication. It is probably the longer [wait for a silent bank](bank-networks.md), which was not confirmed.
+The idle figure is the CPU of a round of 15 s, so it includes 16 updates and the close.
+
+Not run: `standard_burst` with three coordinators, `standard_failover`, `slow_links`, and `large_burst` with half the banks, which gives the CPU of each further update.
