@@ -52,6 +52,7 @@ one run each on the same machine. Cells are the receipt p99 and the turnaround, 
 ## Failures
 
 - **One pool for leases and for the holders' proofs.** A lease that hung blocked the holders' proofs too, and a fault test then saw an honest bank blamed. Each has its own pool.
+- **Replacing every lagging copy.** It collapsed the real round between distant sites; [real-round-runs.md](real-round-runs.md#a-collapse-between-distant-sites) has the figures.
 - **Accepting on two verdicts alone.** A verdict does not show that its site has stored the body, so an acceptance also needs the copies.
 - **Every command from any member.** A follower could propose ticks and the deadline to an honest leader. Commands without evidence now come only from the leader's own process (`342b945`).
 
