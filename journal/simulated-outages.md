@@ -79,6 +79,25 @@ With the restored rule, 35 rounds ran on the first of these designs and 48 on th
 and had none. They preceded the last fixes, of the round trip and of small bodies. The test of those then failed in 4 of 11 runs, and in none of 12 once a small body
 neither returned to a silent node that had a part of it, nor left a node that was answering.
 
+## A thousand random rounds
+
+404 seeds (1,004 rounds, 3 to 7 coordinators) ran at commit `260198b`, on idle machines with 4 cores per cluster. Five seeds had violations. In two others, 1529 and 1057,
+coordinator 1 exited at every start from the beginning; the cause was not recorded. 21 further seeds were invalid, because a simulated bank started late.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 1311, 1319, 1407 | An advised bank was refused as `late` | The library repeated the whole wait of a long poll |
+| 1607 | A bank was refused as `body_missing` | Probably a small body that kept returning to an unreachable coordinator |
+| 1716 | A bank was refused as `body_missing` | Not found. Seven more runs had no violation |
+
+**The late banks.** The violations named a training deadline after the round's deadline, so a wrong estimate of the deadline was suspected. That was wrong: the simulator records the current time
+as the advice of a bank that has missed the round. All three workloads have a NAT with an idle timeout of 1 s, and 1319 and 1407 failed again when repeated.
+A poll for the certificate waits until 1 s after the deadline, and a dead connection is detected only after that wait. Each hedge and retry repeated the original wait, of up to a round, and the NAT dropped
+its connection too. In seed 1319, a bank got the model of round 1 over 8 s after its certificate, and so after the deadline of round 2.
+
+**The missing body.** Seven more runs of seed 1607 had no violation, but in the three that were timed its bank got the receipt 2.5 to 4.5 s after sending. A coordinator that requests a small body lists itself first only if it is among the
+bank's four targets. Otherwise the upload can return to the unreachable coordinator, and each probe that another coordinator wins restarts its timeout of 2 s.
+
 ## Open files
 
 With 3,000 banks in one process, a shaped bank took about 10 files: a listener, and three sockets for each connection. The relays of a throttled site took another 17,900 in the simulator.
