@@ -84,6 +84,16 @@ impl Schedule<'_> {
         }
     }
 
+    /// Returns the schedule of an attempt that starts `elapsed` after the call. It waits for the remainder, or for
+    /// [`SHORT_POLL`] if that is longer, since a dead connection is detected only after the wait.
+    fn shorten_wait(self, elapsed: Duration) -> Self {
+        let remainder = self.wait.saturating_sub(elapsed);
+        Self {
+            wait: remainder.max(SHORT_POLL).min(self.wait),
+            ..self
+        }
+    }
+
     pub fn get_wait_ms(&self) -> u32 {
         self.wait.as_millis() as u32
     }
@@ -213,12 +223,18 @@ impl Session {
         let coordinators = self.list_coordinators(schedule.first_coordinator);
         let (coordinator_count, rejection_count) = (coordinators.len(), &AtomicUsize::new(0));
         let (failure_sender, failures) = mpsc::unbounded();
-        let failure_sender = &failure_sender;
+        let (failure_sender, started_at) = (&failure_sender, Instant::now());
         // An attempt repeats its call. It ends the whole call with a response, or with the rejection of a majority.
         let run_attempt = |(index, endpoint): (usize, Endpoint)| async move {
             let mut failure_count = 0;
             loop {
-                match self.attempt_call(&endpoint, request, schedule, check).await {
+                let schedule = schedule.shorten_wait(started_at.elapsed());
+                let mut request = request.clone();
+                request.set_wait_ms(schedule.get_wait_ms());
+                match self
+                    .attempt_call(&endpoint, &request, schedule, check)
+                    .await
+                {
                     Ok(response) => return Ok(Ok((index, response))),
                     Err(status) if is_permanent(&status) => {
                         let is_final =

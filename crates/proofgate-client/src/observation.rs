@@ -61,21 +61,28 @@ pub(crate) trait Request: Rpc + Clone {
     fn to_answer<'a>(&'a self, _response: &'a Self::Response) -> Answer<'a> {
         Answer::Other
     }
+
+    /// Sets the wait of a long poll. Other requests have none.
+    fn set_wait_ms(&mut self, _wait_ms: u32) {}
 }
 
 macro_rules! implement_request {
-    (observed: $($observed:ident),+; other: $($other:ident),+) => {
+    (observed: $($observed:ident $(.$wait_field:ident)?),+; other: $($other:ident),+) => {
         $(impl Request for $observed {
             fn to_answer<'a>(&'a self, response: &'a Self::Response) -> Answer<'a> {
                 Answer::$observed(self, response)
             }
+
+            $(fn set_wait_ms(&mut self, wait_ms: u32) {
+                self.$wait_field = wait_ms;
+            })?
         })+
         $(impl Request for $other {})+
     };
 }
 
 implement_request!(
-    observed: GetRound, Commit, Submit, Upload, GetOutcomes, AwaitCertificate;
+    observed: GetRound.wait_ms, Commit, Submit.wait_ms, Upload, GetOutcomes, AwaitCertificate.wait_ms;
     other: GetRevocation, ListCertificates, GetAnnouncement, GetChainHead, ListOrders, SignCharter, Operate, LoadModel, GetStatus, GetAdministration,
     GetRoundDetail, ListBankOutcomes
 );

@@ -261,9 +261,13 @@ impl Session {
         loop {
             tokio::select! {
                 biased;
-                progress = &mut call => {
+                mut progress = &mut call => {
                     is_header_logged = true;
-                    if matches!(progress, Ok(Progress::NeedsBody(_))) {
+                    if let Ok(Progress::NeedsBody(targets)) = &mut progress {
+                        // The first target may be the silent coordinator that the upload has just left.
+                        if follows_calls(targets) {
+                            *targets = self.prefer_callee(std::mem::take(targets), None);
+                        }
                         self.count_body_request(&mut body_request_count);
                     }
                     probed_at.get_or_insert_with(Instant::now);

@@ -157,7 +157,16 @@ impl Session {
     /// Lists the nodes for an upload that starts together with its header, best first. While coordinators take
     /// the bodies, the first is the one that gets the header.
     pub(crate) fn list_upload_targets(&self, first: Option<CoordinatorId>) -> Vec<Endpoint> {
-        let mut targets = self.0.upload_targets.lock().clone();
+        let targets = self.0.upload_targets.lock().clone();
+        self.prefer_callee(targets, first)
+    }
+
+    /// Puts `first`, or else the preferred coordinator, before `targets` if those start with a coordinator.
+    pub(crate) fn prefer_callee(
+        &self,
+        mut targets: Vec<Endpoint>,
+        first: Option<CoordinatorId>,
+    ) -> Vec<Endpoint> {
         if (targets.first()).is_some_and(|target| target.principal.role == Role::Coordinator) {
             let (_, coordinator) = self.list_coordinators(first).swap_remove(0);
             targets.retain(|target| *target != coordinator);
@@ -203,6 +212,8 @@ impl BankUpload<'_> {
             };
             let delay = match step {
                 NextStep::Call(target) => {
+                    let (bank, node) = (self.header.statement.bank.0, target.principal);
+                    tracing::debug!(bank, %node, stalled_count = calls.len(), "starting an upload call");
                     if !calls.is_empty() {
                         self.may_poll.send_replace(true);
                     }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use proofgate_client::{Bank, Error, Operator, SendOptions};
+use proofgate_client::{Answer, Bank, Error, Operator, SendOptions};
 use proofgate_core::{BankId, Principal, Role, Statement, state::Operation};
 use proofgate_transport::{Code, Status};
 
@@ -86,6 +86,40 @@ async fn hedges_go_to_a_majority_first() {
     let elapsed = start.elapsed();
     assert!(elapsed >= 7 * HEDGE_DELAY, "{elapsed:?}");
     wait_until(|| !cluster.nodes[1].calls.lock().is_empty()).await;
+}
+
+/// A hedge that repeated the whole wait would detect the loss of its own connection up to a round later.
+#[tokio::test]
+async fn the_hedge_of_a_poll_until_the_deadline_is_a_short_poll() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_fault(0, Fault::Paused);
+    let bank = cluster.open_bank(0);
+    let (session, (sender, mut waits_ms)) =
+        (bank.get_session(), tokio::sync::mpsc::unbounded_channel());
+    session.set_observer(Arc::new(move |observation| {
+        if let Answer::AwaitCertificate(request, _) = observation.answer {
+            _ = sender.send(request.wait_ms);
+        }
+    }));
+    let deadline = Instant::now() + Duration::from_secs(1);
+    tokio::select! {
+        result = session.await_certificate(1, Some(deadline), None) => panic!("round 1 is open: {result:?}"),
+        wait_ms = waits_ms.recv() => assert_eq!(wait_ms, Some(1_000)),
+    }
+}
+
+/// The coordinator that requests the body lists the silent one first.
+#[tokio::test]
+async fn a_small_body_does_not_return_to_a_silent_coordinator() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    cluster.set_fault(0, Fault::Paused);
+    bank.send(&prepared).await.unwrap();
+    let calls = cluster.nodes[0].calls.lock();
+    let upload_count = calls.iter().filter(|&&name| name == "Upload").count();
+    assert!(upload_count <= 1, "{calls:?}");
 }
 
 #[tokio::test]
