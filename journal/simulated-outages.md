@@ -94,9 +94,12 @@ coordinator 1 exited at every start from the beginning; the cause was not record
 as the advice of a bank that has missed the round. All three workloads have a NAT with an idle timeout of 1 s, and 1319 and 1407 failed again when repeated.
 A poll for the certificate waits until 1 s after the deadline, and a dead connection is detected only after that wait. Each hedge and retry repeated the original wait, of up to a round, and the NAT dropped
 its connection too. In seed 1319, a bank got the model of round 1 over 8 s after its certificate, and so after the deadline of round 2.
+A hedge or a retry now waits for the remainder, or for 1 s if that is longer. One run of each seed then had no violation, and the longest turnaround of 1319 fell from 11.7 s to 4.5 s, on a loaded machine.
+In that run of 1311, one bank still got the last model 16 s after its certificate. That is the time after which keepalives close a dead connection, but the cause was not found.
 
 **The missing body.** Seven more runs of seed 1607 had no violation, but in the three that were timed its bank got the receipt 2.5 to 4.5 s after sending. A coordinator that requests a small body lists itself first only if it is among the
 bank's four targets. Otherwise the upload can return to the unreachable coordinator, and each probe that another coordinator wins restarts its timeout of 2 s.
+The library now sends such a body to the coordinator that requested it. In two runs of 1607, no receipt of that round then took over 1.8 s.
 
 ## Open files
 
