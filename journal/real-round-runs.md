@@ -15,7 +15,12 @@ The targets were a turnaround of 3.0 s, or 1.25 times the floor, and a receipt p
 | `82b907e`, traced | 2.66 | 3.29 | 4.61 | 813 |
 | `82b907e`, profiled; one history was fetched too early | 2.40 | 3.18 | | 799 |
 | `260198b` | 2.88 | 2.90 | 4.43 | 865 |
-<!-- RUNS -->
+| 0.2 | 2.70 | 3.02 | 4.93 | 753 |
+| `260198b` | 2.92 | 3.06 | 4.58 | 939 |
+| 0.2 | 2.62 | 2.95 | 4.43 | 762 |
+| `260198b` | 2.41 | 2.82 | 4.21 | 872 |
+
+The turnaround is level with that of 0.2, and the CPU time a fifth higher. The missing link-time optimization may explain part of that; it was not measured.
 
 At this distance consensus was never the limit. In the traced run of `82b907e`, the time went as follows:
 

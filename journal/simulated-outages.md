@@ -82,7 +82,7 @@ neither returned to a silent node that had a part of it, nor left a node that wa
 ## A thousand random rounds
 
 404 seeds (1,004 rounds, 3 to 7 coordinators) ran at commit `260198b`, on idle machines with 4 cores per cluster. Five seeds had violations. In two others, 1529 and 1057,
-coordinator 1 exited at every start from the beginning; the cause was not recorded. 21 further seeds were invalid, because a simulated bank started late.
+coordinator 1 exited at every start from the beginning; the cause was not recorded. Those machines' ephemeral ports overlap the simulator's, so the port was probably in use; 112 starts on another machine had no such exit. 23 further seeds were invalid, because a simulated bank started late.
 
 | Seeds | Violation | Cause |
 |---|---|---|
