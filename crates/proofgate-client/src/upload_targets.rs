@@ -159,7 +159,8 @@ impl UploadTargets {
             return;
         }
         for other in &mut self.targets {
-            let is_behind = other.held_bytes <= held_bytes;
+            // A node resumes at its last whole block, so a shorter lead is not worth a second call.
+            let is_behind = other.held_bytes < held_bytes.saturating_add(BLOCK_BYTES as u64);
             if other.get_stall_time().is_some() && is_behind {
                 other.state = CallState::Idle;
             }
