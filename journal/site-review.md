@@ -13,10 +13,10 @@ Each test fails without its fix. Those in `forks`, `signer` and `snapshots` driv
 
 | The site could | How | Fix | Test |
 |---|---|---|---|
-| Choose any setting | `operator configure` merged its file into the settings that one coordinator reported, and signed the result | A majority must give the same answer | `lying_evidence::operator_reads_no_*` |
+| Choose any setting | `operator configure` merged its file into the settings that one coordinator reported, and signed the result | A majority must give the same answer | `byzantine_evidence::operator_reads_no_*` |
 | Open a round with any earlier settings and revoked banks | One snapshot opened the round without a signature, and a second replaced its announcement | Only the receiver's own round may name a superseded order | `forks::unsigned_round_*` |
-| Undo a confirmed order or a certificate | A leader went on committing while it checked a snapshot, which it then installed | It steps down first | `lying_raft::snapshot_undoes_*` |
-| The same, after a crash | The commit index was stored only with the next write, so a restart forgot it | It is synced before an order is confirmed, and before the signer moves past a certificate | `lying_raft::confirmed_order_*`, for orders only |
+| Undo a confirmed order or a certificate | A leader went on committing while it checked a snapshot, which it then installed | It steps down first | `byzantine_raft::snapshot_undoes_*` |
+| The same, after a crash | The commit index was stored only with the next write, so a restart forgot it | It is synced before an order is confirmed, and before the signer moves past a certificate | `byzantine_raft::confirmed_order_*`, for orders only |
 | Control a newcomer of an upgraded cluster | An empty disk took entries and snapshots of version 1, which carry no evidence | They are refused once the charter is known | `snapshots::newcomer_*` |
 | Have retained proofs deleted | A replica that lagged took a snapshot with only as many rounds as the lowest setting ever, or with one fewer per past eviction | The retained rounds are derived from the orders | `forks::replica_that_lags_*`, `forks::earlier_eviction_*` |
 | Have an honest bank refused as `malformed` | One replica judged its header by an announcement that no majority had signed | Such a round admits no header | `forks::announcement_that_*` |

@@ -10,7 +10,7 @@ use proofgate_transport::is_bbr_available;
 
 use crate::{
     PreparedSubmission, Round, Session,
-    timing::{Link, Sample, Timings},
+    timing::{LinkEstimate, Sample, Timings},
 };
 
 impl Session {
@@ -52,9 +52,9 @@ impl Session {
         }
     }
 
-    fn describe_link(&self, min_upload_rate: u32) -> Link {
+    fn describe_link(&self, min_upload_rate: u32) -> LinkEstimate {
         static HAS_BBR: LazyLock<bool> = LazyLock::new(is_bbr_available);
-        Link {
+        LinkEstimate {
             round_trip: self.find_round_trip().unwrap_or_default(),
             has_bbr: *HAS_BBR,
             download_rate: *self.0.download_rate.lock(),

@@ -27,7 +27,7 @@ pub(crate) struct Sample {
 
 /// What is known of a bank's link besides its earlier uploads.
 #[derive(Clone, Copy)]
-pub(crate) struct Link {
+pub(crate) struct LinkEstimate {
     pub round_trip: Duration,
     pub has_bbr: bool,
     /// The rate of the latest large download, in bytes per second.
@@ -36,7 +36,7 @@ pub(crate) struct Link {
     pub min_upload_rate: u32,
 }
 
-impl Link {
+impl LinkEstimate {
     /// Returns the rate in bytes per second to which 1% loss limits uploads, if that is below `min_upload_rate`.
     pub fn find_loss_limit(&self) -> Option<f64> {
         let rate = LOSSY_WINDOW_BYTES / self.round_trip.as_secs_f64();
@@ -77,7 +77,7 @@ impl Timings {
         &self,
         body_length: usize,
         round_duration: Duration,
-        link: Link,
+        link: LinkEstimate,
     ) -> Duration {
         let (length, round_s) = (body_length as f64, round_duration.as_secs_f64());
         let find_slowest = |get_time: fn(&Sample) -> Option<Duration>| {
@@ -111,14 +111,14 @@ mod tests {
     use super::*;
 
     const BODY_LENGTH: usize = 6_000_000;
-    const LINK: Link = Link {
+    const LINK: LinkEstimate = LinkEstimate {
         round_trip: Duration::ZERO,
         has_bbr: true,
         download_rate: None,
         min_upload_rate: 500_000,
     };
 
-    fn compute_lead_s(timings: &Timings, round_s: u64, link: Link) -> f64 {
+    fn compute_lead_s(timings: &Timings, round_s: u64, link: LinkEstimate) -> f64 {
         (timings.compute_lead_time(BODY_LENGTH, Duration::from_secs(round_s), link)).as_secs_f64()
     }
 
@@ -149,20 +149,20 @@ mod tests {
         let none = Timings(Vec::new());
         assert_eq!(compute_lead_s(&none, 600, LINK), 4.5 + 15.0 + 1.0 + 15.0);
         assert_eq!(compute_lead_s(&none, 16, LINK), 4.5 + 5.0 + 1.0 + 4.0);
-        let slow_download = Link {
+        let slow_download = LinkEstimate {
             download_rate: Some(125_000.0),
             ..LINK
         };
         assert_eq!(compute_lead_s(&none, 600, slow_download), 4.5 + 60.0 + 16.0);
-        let distant = Link {
+        let distant = LinkEstimate {
             round_trip: Duration::from_millis(250),
             ..LINK
         };
         assert_eq!(compute_lead_s(&none, 600, distant), 4.5 + 15.0 + 17.0);
         let has_bbr = false;
-        let lead_s = compute_lead_s(&none, 600, Link { has_bbr, ..distant });
+        let lead_s = compute_lead_s(&none, 600, LinkEstimate { has_bbr, ..distant });
         assert_eq!(lead_s.round(), 128.0);
-        assert_eq!(Link { has_bbr, ..LINK }.find_loss_limit(), None);
+        assert_eq!(LinkEstimate { has_bbr, ..LINK }.find_loss_limit(), None);
     }
 
     #[test]

@@ -435,7 +435,7 @@ impl CommitteeChain {
     ) -> Result<(), SignatureError> {
         let statement = &announcement.statement;
         self.verify(announcement, statement.cluster_id, statement.round)?;
-        // After a committee has grown, a majority of the earlier one may be a liar and one other member.
+        // After a committee has grown, a majority of the earlier one may be an adversary and one other member.
         let expected = self.get_for_round(statement.round).count_subsets();
         match statement.subset_keys.len() {
             found if found == expected => Ok(()),

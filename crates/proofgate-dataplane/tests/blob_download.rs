@@ -31,7 +31,7 @@ enum Behavior {
     /// Ends each stream after this many chunks.
     Truncating(usize),
     /// Serves a blob, with consistent chaining values, whose chunk at this index is altered.
-    Lying(usize),
+    Byzantine(usize),
     /// Alters the chunk at this index only, and keeps the true chaining values.
     Corrupting(usize),
     /// Sends at this many bytes per second.
@@ -67,7 +67,7 @@ impl Source {
             Behavior::Truncating(count) => {
                 chunks.start = chunks.start.max(chunks.end.saturating_sub(count))
             }
-            Behavior::Lying(index) => {
+            Behavior::Byzantine(index) => {
                 blob = ChunkedBlob::compute(flip_bit(blob.as_bytes(), index * BLOB_CHUNK_BYTES))
             }
             _ => {}
@@ -228,7 +228,7 @@ async fn a_download_resumes_at_the_first_wrong_or_missing_chunk() {
         (Behavior::Truncating(10), CHUNK_COUNT - 10),
         (Behavior::Corrupting(20), 21),
         // An altered chunk changes every later chaining value, so the first chunk shows it.
-        (Behavior::Lying(0), CHUNK_COUNT),
+        (Behavior::Byzantine(0), CHUNK_COUNT),
     ] {
         let fixture = Fixture::start(
             CHUNK_COUNT * BLOB_CHUNK_BYTES,
@@ -255,7 +255,7 @@ async fn a_download_resumes_at_the_first_wrong_or_missing_chunk() {
 async fn one_good_source_suffices_in_any_position() {
     let faults = [
         Behavior::Silent,
-        Behavior::Lying(0),
+        Behavior::Byzantine(0),
         Behavior::Corrupting(1),
         Behavior::NotFound,
         Behavior::Throttled(20e3),
@@ -275,7 +275,11 @@ async fn one_good_source_suffices_in_any_position() {
 async fn the_last_error_is_returned_when_every_source_fails() {
     let fixture = Fixture::start(
         1,
-        &[Behavior::Lying(0), Behavior::NotFound, Behavior::NotFound],
+        &[
+            Behavior::Byzantine(0),
+            Behavior::NotFound,
+            Behavior::NotFound,
+        ],
     )
     .await;
     let result = download_blob(
@@ -313,13 +317,13 @@ async fn a_slow_link_carries_each_chunk_once() {
 #[tokio::test]
 async fn unchanged_chunks_are_reused_and_still_verified() {
     const CHANGED_CHUNKS: [usize; 3] = [5, 6, 40];
-    for behavior in [Behavior::Honest, Behavior::Lying(5)] {
+    for behavior in [Behavior::Honest, Behavior::Byzantine(5)] {
         let fixture = Fixture::start(
             CHUNK_COUNT * BLOB_CHUNK_BYTES - 1,
             &[behavior, Behavior::Honest],
         )
         .await;
-        // The liar's chaining values confirm the earlier version of chunk 5.
+        // The adversary's chaining values confirm the earlier version of chunk 5.
         let change_chunk = |bytes: Bytes, index| flip_bit(&bytes, index * BLOB_CHUNK_BYTES);
         let previous = CHANGED_CHUNKS
             .into_iter()

@@ -62,7 +62,7 @@ pub enum ModelError {
     #[error("tensor {name:?} differs from {source_name:?}, to which the model ties it")]
     UntiedTensor { name: String, source_name: String },
     #[error("tensor {name:?} is marked more than once as excluded, a statistic or a tied copy")]
-    ConflictingTreatment { name: String },
+    ConflictingRole { name: String },
     #[error("update has the value {value} at index {index}, expected a finite value")]
     NonFiniteUpdate { index: usize, value: f32 },
     #[error("{subject} has {actual} coordinates, but the plan has dimension {expected}")]

@@ -37,7 +37,7 @@ pub struct ImportOptions {
 
 impl Model {
     /// Creates an initial model from any safetensors file, by the rules of [`Self::from_tensors`].
-    /// A file that proofgate wrote keeps the treatment of its tensors, and without
+    /// A file that proofgate wrote keeps the role of its tensors, and without
     /// `excluded_patterns` also its hash.
     pub fn import(safetensors: &[u8], excluded_patterns: &[String]) -> Result<Self, ModelError> {
         let (header, mut tensors) = parse_safetensors(safetensors)?;
@@ -120,7 +120,7 @@ impl Model {
     }
 }
 
-/// Returns the treatments and the annotations that the header of a file records.
+/// Returns the roles and the annotations that the header of a file records.
 fn read_options(
     header: &Metadata,
     tensors: &mut Vec<TensorView>,

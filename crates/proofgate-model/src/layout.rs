@@ -1,4 +1,4 @@
-//! The canonical safetensors header, and the position and treatment of each tensor in the file.
+//! The canonical safetensors header, and the position and role of each tensor in the file.
 //!
 //! The header is written here because the `safetensors` crate serializes metadata in hash order.
 
@@ -211,7 +211,7 @@ fn mark_tied_tensors(entries: &mut [Entry], annotations: &Annotations) -> Result
     for (name, source) in &annotations.tied {
         let source_index = find_index(entries, source)?;
         if annotations.tied.contains_key(source) || annotations.excluded.contains(source) {
-            return Err(ModelError::ConflictingTreatment {
+            return Err(ModelError::ConflictingRole {
                 name: source.clone(),
             });
         }
@@ -242,7 +242,7 @@ impl Entry {
         new: UpdateRule,
     ) -> Result<(), ModelError> {
         if std::mem::replace(&mut self.update_rule, new) != expected {
-            return Err(ModelError::ConflictingTreatment {
+            return Err(ModelError::ConflictingRole {
                 name: self.name.clone(),
             });
         }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use proofgate_core::{
-    Principal, Signed, Statement, Violation, decision::Dissent, state::ClusterState,
+    Principal, Signed, Statement, Violation, decision::Disagreement, state::ClusterState,
 };
 use proofgate_proto::status::{Alarm, NodeStatus};
 use proofgate_transport::Status;
@@ -24,8 +24,11 @@ impl Monitor {
         self.raise_alarm("invalid_command", message);
     }
 
-    pub fn report_dissent(&self, round: u64, dissent: &Dissent) {
-        self.raise_alarm("verdict_disagreement", format!("round {round}: {dissent}"));
+    pub fn report_disagreement(&self, round: u64, disagreement: &Disagreement) {
+        self.raise_alarm(
+            "verdict_disagreement",
+            format!("round {round}: {disagreement}"),
+        );
     }
 }
 

@@ -30,7 +30,7 @@ pub use coordinator::{
     create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
 };
 pub use ingest::run_ingest;
-pub use verifier::{run_stand_in, run_verifier};
+pub use verifier::{run_fallback_verifier, run_verifier};
 
 /// The messages of `proto/`.
 #[allow(missing_docs, clippy::all)]

@@ -34,7 +34,7 @@ pub struct View {
     pub ingest: Vec<IngestView>,
     /// The dedicated verifiers, with the time since their last heartbeat.
     pub verifiers: Vec<(Principal, u64)>,
-    /// Whether coordinators should run their stand-in verifiers.
+    /// Whether coordinators should run their fallback verifiers.
     pub needs_stand_ins: bool,
     /// The coordinator that built this view.
     pub leader: Option<Principal>,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use proofgate_checker::Behavior;
 use proofgate_model::Optimizer;
-use proofgate_sim::workload::{BurstShape, Workload, schedule::Turn};
+use proofgate_sim::workload::{BurstShape, Workload, schedule::BankSchedule};
 
 fn load_standard_burst() -> Workload {
     Workload::load(
@@ -13,7 +13,7 @@ fn load_standard_burst() -> Workload {
     .unwrap()
 }
 
-fn list_turns(workload: &Workload, round_index: u32) -> Vec<Turn> {
+fn list_bank_schedules(workload: &Workload, round_index: u32) -> Vec<BankSchedule> {
     workload
         .schedule_round(&workload.assign_roles(), round_index)
         .into_iter()
@@ -65,13 +65,16 @@ fn behaviors_take_their_share_and_replay_sits_out_first() {
         [2_940, 30, 15]
     );
     assert_eq!(
-        [1, 2].map(|round_index| list_turns(&workload, round_index).len()),
+        [1, 2].map(|round_index| list_bank_schedules(&workload, round_index).len()),
         [2_985, 3_000]
     );
-    assert_eq!(list_turns(&workload, 2), list_turns(&workload, 2));
+    assert_eq!(
+        list_bank_schedules(&workload, 2),
+        list_bank_schedules(&workload, 2)
+    );
     assert_ne!(
-        list_turns(&workload, 2),
-        list_turns(
+        list_bank_schedules(&workload, 2),
+        list_bank_schedules(
             &Workload {
                 seed: 12,
                 ..workload
@@ -90,15 +93,16 @@ fn burst_has_its_share_and_its_shape() {
         (BurstShape::Spike, 36.5),
     ] {
         workload.arrival.shape = shape;
-        let turns = list_turns(&workload, 2);
+        let bank_schedules = list_bank_schedules(&workload, 2);
         assert!(
-            turns
+            bank_schedules
                 .iter()
-                .all(|turn| turn.prove_s < turn.send_s && turn.send_s <= 39.5)
+                .all(|bank_schedule| bank_schedule.prove_s < bank_schedule.send_s
+                    && bank_schedule.send_s <= 39.5)
         );
-        let burst: Vec<_> = turns
+        let burst: Vec<_> = bank_schedules
             .iter()
-            .map(|turn| turn.send_s)
+            .map(|bank_schedule| bank_schedule.send_s)
             .filter(|&send_s| send_s >= 9.5)
             .collect();
         let mean_s = burst.iter().sum::<f64>() / burst.len() as f64;
@@ -112,9 +116,9 @@ fn burst_has_its_share_and_its_shape() {
 
 #[test]
 fn few_banks_make_most_resends() {
-    let mut counts: Vec<_> = list_turns(&load_standard_burst(), 2)
+    let mut counts: Vec<_> = list_bank_schedules(&load_standard_burst(), 2)
         .iter()
-        .map(|turn| turn.resend_count)
+        .map(|bank_schedule| bank_schedule.resend_count)
         .collect();
     counts.sort_by_key(|&count| std::cmp::Reverse(count));
     assert_eq!(counts.iter().sum::<u32>(), 1_500);

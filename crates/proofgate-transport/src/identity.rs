@@ -258,7 +258,7 @@ impl CertificateFiles {
         if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
             return Err(PkiError::KeyMismatch(KEY_FILE));
         }
-        let trust = Trust::parse(&self.ca_certificates, &chain[chain.len() - 1])
+        let trust = TrustRoots::parse(&self.ca_certificates, &chain[chain.len() - 1])
             .map_err(|error| error.name_file(Path::new(CA_CERTIFICATE_FILE)))?;
         let roots = Arc::new(trust.roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
@@ -305,7 +305,7 @@ impl CertificateFiles {
 type Verifier = Arc<dyn rustls::server::danger::ClientCertVerifier>;
 
 /// The contents of `ca.crt`. TLS libraries do not check the validity of a root themselves.
-struct Trust {
+struct TrustRoots {
     /// The authorities that have not expired.
     roots: RootCertStore,
     /// The earliest expiry among `roots`.
@@ -314,7 +314,7 @@ struct Trust {
     issuer_expiry: SystemTime,
 }
 
-impl Trust {
+impl TrustRoots {
     fn parse(ca_certificates: &str, certificate: &CertificateDer) -> Result<Self, PkiError> {
         let certificate = parse_x509(certificate)?;
         let (mut roots, mut expiries) = (RootCertStore::empty(), Vec::new());

@@ -31,7 +31,7 @@ pub enum NodeCommand {
         options: NodeOptions,
         /// Run as the child process of a coordinator. It reads no file, not even the configuration
         #[arg(long, hide = true)]
-        stand_in: bool,
+        fallback: bool,
     },
 }
 
@@ -75,10 +75,10 @@ impl NodeCommand {
             Self::Ingest(options) => run_node(proofgate_node::run_ingest(&options.config)),
             Self::Verifier {
                 options,
-                stand_in: false,
+                fallback: false,
             } => run_node(proofgate_node::run_verifier(&options.config)),
-            Self::Verifier { stand_in: true, .. } => {
-                run_single_threaded(proofgate_node::run_stand_in())
+            Self::Verifier { fallback: true, .. } => {
+                run_single_threaded(proofgate_node::run_fallback_verifier())
             }
         }
     }

@@ -163,7 +163,7 @@ fn cluster_starts_again_on_its_directory() {
     wait_for_process_count(directory.path(), 0);
 
     let (process, _) = start_until(directory.path(), "cluster up cluster", "The cluster is up");
-    // Each coordinator starts a stand-in verifier.
+    // Each coordinator starts a fallback verifier.
     wait_for_process_count(directory.path(), 8);
     drop(process);
     wait_for_process_count(directory.path(), 0);

@@ -17,8 +17,8 @@ fn record_outage(fixture: &mut Fixture, [start_s, end_s]: [f64; 2], is_header_lo
 }
 
 #[track_caller]
-fn assert_refusal_judged(fixture: &Fixture, is_excused: bool) {
-    if is_excused {
+fn assert_refusal_verdict(fixture: &Fixture, is_exempt: bool) {
+    if is_exempt {
         fixture.assert_success();
     } else {
         fixture.assert_violations(&[RightRefusalReason, HonestBanksIncluded]);
@@ -42,7 +42,7 @@ fn create_late_advised_bank(proving_start_s: f64) -> Fixture {
 
 #[test]
 fn an_outage_excuses_a_refusal_only_if_it_can_cost_the_header_or_outlasts_the_deadline() {
-    for (interval, is_header_logged, is_excused) in [
+    for (interval, is_header_logged, is_exempt) in [
         ([213.1, 239.9], true, false),
         ([213.1, 240.1], true, true),
         ([212.0, 237.0], false, false),
@@ -51,13 +51,13 @@ fn an_outage_excuses_a_refusal_only_if_it_can_cost_the_header_or_outlasts_the_de
     ] {
         let mut fixture = create_history_with_refusal("body_missing");
         record_outage(&mut fixture, interval, is_header_logged);
-        assert_refusal_judged(&fixture, is_excused);
+        assert_refusal_verdict(&fixture, is_exempt);
     }
 }
 
 #[test]
 fn advice_covers_one_outage_of_a_quarter_of_the_round() {
-    for (proving_start_s, intervals, is_excused) in [
+    for (proving_start_s, intervals, is_exempt) in [
         (228.0, &[][..], false),
         (228.0, &[[231.0, 240.9]], false),
         (237.0, &[[227.1, 237.0]], false),
@@ -71,7 +71,7 @@ fn advice_covers_one_outage_of_a_quarter_of_the_round() {
         for &interval in intervals {
             record_outage(&mut fixture, interval, false);
         }
-        assert_refusal_judged(&fixture, is_excused);
+        assert_refusal_verdict(&fixture, is_exempt);
     }
 }
 
@@ -83,17 +83,17 @@ fn advice_covers_a_slow_link_but_no_lost_majority() {
         is_too_slow: true,
     };
     edit!(fixture, Submission(sent) if sent.advice.is_some() => sent.link = Some(link));
-    assert_refusal_judged(&fixture, false);
+    assert_refusal_verdict(&fixture, false);
     fixture.record_fault(FaultAction::Kill, &[0, 1], 220.0, Some(225.0));
-    assert_refusal_judged(&fixture, true);
+    assert_refusal_verdict(&fixture, true);
 }
 
 #[test]
 fn a_partition_from_banks_excuses_a_refusal_only_at_a_majority_of_coordinators() {
-    for (coordinators, is_excused) in [(&[0][..], false), (&[0, 1], true)] {
+    for (coordinators, is_exempt) in [(&[0][..], false), (&[0, 1], true)] {
         let mut fixture = create_history_with_refusal("body_missing");
         fixture.record_fault(FaultAction::BankPartition, coordinators, 212.0, Some(245.0));
-        assert_refusal_judged(&fixture, is_excused);
+        assert_refusal_verdict(&fixture, is_exempt);
     }
 }
 

@@ -14,7 +14,7 @@ pub struct Diagnosis {
     /// Every node that was tried.
     pub nodes: Vec<NodeResult>,
     /// The measured link, if a node served the transfers.
-    pub link: Option<Link>,
+    pub link: Option<LinkRates>,
     /// What a round needs, if a coordinator has told.
     pub requirements: Option<RoundRequirements>,
     /// The problems, in the order of the checks.
@@ -38,7 +38,7 @@ pub struct NodeResult {
 
 /// The rates between this host and one node, in bytes per second.
 #[derive(Clone, Debug, Serialize)]
-pub struct Link {
+pub struct LinkRates {
     /// The node.
     pub node: Principal,
     /// The rate to the node.
@@ -138,7 +138,7 @@ impl fmt::Display for Diagnosis {
             };
             lines.push(format!("{node} at {address}{route}: {result}"));
         }
-        if let Some(Link {
+        if let Some(LinkRates {
             node,
             upload_rate,
             download_rate,

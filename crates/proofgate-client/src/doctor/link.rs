@@ -10,13 +10,13 @@ use proofgate_proto::link_probe::{
 };
 use proofgate_transport::{Client, Endpoint, Status};
 
-use super::diagnosis::{Link, Problem, Severity, format_rate};
+use super::diagnosis::{LinkRates, Problem, Severity, format_rate};
 
 pub(super) async fn measure_link(
     client: &Client,
     endpoint: &Endpoint,
     timeout: Duration,
-) -> Result<Link, Status> {
+) -> Result<LinkRates, Status> {
     let length = MAX_PROBE_BYTES;
     let (_, download) = client
         .download(endpoint, ProbeDownload { length }, timeout)
@@ -33,7 +33,7 @@ pub(super) async fn measure_link(
     let upload = client
         .upload(endpoint, ProbeUpload, chunks, timeout)
         .await?;
-    Ok(Link {
+    Ok(LinkRates {
         node: endpoint.principal,
         upload_rate: upload.bytes_per_second,
         download_rate,
@@ -41,7 +41,7 @@ pub(super) async fn measure_link(
 }
 
 /// Returns the problem of `link`, if it is too slow for `round`.
-pub(super) fn evaluate_link(link: &Link, round: &RoundRequirements) -> Option<Problem> {
+pub(super) fn evaluate_link(link: &LinkRates, round: &RoundRequirements) -> Option<Problem> {
     let compute_seconds = |bytes: u64, rate: u64| bytes as f64 / rate.max(1) as f64;
     let upload_seconds = compute_seconds(round.upload_bytes, link.upload_rate);
     let download_seconds = compute_seconds(round.download_bytes, link.download_rate);
@@ -97,7 +97,7 @@ mod tests {
             (0, 500_000, 10_000, Some(Severity::Error)),
             (500_000, 50_000, 7_300_000, Some(Severity::Error)),
         ] {
-            let link = Link {
+            let link = LinkRates {
                 node: CoordinatorId(1).into(),
                 upload_rate,
                 download_rate,

@@ -15,7 +15,7 @@ use proofgate_proto::{
 };
 use proofgate_transport::{Code, Endpoint, Identity, Status};
 
-pub use self::diagnosis::{Diagnosis, Link, NodeResult, Problem, Severity};
+pub use self::diagnosis::{Diagnosis, LinkRates, NodeResult, Problem, Severity};
 use self::{
     link::{evaluate_link, measure_link},
     nodes::{NodeAnswer, NodeProbe, probe_nodes},

@@ -94,7 +94,7 @@ async fn a_bank_that_joins_later_fetches_the_optimizer_state_and_then_derives() 
 #[tokio::test]
 async fn corrupt_blobs_are_read_from_another_node() {
     let cluster = Cluster::start(DIMENSION).await;
-    cluster.set_fault(0, Fault::Lying);
+    cluster.set_fault(0, Fault::Byzantine);
     let bank = cluster.open_bank(1);
     let round = bank.await_next_round().await.unwrap();
     bank.submit(&round, vec![1_i16; DIMENSION]).await.unwrap();
@@ -180,7 +180,7 @@ async fn the_aggregate_follows_the_certificate_without_a_request() {
 async fn a_bank_leaves_a_subscription_that_is_silent_or_wrong() {
     for fault in [
         Fault::Paused,
-        Fault::Lying,
+        Fault::Byzantine,
         Fault::ForgedResult,
         Fault::Failing(Status::unavailable("restarting")),
     ] {

@@ -37,7 +37,7 @@ async fn one_healthy_coordinator_suffices() {
     for fault in [
         Fault::Paused,
         Fault::Failing(Status::unavailable("no leader")),
-        Fault::Lying,
+        Fault::Byzantine,
     ] {
         let cluster = Cluster::start(1).await;
         let bank = cluster.open_bank(0);

@@ -34,7 +34,7 @@ pub enum Fault {
     /// Answers `GetRound` with this, and `AwaitCertificate` with `Pending`.
     Stale(Box<RoundInfo>),
     /// Serves wrong blobs and inline models, and receipts for another submission.
-    Lying,
+    Byzantine,
     /// Answers uploads with this status.
     FailingUploads(Status),
     /// Sends statuses for this long before it reads an upload.
@@ -344,7 +344,7 @@ impl Node {
             body: None,
         });
         let mut acceptance = entry.participant.to_acceptance();
-        if matches!(fault, Fault::Lying) {
+        if matches!(fault, Fault::Byzantine) {
             acceptance.submission = Digest::default();
         } else if entry.body.is_none() && request.is_uploading {
             return Ok(Progress::Pending);
@@ -508,7 +508,7 @@ impl Node {
 }
 
 fn apply_fault(fault: &Fault, bytes: &[u8]) -> Bytes {
-    if matches!(fault, Fault::Lying) {
+    if matches!(fault, Fault::Byzantine) {
         flip_last_bit(bytes)
     } else {
         Bytes::copy_from_slice(bytes)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{DecisionContext, Dissent, Evidence};
+use super::{DecisionContext, Disagreement, Evidence};
 use crate::{
     Signed, SubmissionId,
     encoding::count_bytes,
@@ -43,12 +43,12 @@ pub struct StoredBody {
 impl SubmissionBatch {
     /// Builds the batches of `bodies`, whose statements are verified: one, unless that would be too long.
     /// `sign_report` returns this node's own report on the given bodies. Verdicts that disagree are added
-    /// to `dissents`.
+    /// to `disagreements`.
     pub fn assemble(
         context: &DecisionContext,
         bodies: &[StoredBody],
         sign_report: &impl Fn(&[SubmissionId]) -> Arc<Signed<BodyReports>>,
-        dissents: &mut Vec<Dissent>,
+        disagreements: &mut Vec<Disagreement>,
     ) -> Vec<Self> {
         let mut submissions: Vec<_> = bodies.iter().map(|body| body.submission).collect();
         let (mut reports, mut evidence) = (vec![sign_report(&submissions)], Evidence::default());
@@ -58,10 +58,10 @@ impl SubmissionBatch {
         }
         match context.verify_evidence(&evidence, |_| false) {
             Ok(verified) => {
-                dissents.extend(
+                disagreements.extend(
                     submissions
                         .iter()
-                        .filter_map(|&id| verified.find_dissent(id)),
+                        .filter_map(|&id| verified.find_disagreement(id)),
                 );
                 submissions.retain(|&id| verified.decide(id, context.site_count).is_some());
             }
@@ -83,7 +83,7 @@ impl SubmissionBatch {
             return vec![Self::from_reports(batch.round, batch.reports)];
         }
         (bodies.chunks(bodies.len().div_ceil(2)))
-            .flat_map(|half| Self::assemble(context, half, sign_report, dissents))
+            .flat_map(|half| Self::assemble(context, half, sign_report, disagreements))
             .collect()
     }
 

@@ -65,9 +65,9 @@ pub struct DecisionContext {
 
 /// Two verdicts on one submission that differ, each with its verifier and its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Dissent(pub SubmissionId, pub [(Principal, Principal); 2]);
+pub struct Disagreement(pub SubmissionId, pub [(Principal, Principal); 2]);
 
-impl fmt::Display for Dissent {
+impl fmt::Display for Disagreement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self(id, [(node, source), (other, other_source)]) = self;
         write!(
@@ -100,7 +100,7 @@ impl Sites {
 pub struct VerifiedEvidence<'a> {
     subset_count: u32,
     /// By submission and digest of the finding. Only equal verdicts are ever combined, so the work
-    /// stays linear in the number of findings that a liar makes up.
+    /// stays linear in the number of findings that an adversary makes up.
     verdicts: BTreeMap<(SubmissionId, Digest), EqualVerdicts<'a>>,
     /// By submission and digest of its claims.
     checks: BTreeMap<(SubmissionId, Digest), Vec<SubsetCheck>>,
@@ -224,9 +224,9 @@ impl VerifiedEvidence<'_> {
     }
 
     /// Returns two verdicts on `submission` that differ.
-    pub fn find_dissent(&self, submission: SubmissionId) -> Option<Dissent> {
+    pub fn find_disagreement(&self, submission: SubmissionId) -> Option<Disagreement> {
         let nodes = self.list_findings(submission).map(|equal| equal.nodes);
-        Some(Dissent(submission, nodes.take(2).collect_array()?))
+        Some(Disagreement(submission, nodes.take(2).collect_array()?))
     }
 
     /// A mask mismatch blames the bank, so it needs two sites. A match needs one holder per subset,

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use batch::{MAX_BATCH_BYTES, StoredBody, SubmissionBatch};
 pub use claims::{ClaimRequest, ClaimTally, MAX_CLAIM_SUBMISSIONS};
 pub use evidence::{
-    DecisionContext, Decisions, Dissent, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
+    DecisionContext, Decisions, Disagreement, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
 };
 pub use job::Assignment;
 use proofgate_proof::{MaskClaim, VerifyError};

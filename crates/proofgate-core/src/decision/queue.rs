@@ -10,7 +10,7 @@ use std::{
 use proofgate_proof::MaskClaim;
 
 use super::{
-    Agreement, Assignment, Dissent, Finding, Verdicts,
+    Agreement, Assignment, Disagreement, Finding, Verdicts,
     evidence::Sites,
     hash_claims,
     job::{Job, Lease, Mode, Vote},
@@ -52,7 +52,7 @@ pub struct Recorded {
     /// The agreements that it completed.
     pub agreements: Vec<Agreement>,
     /// Its verdicts that contradict earlier ones, which come second.
-    pub dissents: Vec<Dissent>,
+    pub disagreements: Vec<Disagreement>,
 }
 
 /// The submissions of one round that await the verdicts of enough sites, oldest first.
@@ -286,9 +286,9 @@ impl LeaseQueue {
                 .votes
                 .iter()
                 .filter(|vote| vote.finding != verdict.finding);
-            recorded.dissents.extend(dissenting.map(|vote| {
+            recorded.disagreements.extend(dissenting.map(|vote| {
                 let nodes = [(node, verdict.source), (vote.get_voter(), vote.source)];
-                Dissent(verdict.submission, nodes)
+                Disagreement(verdict.submission, nodes)
             }));
             job.voted_at = now;
             job.votes.push(Vote {

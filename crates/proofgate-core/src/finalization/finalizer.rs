@@ -264,7 +264,7 @@ impl Finalizer {
         // If the bodies are lost after only a minority has stored their sum, that minority has sealed
         // and objects to the abort. It then does what the leader would have.
         if round.dismissed_abort_count > 0 && round.masked_sum.is_none() {
-            tasks.extend(masked_sum.map(Task::RescueSum));
+            tasks.extend(masked_sum.map(Task::ReplicateSum));
         }
         if self.computation.is_none()
             && let Some(sums) = sums

@@ -49,7 +49,7 @@ pub enum Task {
     /// Asks the leader to log it.
     ProposeCertificate,
     /// Copies this masked sum to a majority, and logs it as the sealed one.
-    RescueSum(BlobRef),
+    ReplicateSum(BlobRef),
 }
 
 impl Task {

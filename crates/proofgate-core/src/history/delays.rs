@@ -27,9 +27,9 @@ impl DelayCounter {
     pub fn record_waits(&mut self, waits: &[RoundWait], elapsed_ms: u64) {
         let is_service_failing =
             (waits.iter()).any(|wait| matches!(wait, RoundWait::Service { .. }));
-        let is_excused =
+        let is_exempt =
             |wait: &RoundWait| is_service_failing && matches!(wait, RoundWait::Upload { .. });
-        for wait in waits.iter().filter(|wait| !is_excused(wait)) {
+        for wait in waits.iter().filter(|wait| !is_exempt(wait)) {
             let is_same = |delay: &Delay| {
                 discriminant(&delay.wait) == discriminant(wait)
                     && get_bank(&delay.wait) == get_bank(wait)

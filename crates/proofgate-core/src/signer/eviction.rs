@@ -263,7 +263,7 @@ impl Signer {
     pub fn summarize_record(&self) -> RecordSummary {
         let record = &self.record;
         RecordSummary {
-            frozen_epoch: record.promises.freeze.map_or(0, |freeze| freeze.epoch),
+            frozen_epoch: record.signed_state.freeze.map_or(0, |freeze| freeze.epoch),
             certificate: record.certificate.clone(),
             predecessor: record.predecessor.clone(),
             committee_change: record.committee_change.as_deref().cloned(),
@@ -273,11 +273,11 @@ impl Signer {
     /// Seals no round after `last_round` until the next call or a crash; `None` ends the limit.
     pub fn limit_seals(&mut self, last_round: Option<u64>) -> SealProgress {
         self.seal_limit = last_round;
-        let promises = &self.record.promises;
-        let certified_round = promises.round.saturating_sub(1);
+        let signed_state = &self.record.signed_state;
+        let certified_round = signed_state.round.saturating_sub(1);
         SealProgress {
-            sealed_round: promises.round * u64::from(promises.is_sealed),
-            ended_round: certified_round + u64::from(promises.certificate.is_some()),
+            sealed_round: signed_state.round * u64::from(signed_state.is_sealed),
+            ended_round: certified_round + u64::from(signed_state.certificate.is_some()),
             certified_round,
         }
     }
@@ -298,8 +298,8 @@ impl Signer {
     /// Stops signing and releasing until the log is of the epoch of `eviction`, and reports what was
     /// signed. Repeating it returns the same record.
     pub fn freeze(&mut self, eviction: &Eviction) -> Result<Unsynced<Report>, Denial> {
-        let (digest, promises) = (eviction.compute_digest(), &mut self.record.promises);
-        let freeze = match promises.freeze {
+        let (digest, signed_state) = (eviction.compute_digest(), &mut self.record.signed_state);
+        let freeze = match signed_state.freeze {
             Some(freeze) if freeze.record.eviction == digest => freeze,
             Some(later) if later.epoch >= eviction.epoch => {
                 return Err(Denial::NotReady);
@@ -310,15 +310,15 @@ impl Signer {
                 settlement: None,
                 record: FrozenRecord {
                     eviction: digest,
-                    committee_version: promises.committee_version,
-                    successor: promises.successor,
-                    round: promises.round,
-                    announcement: promises.announcement,
-                    certificate: promises.certificate.map(|signed| signed.digest),
+                    committee_version: signed_state.committee_version,
+                    successor: signed_state.successor,
+                    round: signed_state.round,
+                    announcement: signed_state.announcement,
+                    certificate: signed_state.certificate.map(|signed| signed.digest),
                 },
             },
         };
-        promises.freeze = Some(freeze);
+        signed_state.freeze = Some(freeze);
         Ok(self.issue(Report {
             record: self.sign(freeze.record),
             certificate: self.record.certificate.clone(),
@@ -336,7 +336,7 @@ impl Signer {
         let is_reported = |own: &FrozenRecord| {
             own.eviction == eviction && resolution.list_records().contains(own)
         };
-        let mut freeze = (self.record.promises.freeze)
+        let mut freeze = (self.record.signed_state.freeze)
             .filter(|freeze| is_reported(&freeze.record))
             .ok_or(Denial::NotReady)?;
         // Every signer decides under the committees of the resolution, whichever others it knows.
@@ -349,7 +349,7 @@ impl Signer {
         } else {
             self.settle_record(&committees, resolution, &settlement);
             freeze.settlement = Some(digest);
-            self.record.promises.freeze = Some(freeze);
+            self.record.signed_state.freeze = Some(freeze);
         }
         Ok(self.issue(match settlement {
             Settlement::Nothing => Settlement::Nothing,
@@ -371,19 +371,19 @@ impl Signer {
             committee_change: committees.changes.last().cloned().map(Arc::new),
             ..Record::default()
         };
-        let promises = &mut record.promises;
-        promises.committee_version = committees.get_latest().version;
-        promises.round = resolution.get_round();
+        let signed_state = &mut record.signed_state;
+        signed_state.committee_version = committees.get_latest().version;
+        signed_state.round = resolution.get_round();
         match settlement {
             Settlement::Nothing => {}
             Settlement::Certificate(certificate) => {
-                promises.announcement = Some(certificate.announcement);
-                promises.is_settled = true;
-                promises.certificate = Some(SignedResult::from(certificate));
+                signed_state.announcement = Some(certificate.announcement);
+                signed_state.is_settled = true;
+                signed_state.certificate = Some(SignedResult::from(certificate));
                 record.certificate = Some(certificate.clone());
             }
             Settlement::Successor(successor) => {
-                promises.successor = Some(successor.compute_digest());
+                signed_state.successor = Some(successor.compute_digest());
                 record.successor = Some(successor.clone());
             }
         }

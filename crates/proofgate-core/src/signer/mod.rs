@@ -7,7 +7,7 @@
 //! successor per committee. Two majorities of 4 or 6 coordinators share an honest signer, so each of
 //! these is unique in the cluster.
 //!
-//! Without a liar, every signed statement follows from a committed log, so no rule ever blocks a
+//! Without an adversary, every signed statement follows from a committed log, so no rule ever blocks a
 //! round: after a crash the signer signs the same digests again. The module has no I/O, no clock and
 //! no task.
 
@@ -144,7 +144,7 @@ impl Signer {
     /// Moves to the round after the latest certificate of `state`, which erases older subset keys.
     pub fn follow_certificates(&mut self, state: &ClusterState) -> Result<(), Denial> {
         // Beside a log of an earlier epoch, the signer would promise what the restarted one contradicts.
-        if let Some(freeze) = &mut self.record.promises.freeze {
+        if let Some(freeze) = &mut self.record.signed_state.freeze {
             let is_restarted = state.get_epoch() >= freeze.epoch;
             self.rules.check(Rule::Frozen, is_restarted)?;
             if is_restarted {
@@ -156,14 +156,14 @@ impl Signer {
             let extended = self.committees.extend(change.clone());
             extended.map_err(|_| Rule::SignedPredecessor)?;
         }
-        let (rules, promises) = (self.rules, &mut self.record.promises);
+        let (rules, signed_state) = (self.rules, &mut self.record.signed_state);
         let predecessor = state.certificates.last();
         let number = predecessor.map_or(1, |last| last.statement.round.saturating_add(1));
         let version = self.committees.get_for_round(number).version;
-        rules.check(Rule::NoEarlierRound, number >= promises.round)?;
+        rules.check(Rule::NoEarlierRound, number >= signed_state.round)?;
         rules.check(
             Rule::NoEarlierCommittee,
-            version >= promises.committee_version,
+            version >= signed_state.committee_version,
         )?;
         if predecessor != self.predecessor.as_ref() {
             let is_signed = |last: &Arc<_>| self.committees.verify_certificate(last).is_ok();
@@ -172,16 +172,16 @@ impl Signer {
             self.record.predecessor = predecessor.cloned();
         }
         // A round that a successor has taken over was never announced by a majority before.
-        let is_new_committee = version != promises.committee_version;
+        let is_new_committee = version != signed_state.committee_version;
         if is_new_committee {
             let changes = self.committees.get_changes_after(version.saturating_sub(1));
             self.record.committee_change = changes.first().cloned().map(Arc::new);
         }
         // A successor that was to take over a round has lost to the certificate of that round.
-        if number != promises.round || is_new_committee {
-            *promises = SignedState {
+        if number != signed_state.round || is_new_committee {
+            *signed_state = SignedState {
                 committee_version: version,
-                freeze: promises.freeze,
+                freeze: signed_state.freeze,
                 round: number,
                 ..SignedState::default()
             };
@@ -214,21 +214,22 @@ impl Signer {
             .filter(|next| next.cluster_id == committee.cluster_id)
             .filter(|next| next.version == committee.version + 1)
             .ok_or(Denial::NotReady)?;
-        let (digest, promises) = (next.compute_digest(), &mut self.record.promises);
+        let (digest, signed_state) = (next.compute_digest(), &mut self.record.signed_state);
         let is_between_rounds =
-            next.first_round == promises.round && promises.announcement.is_none();
+            next.first_round == signed_state.round && signed_state.announcement.is_none();
         self.rules
             .check(Rule::SuccessorBetweenRounds, is_between_rounds)?;
-        let is_first = promises.successor.is_none_or(|signed| signed == digest);
+        let is_first = signed_state.successor.is_none_or(|signed| signed == digest);
         self.rules.check(Rule::OneSuccessor, is_first)?;
-        promises.successor = Some(digest);
+        signed_state.successor = Some(digest);
         self.record.successor = Some(next.clone());
         Ok(digest)
     }
 
     /// Returns the committee of the record's round.
     fn get_committee(&self) -> &Committee {
-        self.committees.get_for_round(self.record.promises.round)
+        self.committees
+            .get_for_round(self.record.signed_state.round)
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

@@ -17,8 +17,8 @@ const SECTOR_BYTES: usize = 512;
 /// What the signer has promised in its latest round. Its size does not grow with the round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Record {
-    pub(super) promises: SignedState,
-    /// The statements that `promises` names, for the report of an eviction.
+    pub(super) signed_state: SignedState,
+    /// The statements that `signed_state` names, for the report of an eviction.
     pub(super) certificate: Option<Certificate>,
     pub(super) successor: Option<Committee>,
     /// The statements that moved the signer to its round and its committee. If the data directory is
@@ -90,8 +90,10 @@ impl Record {
     /// the new ones. The statements that follow are authenticated by their digests in the promises,
     /// or by their own signatures.
     pub fn encode(&self) -> Vec<u8> {
-        let mut payload =
-            encoding::encode(&encoding::encode_versioned(FORMAT_VERSION, &self.promises));
+        let mut payload = encoding::encode(&encoding::encode_versioned(
+            FORMAT_VERSION,
+            &self.signed_state,
+        ));
         assert!(payload.len() <= SECTOR_BYTES - size_of::<Digest>());
         payload.resize(SECTOR_BYTES - size_of::<Digest>(), 0);
         let statements = encoding::encode(&(
@@ -111,14 +113,15 @@ impl Record {
             return Err(RecordError::Checksum);
         }
         let versioned = postcard::from_bytes(payload).map_err(DecodeError::from)?;
-        let promises: SignedState = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
+        let signed_state: SignedState = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
         let ((certificate, successor), rest): ((Option<Certificate>, Option<Committee>), _) =
             postcard::take_from_bytes(statements).unwrap_or_default();
         let (predecessor, committee_change) = postcard::from_bytes(rest).unwrap_or_default();
         Ok(Self {
-            certificate: certificate.filter(|found| Some(found.into()) == promises.certificate),
-            successor: successor.filter(|found| Some(found.compute_digest()) == promises.successor),
-            promises,
+            certificate: certificate.filter(|found| Some(found.into()) == signed_state.certificate),
+            successor: successor
+                .filter(|found| Some(found.compute_digest()) == signed_state.successor),
+            signed_state,
             predecessor,
             committee_change,
         })

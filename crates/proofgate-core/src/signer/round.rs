@@ -61,12 +61,12 @@ impl Signer {
         )?;
         self.rules
             .check(Rule::NoSealAfterAbort, !self.has_signed_abort())?;
-        if !self.record.promises.is_sealed {
+        if !self.record.signed_state.is_sealed {
             if self.seal_limit.is_some_and(|limit| seal.round > limit) {
                 return Err(Denial::NotReady);
             }
             self.check_consent(round)?;
-            self.record.promises.is_sealed = true;
+            self.record.signed_state.is_sealed = true;
         }
         Ok(self.issue(self.sign(seal)))
     }
@@ -107,7 +107,7 @@ impl Signer {
             && publication.map(|publication| publication.participant_count)
                 == Some(audit.0.head.participant_count);
         self.rules.check(Rule::OwnAudit, is_audited)?;
-        if self.record.promises.certificate.is_none() {
+        if self.record.signed_state.certificate.is_none() {
             self.check_consent(round)?;
         }
         self.promise_certificate(&certificate)?;
@@ -116,9 +116,11 @@ impl Signer {
 
     /// Returns the round from which on the signer has signed no model.
     pub fn get_first_unsigned_round(&self) -> u64 {
-        let promises = &self.record.promises;
-        let has_signed = promises.certificate.is_some_and(|signed| !signed.is_abort);
-        promises.round.saturating_add(has_signed.into())
+        let signed_state = &self.record.signed_state;
+        let has_signed = signed_state
+            .certificate
+            .is_some_and(|signed| !signed.is_abort);
+        signed_state.round.saturating_add(has_signed.into())
     }
 
     /// Accepts the announcement in `state` as the only one of its round.
@@ -128,12 +130,12 @@ impl Signer {
     ) -> Result<(&'a Round, &mut OpenRound), Denial> {
         self.follow_certificates(state)?;
         self.rules
-            .check(Rule::Frozen, !self.record.promises.is_settled)?;
+            .check(Rule::Frozen, !self.record.signed_state.is_settled)?;
         let round = state.round.as_ref().ok_or(Denial::NotReady)?;
         let announcement = &round.announcement.statement;
         if self.round.as_ref().map(|open| &open.announcement) != Some(announcement) {
             let open = self.verify_announcement(state, round)?;
-            self.record.promises.announcement = Some(open.keys.announcement);
+            self.record.signed_state.announcement = Some(open.keys.announcement);
             self.round = Some(open);
         }
         Ok((round, self.round.as_mut().expect("the round is open")))
@@ -144,13 +146,18 @@ impl Signer {
         state: &ClusterState,
         round: &Round,
     ) -> Result<OpenRound, Denial> {
-        let (rules, promises, committee) =
-            (self.rules, &self.record.promises, self.get_committee());
+        let (rules, signed_state, committee) =
+            (self.rules, &self.record.signed_state, self.get_committee());
         let announcement = &round.announcement.statement;
         let digest = announcement.compute_digest();
-        let is_first = promises.announcement.is_none_or(|known| known == digest);
+        let is_first = signed_state
+            .announcement
+            .is_none_or(|known| known == digest);
         rules.check(Rule::OneAnnouncement, is_first)?;
-        rules.check(Rule::SuccessorBetweenRounds, promises.successor.is_none())?;
+        rules.check(
+            Rule::SuccessorBetweenRounds,
+            signed_state.successor.is_none(),
+        )?;
         let predecessor = self.predecessor.as_ref().map(|last| &last.statement);
         let continues_model =
             announcement.cluster_id == committee.cluster_id && announcement.follows(predecessor);
@@ -204,11 +211,11 @@ impl Signer {
     ) -> Result<(&'a Round, &OpenRound), Denial> {
         let (round, _) = self.enter_round(state)?;
         let open = self.round.as_mut().expect("the round is open");
-        let promises = &mut self.record.promises;
-        let recorded = (promises.head, promises.is_sealed);
+        let signed_state = &mut self.record.signed_state;
+        let recorded = (signed_state.head, signed_state.is_sealed);
         open.chain
             .extend(&open.announcement, (state, round), recorded, self.rules)?;
-        promises.head = open.chain.get_head();
+        signed_state.head = open.chain.get_head();
         Ok((round, open))
     }
 
@@ -236,14 +243,16 @@ impl Signer {
         let (round, _) = self.enter_round(state)?;
         let request = round.abort_request.as_ref().ok_or(Denial::NotReady)?;
         let is_by_operator = matches!(request.reason, AbortReason::Operator { .. });
-        let promises = &mut self.record.promises;
-        let has_published = promises.certificate.is_some_and(|signed| !signed.is_abort);
+        let signed_state = &mut self.record.signed_state;
+        let has_published = signed_state
+            .certificate
+            .is_some_and(|signed| !signed.is_abort);
         let vote = Vote {
             request_index: round.dismissed_abort_count,
-            is_consent: !has_published && (is_by_operator || !promises.is_sealed),
+            is_consent: !has_published && (is_by_operator || !signed_state.is_sealed),
         };
         if vote.is_consent {
-            promises.consent = promises.consent.max(Some(vote.request_index));
+            signed_state.consent = signed_state.consent.max(Some(vote.request_index));
         }
         let subject = Subject::AbortVote(round.get_number(), vote);
         Ok((subject, round.compute_vote_digest(vote)))
@@ -267,7 +276,7 @@ impl Signer {
             let keeps_model = certificate.is_end_of(&announcement) && is_model_allowed;
             rules.check(Rule::AbortKeepsModel, keeps_model)?;
             let is_by_operator = matches!(reason, AbortReason::Operator { .. });
-            let is_allowed = is_by_operator || !self.record.promises.is_sealed;
+            let is_allowed = is_by_operator || !self.record.signed_state.is_sealed;
             rules.check(Rule::OperatorAbortsAfterSeal, is_allowed)?;
         }
         self.promise_certificate(certificate)
@@ -305,7 +314,7 @@ impl Signer {
 
     fn promise_certificate(&mut self, certificate: &Certificate) -> Result<Digest, Denial> {
         let result = SignedResult::from(certificate);
-        let signed = &mut self.record.promises.certificate;
+        let signed = &mut self.record.signed_state.certificate;
         let is_first = signed.is_none_or(|signed| signed == result);
         self.rules.check(Rule::OneCertificate, is_first)?;
         *signed = Some(result);
@@ -314,14 +323,14 @@ impl Signer {
     }
 
     fn has_signed_abort(&self) -> bool {
-        let signed = self.record.promises.certificate;
+        let signed = self.record.signed_state.certificate;
         signed.is_some_and(|signed| signed.is_abort)
     }
 
     /// A majority of consents aborts the round, after which each of those signers must be able to
     /// sign the abort.
     fn check_consent(&self, round: &Round) -> Result<(), Rule> {
-        let consent = self.record.promises.consent;
+        let consent = self.record.signed_state.consent;
         let is_free = consent.is_none_or(|index| index < round.dismissed_abort_count);
         self.rules.check(Rule::KeepsConsent, is_free)
     }

@@ -109,7 +109,7 @@ impl ClusterState {
     /// Returns the header of a retained round that names `commitment`, whose bytes have `digest`.
     ///
     /// Only this bank's own rounds are compared: otherwise a thief who sends a stolen commitment
-    /// first would have its victim refused. The header may have come in a snapshot, which is not checked
+    /// first would have its target refused. The header may have come in a snapshot, which is not checked
     /// for the signatures of past acceptances.
     fn find_replayed_header(
         &self,

@@ -32,14 +32,14 @@ pub struct JoinRequest {
 pub enum Step {
     /// Stops replicating to these learners.
     RemoveLearners(BTreeSet<u64>),
-    /// Starts replicating to the applicant.
+    /// Starts replicating to the candidate.
     AddLearner,
     /// Replaces the voters, and removes those that lose their vote.
     SetVoters(BTreeSet<u64>),
 }
 
 impl Disks {
-    /// Returns the next step for `applicant`, if there is one. `members` is the latest committee, and
+    /// Returns the next step for `candidate`, if there is one. `members` is the latest committee, and
     /// `candidates` are the coordinators that are about to join it.
     pub fn plan_step(
         &self,

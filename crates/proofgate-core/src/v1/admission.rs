@@ -86,7 +86,7 @@ impl ClusterState {
         )?;
         let received = Digest::compute(&statement.bytes);
         // Only this bank's own rounds are compared: otherwise a thief who sends a stolen commitment
-        // first would have its victim refused.
+        // first would have its target refused.
         let is_original = |earlier: &&Arc<Round>| {
             earlier.get_number() < statement.round
                 && earlier.ledger.get_commitment_digest(statement.bank) == Some(received)

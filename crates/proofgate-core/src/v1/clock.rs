@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    command::{Disturbance, Tick, UploadCondition},
+    command::{RecoveryCause, Tick, UploadCondition},
     settings::RoundSettings,
 };
 
@@ -46,20 +46,20 @@ impl RoundClock {
             .min(MAX_TICK_MS)
             .min(self.get_remaining_ms());
         if tick.elapsed_ms > MAX_TICK_MS {
-            self.recover(Disturbance::TickGap);
+            self.recover(RecoveryCause::TickGap);
         }
-        if let Some(disturbance) = tick.disturbance {
-            self.recover(disturbance);
+        if let Some(recovery_cause) = tick.recovery_cause {
+            self.recover(recovery_cause);
         }
     }
-    pub(super) fn recover(&mut self, disturbance: Disturbance) {
-        let window_ms = match disturbance {
+    pub(super) fn recover(&mut self, recovery_cause: RecoveryCause) {
+        let window_ms = match recovery_cause {
             // A coordinator may stay down for long. A bank that sent before the scheduled deadline needs
             // only the time to try another one, and earlier extensions count toward that time.
-            Disturbance::UnreachableCoordinator => {
+            RecoveryCause::UnreachableCoordinator => {
                 (self.recovery_window_ms / 2).saturating_sub(self.extension_ms)
             }
-            Disturbance::NewTerm | Disturbance::TickGap | Disturbance::Overload => {
+            RecoveryCause::NewTerm | RecoveryCause::TickGap | RecoveryCause::Overload => {
                 self.recovery_window_ms
             }
         };
@@ -70,7 +70,7 @@ impl RoundClock {
     pub(super) fn tick_after_deadline(&mut self, tick: Tick) -> bool {
         let elapsed_ms = tick.elapsed_ms.min(MAX_TICK_MS);
         let is_gap = tick.elapsed_ms > MAX_TICK_MS;
-        let is_backlog = tick.uploads == UploadCondition::Backlog || tick.disturbance.is_some();
+        let is_backlog = tick.uploads == UploadCondition::Backlog || tick.recovery_cause.is_some();
         if tick.uploads == UploadCondition::Unavailable {
             self.restart_body_window();
         } else if (is_gap || is_backlog) && self.backlog_ms < MAX_BACKLOG_MS {

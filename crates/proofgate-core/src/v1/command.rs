@@ -55,11 +55,11 @@ pub enum RoundCommand {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Tick {
     pub elapsed_ms: u64,
-    pub disturbance: Option<Disturbance>,
+    pub recovery_cause: Option<RecoveryCause>,
     pub uploads: UploadCondition,
 }
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Disturbance {
+pub enum RecoveryCause {
     NewTerm,
     TickGap,
     Overload,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     clock::RoundClock,
-    command::{Attestation, Disturbance, RoundCommand, SubsetKey},
+    command::{Attestation, RecoveryCause, RoundCommand, SubsetKey},
     committee::Committee,
     ledger::Ledger,
     refusal::Refusal,
@@ -141,7 +141,7 @@ impl Round {
 
     pub(super) fn begin_term(&mut self) {
         match self.phase {
-            Phase::Open => self.clock.recover(Disturbance::NewTerm),
+            Phase::Open => self.clock.recover(RecoveryCause::NewTerm),
             _ => self.clock.restart_body_window(),
         }
     }

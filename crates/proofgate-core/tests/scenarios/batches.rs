@@ -31,12 +31,15 @@ fn gather_body(cluster: &mut Cluster, bank: u32, verifiers: [u32; 2]) -> StoredB
     }
 }
 
-fn assemble_batches(cluster: &Cluster, bodies: &[StoredBody]) -> (Vec<Command>, Vec<Dissent>) {
-    let (round, mut dissents) = (cluster.get_round(), Vec::new());
+fn assemble_batches(cluster: &Cluster, bodies: &[StoredBody]) -> (Vec<Command>, Vec<Disagreement>) {
+    let (round, mut disagreements) = (cluster.get_round(), Vec::new());
     let context = round.to_decision_context(&cluster.state.registry);
     let sign_report = |ids: &[_]| sign_body_reports(round, get_ingest(0), ids, BodyReport::Stored);
-    let batches = SubmissionBatch::assemble(&context, bodies, &sign_report, &mut dissents);
-    (batches.into_iter().map(Command::Batch).collect(), dissents)
+    let batches = SubmissionBatch::assemble(&context, bodies, &sign_report, &mut disagreements);
+    (
+        batches.into_iter().map(Command::Batch).collect(),
+        disagreements,
+    )
 }
 
 /// Returns the numbers of stored and of accepted submissions after `commands` of ingest node 0.
@@ -57,8 +60,8 @@ fn batch_accepts_only_with_independent_verdicts() {
     let mut cluster = Cluster::start();
     let bodies = [(0, [0, 1]), (1, [2, 2])]
         .map(|(bank, verifiers)| gather_body(&mut cluster, bank, verifiers));
-    let (commands, dissents) = assemble_batches(&cluster, &bodies);
-    assert_eq!((commands.len(), dissents), (1, Vec::new()));
+    let (commands, disagreements) = assemble_batches(&cluster, &bodies);
+    assert_eq!((commands.len(), disagreements), (1, Vec::new()));
     assert_eq!(apply_batches(&mut cluster, commands), (2, 1));
     let ledger = &cluster.get_round().ledger;
     assert!(ledger.find_accepted(bodies[0].submission.bank).is_some());
@@ -84,10 +87,10 @@ fn verdicts_that_differ_decide_nothing_and_name_their_nodes() {
         finding: Finding::Refused(Refusal::from_malformed("false")),
     };
     body.evidence.verdicts[1] = sign_verdicts(cluster.get_round(), get_verifier(1), vec![verdict]);
-    let (commands, mut dissents) = assemble_batches(&cluster, &[body]);
-    dissents[0].1.sort();
+    let (commands, mut disagreements) = assemble_batches(&cluster, &[body]);
+    disagreements[0].1.sort();
     assert_eq!(
-        dissents[0].1,
+        disagreements[0].1,
         [0, 1].map(|id| (get_verifier(id), get_ingest(id)))
     );
     assert_eq!(apply_batches(&mut cluster, commands), (1, 0));

@@ -155,12 +155,15 @@ fn site_votes_once_and_a_third_site_settles_a_disagreement() {
         );
     }
     let second = record_verdict(&mut queue, 1, "b");
-    let dissenters: Vec<_> = second
-        .dissents
+    let disagreeing_nodes: Vec<_> = second
+        .disagreements
         .iter()
-        .map(|dissent| dissent.1[1].0.id)
+        .map(|disagreement| disagreement.1[1].0.id)
         .collect();
-    assert_eq!((second.agreements.len(), dissenters), (0, vec![0, 10]));
+    assert_eq!(
+        (second.agreements.len(), disagreeing_nodes),
+        (0, vec![0, 10])
+    );
     assert_eq!(
         [0, 11, 2].map(|node| lease_jobs(&mut queue, node, 0).len()),
         [0, 0, 1]

@@ -6,7 +6,7 @@ use proofgate_core::{state::*, *};
 
 use crate::support::{cluster::*, proofs::*, *};
 
-const VICTIM: BankId = BankId(3);
+const TARGET: BankId = BankId(3);
 
 fn verify_state(state: &ClusterState) -> Result<(), StateError> {
     state.verify_evidence(&create_consortium(3))
@@ -31,13 +31,13 @@ fn assert_refused(state: &ClusterState, expected: &str, forge: impl FnOnce(&mut 
     );
 }
 
-/// Returns a cluster in round 2, and the victim's honest submissions for rounds 1 and 2, which it has not sent.
+/// Returns a cluster in round 2, and the target's honest submissions for rounds 1 and 2, which it has not sent.
 fn start_second_round() -> (Cluster, [Submission; 2]) {
     let mut cluster = Cluster::start();
-    let first = cluster.prepare_valid(VICTIM.0);
+    let first = cluster.prepare_valid(TARGET.0);
     cluster.accept_banks(0..2);
     cluster.publish();
-    let second = cluster.prepare_valid(VICTIM.0);
+    let second = cluster.prepare_valid(TARGET.0);
     (cluster, [first, second])
 }
 
@@ -142,7 +142,7 @@ fn planted_statements_from_which_a_refusal_would_follow_are_detected() {
     let (mut cluster, [earlier, current]) = start_second_round();
     let state = cluster.state.clone();
     // Each would lead to `too_many_attempts`, `invalid_proof` or `commitment_conflict`.
-    let foreign_key = derive_key(VICTIM, 7);
+    let foreign_key = derive_key(TARGET, 7);
     let foreign_header = alter_header(&earlier, &foreign_key, |_| ()).header;
     let foreign_commitment = BankSigned::sign(current.commitment.statement.clone(), &foreign_key);
     assert_refused(&state, "participants", |state| {
@@ -159,7 +159,7 @@ fn planted_statements_from_which_a_refusal_would_follow_are_detected() {
             get_ledger(state, 2).replace_commitment(commitment)
         });
     }
-    // The liar's own report would then be the second.
+    // The adversary's own report would then be the second.
     cluster.submit(&current);
     assert_refused(&cluster.state, "does not support the decision", |state| {
         get_ledger(state, 2).insert_mismatch_reporter(get_id(&current), get_ingest(1))

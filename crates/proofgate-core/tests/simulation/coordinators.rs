@@ -346,7 +346,7 @@ impl World {
             .queue
             .record(verdicts, &[claims], &self.head.registry, now);
         leader.agreements.extend(recorded.agreements);
-        if !recorded.dissents.is_empty() {
+        if !recorded.disagreements.is_empty() {
             self.count_event("verdicts disagree");
         }
     }

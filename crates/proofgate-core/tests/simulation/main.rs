@@ -1,7 +1,7 @@
 //! Seeded deterministic simulation of the round logic: the real `ClusterState`, batches and `LeaseQueue`,
 //! real proofs and signatures, and models of the log, the network and the tasks of the nodes.
 //!
-//! The module `signers` runs the real signers, also against a liar.
+//! The module `signers` runs the real signers, also against an adversary.
 //!
 //! `PROOFGATE_SIMULATION_SEED=17` runs one seed and prints its log.
 //! `PROOFGATE_SIMULATION_SEED_COUNT` sets the number of seeds.

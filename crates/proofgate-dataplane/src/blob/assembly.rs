@@ -40,7 +40,7 @@ pub(super) struct Assembly {
     unverified: Vec<Slot>,
     /// The end of the chunks that earlier probes were given.
     probe_end: usize,
-    liars: Vec<Principal>,
+    adversaries: Vec<Principal>,
 }
 
 impl Assembly {
@@ -52,7 +52,7 @@ impl Assembly {
             chaining_values: vec![blob.hash.0; chunk_count + 1],
             unverified: vec![Slot::Missing; chunk_count],
             probe_end: 0,
-            liars: Vec::new(),
+            adversaries: Vec::new(),
         }
     }
 
@@ -92,8 +92,8 @@ impl Assembly {
     }
 
     /// Returns whether `source` has sent a wrong chunk.
-    pub fn is_liar(&self, source: Principal) -> bool {
-        self.liars.contains(&source)
+    pub fn is_adversary(&self, source: Principal) -> bool {
+        self.adversaries.contains(&source)
     }
 
     /// Selects about `max_count` chunks that are needed last, so that a probe duplicates nothing, unless few remain.
@@ -120,7 +120,7 @@ impl Assembly {
 
     /// Takes the chunk at `index` out of `stream`, and verifies every chunk that can be verified then.
     pub fn store_chunk(&mut self, source: Principal, index: usize, stream: &mut impl Buf) {
-        if self.is_liar(source) || !matches!(self.unverified.get(index), Some(Slot::Missing)) {
+        if self.is_adversary(source) || !matches!(self.unverified.get(index), Some(Slot::Missing)) {
             return stream.advance(self.count_stream_bytes(index));
         }
         stream.copy_to_slice(&mut self.chaining_values[index]);
@@ -149,7 +149,7 @@ impl Assembly {
                 self.unverified.pop();
                 continue;
             }
-            self.liars.push(source);
+            self.adversaries.push(source);
             for slot in self
                 .unverified
                 .iter_mut()

@@ -144,7 +144,7 @@ impl<'a> BlobDownload<'a> {
         ));
         let attempts = std::iter::from_fn(|| {
             let candidate = schedule.lock().take_candidate(
-                |source| self.assembly.lock().is_liar(source),
+                |source| self.assembly.lock().is_adversary(source),
                 |source| self.start_pace(source),
                 Instant::now(),
             )?;
@@ -336,7 +336,7 @@ impl<'a> BlobDownload<'a> {
             }
             let mut assembly = self.assembly.lock();
             assembly.store_chunk(source.principal, index, &mut pieces);
-            if assembly.is_liar(source.principal) {
+            if assembly.is_adversary(source.principal) {
                 return Err(Status::data_loss(format!(
                     "{source} has sent a wrong chunk of blob {}",
                     self.blob.hash

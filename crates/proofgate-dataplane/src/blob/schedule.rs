@@ -140,7 +140,7 @@ impl<'s> Schedule<'s> {
     /// Returns the next source, as the primary if there is none, or else for a probe that is due.
     pub fn take_candidate(
         &mut self,
-        is_liar: impl Fn(Principal) -> bool,
+        is_adversary: impl Fn(Principal) -> bool,
         start_pace: impl Fn(&Endpoint) -> Pace,
         now: Instant,
     ) -> Option<Candidate<'s>> {
@@ -148,7 +148,7 @@ impl<'s> Schedule<'s> {
             return None;
         }
         self.candidates
-            .retain(|candidate| !is_liar(candidate.source.principal));
+            .retain(|candidate| !is_adversary(candidate.source.principal));
         let index = self
             .candidates
             .iter()

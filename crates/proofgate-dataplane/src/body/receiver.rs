@@ -248,7 +248,7 @@ impl Receiver {
                 let write = move || writer.write_block(&pages, &payload).map(|()| writer);
                 bodies.resources.disk.run_write(write).await
             };
-            writer = result.map_err(|error| excuse_if_resumed(error, start_offset))?;
+            writer = result.map_err(|error| map_resumed_error(error, start_offset))?;
         }
         if !unread.is_empty() {
             let message = format!("the body is longer than the announced {length} bytes");
@@ -256,7 +256,7 @@ impl Receiver {
         }
         credit.written_bytes = self.record.count_written_bytes() as u64;
         transfer.set_credit(credit);
-        (writer.finish()).map_err(|error| excuse_if_resumed(error, start_offset))
+        (writer.finish()).map_err(|error| map_resumed_error(error, start_offset))
     }
 
     /// Waits for the sender's next bytes, unless a newer transfer takes over or the bank stays silent.
@@ -375,7 +375,7 @@ fn copy_payload_start(first_payload: &[u8]) -> Bytes {
 }
 
 /// The bytes before `start_offset` may be another sender's, so a mismatch says nothing about this one.
-fn excuse_if_resumed(error: ReceiveError, start_offset: u64) -> ReceiveError {
+fn map_resumed_error(error: ReceiveError, start_offset: u64) -> ReceiveError {
     match error {
         ReceiveError::Mismatch(_) if start_offset > 0 => Status::aborted(format!(
             "the body that was resumed at byte {start_offset} does not match its header, and was discarded"

@@ -196,7 +196,7 @@ async fn await_certificate(
     }
     let certificate = loop {
         let changed = applied.watch_bank(bank);
-        if let Some(certificate) = coordinator.supply.find_certificate(request.round) {
+        if let Some(certificate) = coordinator.distributor.find_certificate(request.round) {
             break certificate;
         }
         let upload_targets = applied.inspect_round(request.round, |round| {
@@ -210,7 +210,7 @@ async fn await_certificate(
             return Ok(RoundEnd::NeedsBody(targets));
         }
         let certified = coordinator
-            .supply
+            .distributor
             .wait_for_certificate(request.round.max(1));
         tokio::select! {
             () = changed => {}
@@ -223,7 +223,7 @@ async fn await_certificate(
         }
     };
     let model = certificate.statement.state.model;
-    let is_inline = !is_streamed(model) && coordinator.supply.is_public(model);
+    let is_inline = !is_streamed(model) && coordinator.distributor.is_public(model);
     let model = if is_inline {
         coordinator.blobs.get_blob(model).await.ok()
     } else {

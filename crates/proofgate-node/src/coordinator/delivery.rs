@@ -24,16 +24,16 @@ pub(super) async fn handle_read(
         ))
     };
     let (role, blobs) = (peer.principal.role, &coordinator.blobs);
-    let is_supplied = role == Role::Ingest && coordinator.supply.is_supplied(blob);
+    let is_supplied = role == Role::Ingest && coordinator.distributor.is_supplied(blob);
     let stored = if role == Role::Coordinator || is_supplied {
         // A peer gets only what is here, or two coordinators could wait for each other.
         blobs.find_local_blob(blob).await.ok_or_else(not_found)?
     } else {
         coordinator.check_member(&peer).await?;
-        if !coordinator.supply.is_public(blob) {
+        if !coordinator.distributor.is_public(blob) {
             coordinator.round_reads.catch_up().await?;
         }
-        if coordinator.supply.is_public(blob) {
+        if coordinator.distributor.is_public(blob) {
             coordinator.blobs.get_chunked_blob(blob).await?
         } else {
             return Err(not_found());
@@ -55,8 +55,11 @@ pub(super) async fn handle_subscription(
 > {
     let applied = &coordinator.applied;
     coordinator.check_member(&peer).await?;
-    coordinator.supply.wait_for_certificate(request.round).await;
-    coordinator.supply.wait_until_supplied().await;
+    coordinator
+        .distributor
+        .wait_for_certificate(request.round)
+        .await;
+    coordinator.distributor.wait_until_supplied().await;
     // The caller may have been revoked while it waited.
     check_not_revoked(&applied.read().roster.exclusions, &peer)?;
     let not_found = || {
@@ -66,11 +69,11 @@ pub(super) async fn handle_subscription(
         ))
     };
     let certificate = coordinator
-        .supply
+        .distributor
         .find_certificate(request.round)
         .ok_or_else(not_found)?;
     let blob = match request.select_blob(&certificate.statement) {
-        Some(blob) if !coordinator.supply.is_public(blob) => return Err(not_found()),
+        Some(blob) if !coordinator.distributor.is_public(blob) => return Err(not_found()),
         Some(blob) => Some(coordinator.blobs.get_chunked_blob(blob).await?),
         None => None,
     };

@@ -7,8 +7,10 @@ mod blobs;
 mod claim_checks;
 mod claim_review;
 mod delivery;
+mod distributor;
 mod eviction;
 mod exchange;
+mod fallback_verifier;
 mod finalizer;
 mod folds;
 mod header_queue;
@@ -21,9 +23,7 @@ mod rejoin;
 mod revocation;
 mod round_reads;
 mod signing;
-mod stand_in;
 mod status;
-mod supply;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -37,6 +37,7 @@ use tokio::sync::watch;
 use self::{
     blobs::BlobStore,
     claim_checks::KeyHolder,
+    distributor::ResultDistributor,
     exchange::OwnSignatures,
     finalizer::{AuditFailures, Components, FinalizerDriver},
     folds::FoldStore,
@@ -45,7 +46,6 @@ use self::{
     mask_sums::MaskSums,
     round_reads::RoundReads,
     signing::{LocalSigner, StoredSigner},
-    supply::ResultSupply,
 };
 pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
@@ -107,7 +107,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         applied: replica.applied.clone(),
         replica: replica.clone(),
         blobs: finalizer.components.blobs.clone(),
-        supply: finalizer.components.supply.clone(),
+        distributor: finalizer.components.distributor.clone(),
         headers: HeaderQueue::default(),
         history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
         ingest: ingest.clone(),
@@ -134,7 +134,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(coordinator.clone().offer_subset_keys());
-    tasks.spawn(coordinator.clone().supervise_stand_in());
+    tasks.spawn(coordinator.clone().supervise_fallback_verifier());
     tasks.spawn(coordinator.history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),
@@ -194,7 +194,7 @@ fn create_finalizer(
             blobs.clone(),
         ),
         mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
-        supply: ResultSupply::new(
+        distributor: ResultDistributor::new(
             node.clone(),
             applied.clone(),
             leader_connection.clone(),
@@ -215,19 +215,19 @@ fn start_finalizer(finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
         blobs,
         folds,
         mask_sums,
-        supply,
+        distributor,
         ..
     } = &finalizer.components;
     tasks.spawn(blobs.clone().maintain_blobs());
     tasks.spawn(folds.clone().delete_superseded());
     tasks.spawn(mask_sums.clone().sum_rounds());
-    tasks.spawn(supply.clone().push_certificates());
+    tasks.spawn(distributor.clone().push_certificates());
     let router = (signatures.add_routes(Router::new()))
         .route(blobs, BlobStore::handle_store)
         .route(folds, FoldStore::handle_store)
         .route(mask_sums, MaskSums::encrypt_sum)
         .route(mask_sums, MaskSums::release_sum)
-        .route(supply, ResultSupply::handle_push);
+        .route(distributor, ResultDistributor::handle_push);
     tasks.spawn(finalizer.finalize_rounds());
     router
 }
@@ -260,7 +260,7 @@ struct Coordinator {
     history: Arc<History>,
     ingest: Arc<Ingest>,
     round_reads: RoundReads,
-    supply: Arc<ResultSupply>,
+    distributor: Arc<ResultDistributor>,
     audit_failures: watch::Receiver<AuditFailures>,
     /// Set while this coordinator leads.
     leader: RwLock<Option<Arc<Leader>>>,

@@ -142,9 +142,11 @@ impl Ingest {
             let reports = ids.iter().map(|&id| (id, BodyReport::Stored));
             self.sign_reports(&bodies, reports.collect())
         };
-        let mut dissents = Vec::new();
-        let batches = SubmissionBatch::assemble(&context, &stored, &sign_report, &mut dissents);
-        (dissents.iter()).for_each(|dissent| self.node.monitor.report_dissent(round, dissent));
+        let mut disagreements = Vec::new();
+        let batches =
+            SubmissionBatch::assemble(&context, &stored, &sign_report, &mut disagreements);
+        (disagreements.iter())
+            .for_each(|disagreement| self.node.monitor.report_disagreement(round, disagreement));
         let has_decisions = batches.iter().any(|batch| !batch.submissions.is_empty());
         let banks = || stored.iter().map(|body| body.submission.bank);
         trace_stage("checked", round, banks());

@@ -77,7 +77,7 @@ impl WriteClaims {
         }
     }
 
-    /// Judges a claim that a peer has recorded for this disk.
+    /// Checks a claim that a peer has recorded for this disk.
     pub fn check_claim(&self, claim: WriteClaim) -> io::Result<ClaimVerdict> {
         if claim.write_count <= self.counter.get_count() {
             return Ok(ClaimVerdict::Consistent);

@@ -35,7 +35,7 @@ fn create_codec(max_frame_bytes: usize) -> LengthDelimitedCodec {
 }
 
 /// Runs as the child of a coordinator, until standard input is closed.
-pub async fn run_stand_in() -> anyhow::Result<()> {
+pub async fn run_fallback_verifier() -> anyhow::Result<()> {
     // Failpoints are files.
     if !crate::failpoint::is_enabled() {
         let (current, maximum) = (Some(0), Some(0));
@@ -102,7 +102,7 @@ impl ChildProcess {
             options.remove(index);
         }
         let mut process = Command::new(binary)
-            .args(["verifier", "--stand-in"])
+            .args(["verifier", "--fallback"])
             .args(options)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

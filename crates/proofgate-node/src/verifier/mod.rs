@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-pub use child::run_stand_in;
+pub use child::run_fallback_verifier;
 use proofgate_core::{
     Principal, Role, SubmissionId,
     decision::{Finding, Verdict, Verdicts, Verification},

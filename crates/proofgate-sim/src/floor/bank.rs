@@ -14,7 +14,7 @@ use tokio::{
 use super::{CHUNK_BYTES, FloorPlan, Purpose};
 use crate::{
     load::{BankLinks, BankSelection},
-    workload::schedule::{BankRole, Turn},
+    workload::schedule::{BankRole, BankSchedule},
 };
 
 /// What one bank measured, in seconds.
@@ -75,12 +75,12 @@ pub async fn run_banks(
     let links = BankLinks::start(&plan.workload, selection, &own_roles)?;
     for role in own_roles {
         let proxy = links.get_address(role.bank);
-        let (plan, body, turn) = (
+        let (plan, body, bank_schedule) = (
             plan.clone(),
             body.clone(),
             banks[role.bank.0 as usize - 1].1,
         );
-        tasks.spawn(async move { run_bank(&plan, role, turn, proxy, &body).await });
+        tasks.spawn(async move { run_bank(&plan, role, bank_schedule, proxy, &body).await });
     }
     tasks.join_all().await.into_iter().collect()
 }
@@ -88,7 +88,7 @@ pub async fn run_banks(
 async fn run_bank(
     plan: &FloorPlan,
     role: BankRole,
-    turn: Option<Turn>,
+    bank_schedule: Option<BankSchedule>,
     proxy: Option<SocketAddr>,
     body: &[u8],
 ) -> anyhow::Result<BankTimes> {
@@ -96,10 +96,10 @@ async fn run_bank(
     let download_server = &plan.servers[role.bank.0 as usize % plan.servers.len()];
     let download = open_connection(download_server, proxy, Purpose::Download).await?;
     let mut upload_s = None;
-    if let Some(turn) = turn {
+    if let Some(bank_schedule) = bank_schedule {
         let upload_server = &plan.servers[plan.get_upload_server(role.bank)];
         let mut upload = open_connection(upload_server, proxy, Purpose::Upload).await?;
-        let scheduled = plan.to_instant(turn.send_s);
+        let scheduled = plan.to_instant(bank_schedule.send_s);
         sleep_until(scheduled).await;
         upload.write_all(body).await?;
         upload.read_u8().await?;

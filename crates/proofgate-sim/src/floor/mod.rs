@@ -19,7 +19,7 @@ pub use self::{
 };
 use crate::workload::{
     Workload,
-    schedule::{BankRole, Turn},
+    schedule::{BankRole, BankSchedule},
 };
 
 const CHUNK_BYTES: usize = 256 * 1_024;
@@ -94,18 +94,22 @@ impl FloorPlan {
     }
 
     /// Lists every bank, with its turn if it sends a whole body on time.
-    fn list_banks(&self) -> Vec<(BankRole, Option<Turn>)> {
+    fn list_banks(&self) -> Vec<(BankRole, Option<BankSchedule>)> {
         use proofgate_checker::Behavior::{AbandonUpload, CommitOnly, Late, TrickleUpload};
         let roles = self.workload.assign_roles();
-        let turns = self.workload.schedule_round(&roles, 1);
-        let select_turn = |(role, turn): (BankRole, Option<Turn>)| {
+        let bank_schedules = self.workload.schedule_round(&roles, 1);
+        let select_bank_schedule = |(role, bank_schedule): (BankRole, Option<BankSchedule>)| {
             (
                 role,
-                turn.filter(|_| {
+                bank_schedule.filter(|_| {
                     ![AbandonUpload, CommitOnly, Late, TrickleUpload].contains(&role.behavior)
                 }),
             )
         };
-        roles.into_iter().zip(turns).map(select_turn).collect()
+        roles
+            .into_iter()
+            .zip(bank_schedules)
+            .map(select_bank_schedule)
+            .collect()
     }
 }

@@ -71,8 +71,8 @@ impl Server {
             .map(|index| self.open_connection(index, Purpose::Completion));
         let mut peers = try_join_all(peers).await?;
         let banks = self.plan.list_banks();
-        let senders = banks.iter().filter(|(role, turn)| {
-            turn.is_some() && self.plan.get_upload_server(role.bank) == self.index
+        let senders = banks.iter().filter(|(role, bank_schedule)| {
+            bank_schedule.is_some() && self.plan.get_upload_server(role.bank) == self.index
         });
         let expected_count = senders.count();
         self.received_count

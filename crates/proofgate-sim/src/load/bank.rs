@@ -26,7 +26,7 @@ use super::{
 };
 use crate::workload::{
     link::compute_body_window_s,
-    schedule::{BankRole, Turn},
+    schedule::{BankRole, BankSchedule},
 };
 
 /// Keeps one bank's resends below the default request rate limit.
@@ -88,23 +88,23 @@ impl SimulatedBank {
         let first_index = self.progress.lock().finished_round_count + 1;
         for index in first_index..=self.shard.workload.rounds {
             let opened = self.shard.follower.wait_for_opening(index).await;
-            let turn = self.shard.get_turn(index, self.role.bank);
+            let bank_schedule = self.shard.get_bank_schedule(index, self.role.bank);
             sleep_until(
                 opened
-                    .to_instant(turn.map_or(
+                    .to_instant(bank_schedule.map_or(
                         self.shard.workload.get_idle_join_time(self.role.bank),
-                        |turn| turn.prove_s,
+                        |bank_schedule| bank_schedule.prove_s,
                     ))
                     .into(),
             )
             .await;
             let resumable = self.progress.lock().resumable.clone();
-            let (joined, turn) = match resumable {
+            let (joined, bank_schedule) = match resumable {
                 Some(outgoing) => {
                     self.resume_submission(&opened, &outgoing).await?;
                     (None, None)
                 }
-                None => (self.join_round(&opened).await?, turn),
+                None => (self.join_round(&opened).await?, bank_schedule),
             };
             let (bank, last_old_round) = (
                 self.clone(),
@@ -114,11 +114,11 @@ impl SimulatedBank {
             if index == 1 && self.role.behavior == Behavior::Replay {
                 self.prepare_old_proof(&opened).await?;
             }
-            if let Some(turn) = turn {
+            if let Some(bank_schedule) = bank_schedule {
                 let submissions = self
-                    .prepare_submissions(&opened, joined.as_ref(), turn.victim)
+                    .prepare_submissions(&opened, joined.as_ref(), bank_schedule.target)
                     .await?;
-                self.take_turn(&opened, turn, submissions, &mut background)
+                self.run_bank_schedule(&opened, bank_schedule, submissions, &mut background)
                     .await?;
             }
             let round = joined.unwrap_or_else(|| Round {
@@ -163,17 +163,17 @@ impl SimulatedBank {
         }
     }
 
-    async fn take_turn(
+    async fn run_bank_schedule(
         self: &Arc<Self>,
         opened: &OpenedRound,
-        turn: Turn,
+        bank_schedule: BankSchedule,
         submissions: Vec<Outgoing>,
         background: &mut Tasks,
     ) -> anyhow::Result<()> {
         let (behavior, session) = (self.role.behavior, self.bank.get_session());
         let mut scheduled = match self.role.is_advised {
             true => Instant::now(),
-            false => opened.to_instant(turn.send_s),
+            false => opened.to_instant(bank_schedule.send_s),
         };
         sleep_until(scheduled.into()).await;
         if behavior == Behavior::Late {
@@ -199,7 +199,7 @@ impl SimulatedBank {
         }
         if behavior == Behavior::AbandonUpload {
             return self
-                .abandon_upload(opened, &submissions[0], turn.body_share)
+                .abandon_upload(opened, &submissions[0], bank_schedule.body_share)
                 .await
                 .map(drop);
         }
@@ -216,7 +216,7 @@ impl SimulatedBank {
                 opened.deadline + RESEND_OVERRUN,
             );
             background.spawn(async move {
-                bank.resend_submission(&outgoing, turn.resend_count, end)
+                bank.resend_submission(&outgoing, bank_schedule.resend_count, end)
                     .await
             });
         };

@@ -37,7 +37,7 @@ use crate::{
     ClusterDirectory,
     workload::{
         Workload,
-        schedule::{BankRole, Turn},
+        schedule::{BankRole, BankSchedule},
     },
 };
 
@@ -67,7 +67,7 @@ struct ShardState {
     links: BankLinks,
     parameters: Parameters,
     /// The index and the turns of the round that was scheduled last.
-    turns: Mutex<(u32, Vec<Option<Turn>>)>,
+    bank_schedules: Mutex<(u32, Vec<Option<BankSchedule>>)>,
     proving_permits: Semaphore,
     follower: RoundFollower,
     recorder: Recorder,
@@ -97,15 +97,15 @@ impl ShardState {
         self.roles[bank.0 as usize - 1]
     }
 
-    fn get_turn(&self, round_index: u32, bank: BankId) -> Option<Turn> {
-        let mut turns = self.turns.lock();
-        if turns.0 != round_index {
-            *turns = (
+    fn get_bank_schedule(&self, round_index: u32, bank: BankId) -> Option<BankSchedule> {
+        let mut bank_schedules = self.bank_schedules.lock();
+        if bank_schedules.0 != round_index {
+            *bank_schedules = (
                 round_index,
                 self.workload.schedule_round(&self.roles, round_index),
             );
         }
-        turns.1[bank.0 as usize - 1]
+        bank_schedules.1[bank.0 as usize - 1]
     }
 }
 
@@ -143,7 +143,7 @@ impl Shard {
         proofgate_proof::prepare_prover(&parameters);
         let proof_count = MAX_PROVING_COORDINATES / workload.round.dimension;
         let proving_permits = Semaphore::new(options.proving_threads.get().min(proof_count));
-        let turns = Mutex::new((1, workload.schedule_round(&roles, 1)));
+        let bank_schedules = Mutex::new((1, workload.schedule_round(&roles, 1)));
         let state = Arc::new(ShardState {
             links: BankLinks::start(&workload, options.selection, &own_roles)?,
             workload,
@@ -151,7 +151,7 @@ impl Shard {
             options,
             roles,
             parameters,
-            turns,
+            bank_schedules,
             proving_permits,
             follower,
             recorder,

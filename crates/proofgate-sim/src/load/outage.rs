@@ -81,7 +81,11 @@ impl SimulatedBank {
                 opened = follower.wait_for_opening(index) => opened,
                 result = thread.wait_for_exit() => return result,
             };
-            if self.shard.get_turn(index, self.role.bank).is_none() {
+            if self
+                .shard
+                .get_bank_schedule(index, self.role.bank)
+                .is_none()
+            {
                 continue;
             }
             tokio::select! {

@@ -84,7 +84,7 @@ impl SimulatedBank {
         &self,
         opened: &OpenedRound,
         joined: Option<&Round>,
-        victim: Option<BankId>,
+        target: Option<BankId>,
     ) -> anyhow::Result<Vec<Outgoing>> {
         let (training_deadline, recorder) = (self.train_model(joined).await, &self.shard.recorder);
         // A bank that is paused with a permit would delay the others.
@@ -121,7 +121,7 @@ impl SimulatedBank {
             }
             (Behavior::StolenProof, _) => {
                 let proven = self
-                    .steal_proof(opened, &context, joined.zip(victim))
+                    .copy_proof(opened, &context, joined.zip(target))
                     .await?;
                 return Ok(vec![to_outgoing(&context, &proven, None)]);
             }
@@ -163,21 +163,21 @@ impl SimulatedBank {
         Ok(())
     }
 
-    /// Returns the very bytes that the victim sends, if both share a machine: whichever of the two
-    /// prepares first saves the victim's submission. Without a victim, the proof is that of a made-up bank.
-    async fn steal_proof(
+    /// Returns the very bytes that the target sends, if both share a machine: whichever of the two
+    /// prepares first saves the target's submission. Without a target, the proof is that of a made-up bank.
+    async fn copy_proof(
         &self,
         opened: &OpenedRound,
         context: &RoundContext,
-        theft: Option<(&Round, BankId)>,
+        source: Option<(&Round, BankId)>,
     ) -> anyhow::Result<ProvenUpdate> {
-        if let Some((round, victim)) = theft {
+        if let Some((round, target)) = source {
             let update =
                 self.shard
                     .workload
-                    .describe_update(self.shard.get_role(victim), opened.index, 0);
+                    .describe_update(self.shard.get_role(target), opened.index, 0);
             if let Some(prepared) =
-                prepare_update(&self.shard.open_bank(victim)?, round, update).await?
+                prepare_update(&self.shard.open_bank(target)?, round, update).await?
                 && let Ok(submission) = prepared.load_submission().await
             {
                 return extract_proof(context, &submission);

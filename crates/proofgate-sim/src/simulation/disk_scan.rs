@@ -100,7 +100,7 @@ pub fn build_scanner(
         for (&role, _) in roles
             .iter()
             .zip(workload.schedule_round(&roles, index))
-            .filter(|(_, turn)| turn.is_some())
+            .filter(|(_, bank_schedule)| bank_schedule.is_some())
         {
             targets.extend(
                 (0..=u32::from(role.behavior == Behavior::Equivocate)).map(|variant| ScanTarget {

@@ -61,7 +61,7 @@ pub struct Workload {
 pub struct Topology {
     /// 3 to 7.
     pub coordinators: u32,
-    /// With too few, coordinators run stand-in verifiers.
+    /// With too few, coordinators run fallback verifiers.
     pub verifiers: u32,
     /// The number of batches that each verifier checks at once.
     pub threads_per_verifier: usize,

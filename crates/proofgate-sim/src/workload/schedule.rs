@@ -60,7 +60,7 @@ impl BankRole {
 
 /// One bank's part in one round. Times count from the round's opening.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Turn {
+pub struct BankSchedule {
     /// The start of proving, or of training for an advised bank.
     pub prove_s: f64,
     /// The start of sending. An advised bank ignores it.
@@ -68,7 +68,7 @@ pub struct Turn {
     /// The number of identical resends.
     pub resend_count: u32,
     /// For a thief, an honest bank that takes part in the round, if there is one.
-    pub victim: Option<BankId>,
+    pub target: Option<BankId>,
     /// For a bank that abandons its upload, the share of its masked update that it sends.
     pub body_share: f64,
 }
@@ -168,7 +168,11 @@ impl Workload {
 
     /// Returns the turn of each of `roles` in the workload's round `round_index`, from 1.
     /// A bank that sits out has none.
-    pub fn schedule_round(&self, roles: &[BankRole], round_index: u32) -> Vec<Option<Turn>> {
+    pub fn schedule_round(
+        &self,
+        roles: &[BankRole],
+        round_index: u32,
+    ) -> Vec<Option<BankSchedule>> {
         let mut generator = self.create_generator("arrivals", round_index);
         let mut participants = self.shuffle_indices(&mut generator);
         // One bank of each behavior takes part in the last round, so that no behavior is left out by chance.
@@ -212,7 +216,7 @@ impl Workload {
             });
         let honest_banks: Vec<_> = honest_roles.map(|role| role.bank).collect();
         // Proofs start in send order, so that early senders on a busy machine do not wait for late ones.
-        let mut turns = vec![None; roles.len()];
+        let mut bank_schedules = vec![None; roles.len()];
         let mut share_generator = self.create_generator("body shares", round_index);
         for (rank, &(send_s, index)) in arrivals.iter().enumerate() {
             let send_quantile = (send_s - first_send_s) / (last_send_s - first_send_s);
@@ -220,19 +224,19 @@ impl Workload {
                 true => 0.0,
                 false => send_quantile.min(rank as f64 / arrivals.len() as f64),
             });
-            let is_thief =
+            let is_copier =
                 roles[index].behavior == Behavior::StolenProof && !honest_banks.is_empty();
-            let victim = is_thief.then(|| honest_banks[index % honest_banks.len()]);
-            turns[index] = Some(Turn {
+            let target = is_copier.then(|| honest_banks[index % honest_banks.len()]);
+            bank_schedules[index] = Some(BankSchedule {
                 prove_s,
                 send_s,
                 resend_count: 0,
-                victim,
+                target,
                 body_share: share_generator.random_range(BODY_SHARES).max(0.0),
             });
         }
-        self.distribute_resends(&mut turns, roles, &mut generator);
-        turns
+        self.distribute_resends(&mut bank_schedules, roles, &mut generator);
+        bank_schedules
     }
 
     /// Maps `quantile`, from 0 to 1, to a send time in or before the burst.
@@ -254,14 +258,16 @@ impl Workload {
     /// The same banks are the busiest in every round.
     fn distribute_resends(
         &self,
-        turns: &mut [Option<Turn>],
+        bank_schedules: &mut [Option<BankSchedule>],
         roles: &[BankRole],
         generator: &mut ChaCha8Rng,
     ) {
         let mut senders = self.shuffle_indices(&mut self.create_generator("resends", 0));
         senders.retain(|&index| {
             let role = roles[index];
-            turns[index].is_some() && role.behavior.can_resend() && !role.is_library_tested()
+            bank_schedules[index].is_some()
+                && role.behavior.can_resend()
+                && !role.is_library_tested()
         });
         let weights =
             (1..=senders.len()).map(|rank| (rank as f64).powf(-self.retries.zipf_exponent));
@@ -272,7 +278,7 @@ impl Workload {
             .sample_iter(ranks)
             .take(self.retries.extra_requests as usize)
         {
-            turns[senders[rank]]
+            bank_schedules[senders[rank]]
                 .as_mut()
                 .expect("senders have turns")
                 .resend_count += 1;

@@ -13,7 +13,7 @@ use proofgate_proof::dishonest::prove_with_wrong_mask;
 use proofgate_transport::Code;
 
 use crate::{
-    lying_evidence::{create_sites, sign_as, wait_for_accusation},
+    byzantine_evidence::{create_sites, sign_as, wait_for_accusation},
     support::{ANY_NODE, Cluster, Proven, Round, Setup, choose_coordinator, wait_for},
     verifiers::{Misbehavior, create_report},
 };

@@ -17,13 +17,13 @@ enum Step {
     Ordered,
     /// The newcomer has caught up, and has not said so.
     Learning,
-    /// The victim is about to sign the next committee.
+    /// The target is about to sign the next committee.
     Signing,
     /// The committee has changed, and the newcomer does not vote.
     CommitteeChanged,
-    /// The victim applies the entry with both sets of voters. An addition needs no such entry.
+    /// The target applies the entry with both sets of voters. An addition needs no such entry.
     JointVoters,
-    /// The victim applies the entry with the new voters.
+    /// The target applies the entry with the new voters.
     NewVoters,
 }
 
@@ -52,21 +52,21 @@ define_tests! {
     addition_up_to_7_survives_a_fault_before_the_vote: inject_faults(5, Add, CommitteeChanged);
 }
 
-/// Makes one change for each kind of victim.
+/// Makes one change for each kind of target.
 async fn inject_faults(coordinator_count: u32, change: Change, step: Step) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
     let mut members = cluster.list_coordinators();
-    for victim in [
+    for target_role in [
         FaultTarget::Stayer,
         FaultTarget::Newcomer,
         FaultTarget::Leaver,
     ] {
         // A newcomer does not sign the committee that it joins.
-        if (change, victim) != (Add, FaultTarget::Leaver)
-            && (step, victim) != (Signing, FaultTarget::Newcomer)
+        if (change, target_role) != (Add, FaultTarget::Leaver)
+            && (step, target_role) != (Signing, FaultTarget::Newcomer)
         {
-            println!("the victim is the {victim:?}");
-            change_committee(&cluster, &mut members, change, step, victim).await;
+            println!("the target is the {target_role:?}");
+            change_committee(&cluster, &mut members, change, step, target_role).await;
         }
     }
 }
@@ -76,7 +76,7 @@ async fn change_committee(
     members: &mut Vec<Principal>,
     change: Change,
     step: Step,
-    victim: FaultTarget,
+    target_role: FaultTarget,
 ) {
     let round = cluster.open_round().await;
     round.submit_all().await;
@@ -84,7 +84,7 @@ async fn change_committee(
     members.sort_by_key(|&member| member != leader);
     let (newcomer, new) = cluster.add_coordinator();
     let leaver = (change == Replace).then(|| members.pop().unwrap());
-    let target = match victim {
+    let target = match target_role {
         FaultTarget::Stayer => members[0],
         FaultTarget::Newcomer => newcomer,
         FaultTarget::Leaver => leaver.unwrap(),

@@ -57,7 +57,7 @@ fn corrupt_bodies(cluster: &Cluster, submissions: &[Proven]) -> Principal {
 }
 
 #[tokio::test]
-async fn corrupt_body_is_not_judged() {
+async fn corrupt_body_gets_no_verdict() {
     let cluster = start_with_idle_verifiers().await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();

@@ -12,7 +12,7 @@ use proofgate_proto::status::ClusterStatus;
 use tokio::time::sleep;
 
 use crate::{
-    lying_raft::Liar,
+    byzantine_raft::Adversary,
     support::{
         ANY_NODE, Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_for, wait_until,
     },
@@ -167,45 +167,45 @@ async fn crash_during_eviction(failpoint: &str, is_disk_lost: bool) {
     let round = cluster.open_round().await;
     round.submit_all().await;
     let coordinators = cluster.list_leader_first().await;
-    let (evicted, victim) = (CoordinatorId(coordinators[0].id), coordinators[1]);
-    cluster.arm_failpoint(victim, failpoint, "pause once");
-    let crash_victim = async {
-        cluster.wait_for_failpoint(victim, failpoint).await;
-        cluster.nodes.kill_node(victim);
+    let (evicted, target) = (CoordinatorId(coordinators[0].id), coordinators[1]);
+    cluster.arm_failpoint(target, failpoint, "pause once");
+    let crash_target = async {
+        cluster.wait_for_failpoint(target, failpoint).await;
+        cluster.nodes.kill_node(target);
         if is_disk_lost {
-            cluster.nodes.wipe_node(victim).unwrap();
+            cluster.nodes.wipe_node(target).unwrap();
         }
-        cluster.start_nodes(&[victim]);
+        cluster.start_nodes(&[target]);
     };
     let evict = wait_until("the eviction", async || {
         let result = cluster.operator.evict_coordinator(evicted).await;
         result.inspect_err(|error| println!("{error}")).is_ok()
     });
-    tokio::join!(crash_victim, evict);
+    tokio::join!(crash_target, evict);
     expect_eviction_abort(&round).await;
     wait_for_voters(&cluster, &coordinators[1..]).await;
     // It needs the signer of each of the three.
     cluster.run_round().await;
-    // Once the seat is filled, every Raft majority without another member needs the victim's disk.
+    // Once the seat is filled, every Raft majority without another member needs the target's disk.
     let mut members = coordinators[1..].to_vec();
     replace_evicted(&cluster, &mut members).await;
     cluster.kill_nodes(&coordinators[3..]);
     cluster.run_round().await;
 }
 
-/// The liar takes over as the only voter, and gives each follower another log.
+/// The adversary takes over as the only voter, and gives each follower another log.
 #[tokio::test]
 async fn leader_that_forges_the_membership_is_evicted() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     let receipted = cluster.run_round().await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    liar.make_itself_the_only_voter().await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    adversary.make_itself_the_only_voter().await;
     let pause = cluster.operator.operate(Operation::Pause);
     assert_stalls("an operation", pause).await;
 
-    evict(&cluster, liar.principal).await.unwrap();
+    evict(&cluster, adversary.principal).await.unwrap();
     expect_eviction_abort(&round).await;
     cluster.run_round().await;
     let outcomes = cluster.get_session(1).get_outcomes(1).await.unwrap();
@@ -234,7 +234,7 @@ async fn eviction_suspends_nothing_while_another_coordinator_is_down() {
     round.finish().await;
 }
 
-/// One liar and one crash are within what 6 coordinators survive.
+/// One adversary and one crash are within what 6 coordinators survive.
 async fn evict_without_a_member(is_frozen: bool) {
     let cluster = Cluster::start(Setup::new(6, 0)).await;
     let round = cluster.open_round().await;
@@ -267,7 +267,7 @@ async fn evict_without_a_member(is_frozen: bool) {
     cluster.run_round().await;
 }
 
-/// A liar's entry may crash a coordinator at every start, before it can be frozen.
+/// An adversary's entry may crash a coordinator at every start, before it can be frozen.
 #[tokio::test]
 async fn coordinators_that_crash_in_raft_are_suspended_and_evict() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;

@@ -5,14 +5,14 @@ use std::{fs, path::PathBuf, time::Duration};
 use proofgate_core::{Principal, state::Phase};
 use proofgate_proto::bank::GetOutcomes;
 
-use self::Damage::{RollBack, RollBackWithIdentity, Wipe};
+use self::DiskFault::{RollBack, RollBackWithIdentity, Wipe};
 use crate::{
     corruption::{get_snapshot_path, run_round_with_compaction},
     support::{Cluster, Setup, assert_stalls, wait_for},
 };
 
 #[derive(Clone, Copy, PartialEq)]
-enum Damage {
+enum DiskFault {
     Wipe,
     RollBack,
     /// The write counter goes back too, as when a whole virtual machine is restored.
@@ -53,7 +53,7 @@ fn get_counter_path(cluster: &Cluster, coordinator: Principal) -> PathBuf {
 }
 
 /// Backs up `coordinator`, and returns the function that later kills it and applies `damage`.
-fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> impl FnOnce() {
+fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: DiskFault) -> impl FnOnce() {
     let counter_path = get_counter_path(cluster, coordinator);
     // The counter is read first, so it is not ahead of the saved log.
     let counter = fs::read(&counter_path).unwrap();
@@ -71,7 +71,7 @@ fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: Damage) -> 
 
 /// The leader and further coordinators, as many as may fail, lose the receipts of an open round.
 /// After they have rejoined, as many others die.
-async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
+async fn rejoin_minority(coordinator_count: u32, damage: DiskFault) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
     let mut targets = cluster.list_leader_first().await;
     // Only a leader records the write counts of followers, so it must outlive more than one rollback.
@@ -102,7 +102,7 @@ async fn rejoin_minority(coordinator_count: u32, damage: Damage) {
 
 /// A bare majority stores the receipts. All of it but one coordinator stops, and that one returns
 /// without them. With the coordinators that never had them, it would be a majority.
-async fn lose_acknowledging_majority(coordinator_count: u32, damage: Damage) {
+async fn lose_acknowledging_majority(coordinator_count: u32, damage: DiskFault) {
     let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
     let round = cluster.open_round().await;
     let coordinators = cluster.list_leader_first().await;

@@ -411,9 +411,9 @@ async fn bank_with_a_slow_response_passes_three_paused_coordinators_within_the_b
 #[tokio::test]
 async fn partner_with_a_forged_report_is_replaced_and_nobody_else_is_blamed() {
     let cluster = Cluster::start(Setup::new(3, 3)).await;
-    let liar = cluster.nodes.list_nodes(Role::Ingest)[0];
-    cluster.arm_failpoint(liar, "forge_copy_report", "fail");
-    (cluster.run_rounds_until_fired(liar, "forge_copy_report")).await;
+    let adversary = cluster.nodes.list_nodes(Role::Ingest)[0];
+    cluster.arm_failpoint(adversary, "forge_copy_report", "fail");
+    (cluster.run_rounds_until_fired(adversary, "forge_copy_report")).await;
     cluster.run_round().await;
     let alarms = cluster.operator.get_status().await.unwrap().alarms;
     assert!(

@@ -14,7 +14,7 @@ use crate::support::{ANY_NODE, CHEATER, Cluster, Setup, wait_for};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Starts a cluster whose verifiers, stand-ins included, ask for no work until `lease` is disarmed.
+/// Starts a cluster whose verifiers, fallback verifiers included, ask for no work until `lease` is disarmed.
 pub async fn start_with_idle_verifiers() -> Cluster {
     Cluster::start_with(Setup::default(), |cluster| {
         cluster.arm_failpoint(ANY_NODE, "lease", "fail")
@@ -23,7 +23,7 @@ pub async fn start_with_idle_verifiers() -> Cluster {
 }
 
 #[tokio::test]
-async fn stand_ins_decide_after_the_deadline_when_all_verifiers_are_dead() {
+async fn fallback_verifiers_decide_after_the_deadline_when_all_verifiers_are_dead() {
     let cluster = start_with_idle_verifiers().await;
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Verifier));
     let round = cluster.open_round().await;
@@ -210,7 +210,7 @@ pub async fn create_report(
     ReportVerdicts(1, result)
 }
 
-/// Every verifier, stand-ins included, fails on any batch that holds the proof of bank 3.
+/// Every verifier, fallback verifiers included, fails on any batch that holds the proof of bank 3.
 async fn submit_crashing_proof(action: &str) {
     let cluster = start_with_idle_verifiers().await;
     let round = cluster.open_round().await;

@@ -103,13 +103,17 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     let cluster = open_fixture_cluster(&shell).await;
     let (verifier, _) = cluster.add_node(Role::Verifier).unwrap();
     // The coordinator that the operator calls first denies the upgrade to `consortium update`.
-    let (liar, failpoints) = (
+    let (adversary, failpoints) = (
         Principal::new(Role::Coordinator, 2),
         tempfile::tempdir().unwrap(),
     );
     let failpoint = failpoints.path().join("list_orders");
     std::fs::write(&failpoint, "fail").unwrap();
-    cluster.set_environment(liar, "PROOFGATE_FAILPOINTS", failpoints.path().to_str());
+    cluster.set_environment(
+        adversary,
+        "PROOFGATE_FAILPOINTS",
+        failpoints.path().to_str(),
+    );
     for node in cluster
         .list_nodes(Role::Coordinator)
         .into_iter()

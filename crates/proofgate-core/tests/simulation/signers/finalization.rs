@@ -152,7 +152,7 @@ impl Step<'_> {
                 let certificate = own.finalizer.get_certificate().unwrap();
                 propose(RoundCommand::Publish(certificate.clone().into()))
             }
-            &Task::RescueSum(masked_sum) => propose(RoundCommand::Seal {
+            &Task::ReplicateSum(masked_sum) => propose(RoundCommand::Seal {
                 participant_count: state.round.as_ref()?.ledger.get_accepted_count(),
                 masked_sum,
             }),
@@ -170,17 +170,17 @@ impl Step<'_> {
             nodes,
             oracle,
             rng,
-            liar,
+            adversary,
             ..
         } = &mut *self.world;
         let holder = nodes.iter().position(|node| node.id == member);
-        let is_up = holder.map_or(liar.is_some(), |holder| self.live.contains(&holder));
+        let is_up = holder.map_or(adversary.is_some(), |holder| self.live.contains(&holder));
         if !is_up {
             return rng
                 .random_bool(REFUSAL_PROBABILITY)
                 .then_some(TaskEvent::Failed);
         }
-        // The liar signs whatever the caller has signed.
+        // The adversary signs whatever the caller has signed.
         let signer = &nodes[holder.unwrap_or(self.index)];
         match task {
             Task::PollSeal(_) => {

@@ -59,9 +59,9 @@ impl HonestLeader {
     }
 
     fn check_liveness(&mut self) {
-        // From here on the liar is silent, or else any minority of the nodes stays down.
+        // From here on the adversary is silent, or else any minority of the nodes stays down.
         let (node_count, majority) = (self.world.nodes.len(), self.world.committee.get_majority());
-        self.world.liar = None;
+        self.world.adversary = None;
         let live_count = self.world.rng.random_range(majority..=node_count);
         self.live = (0..node_count).sample(&mut self.world.rng, live_count);
         let final_round = self.cluster.state.certificates.len() as u64 + 2;
@@ -170,7 +170,9 @@ impl HonestLeader {
                 self.in_flight.extend(self.in_flight.clone());
             }
             5 if is_complete => self.cluster.lose_bodies(),
-            _ if self.world.liar.is_some() && rng.random_bool(0.7) => self.propose_forgery(index),
+            _ if self.world.adversary.is_some() && rng.random_bool(0.7) => {
+                self.propose_forgery(index)
+            }
             _ if is_complete || rng.random_bool(0.1) => self.cluster.request_abort(),
             _ => {}
         }

@@ -1,9 +1,9 @@
-//! The real signers against one liar, as leader and as follower, and without one.
+//! The real signers against one adversary, as leader and as follower, and without one.
 
+mod byzantine_leader;
 mod eviction;
 mod finalization;
 mod honest_leader;
-mod lying_leader;
 mod node;
 mod oracle;
 mod world;
@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use proofgate_core::signer::Rule;
 use strum::VariantArray;
 
-use self::{honest_leader::HonestLeader, lying_leader::LyingLeader, world::World};
+use self::{byzantine_leader::ByzantineLeader, honest_leader::HonestLeader, world::World};
 use crate::seeds::{check_seeds, find_failing_seed};
 
 const DEFAULT_SEED_COUNT: u64 = 2_000;
@@ -69,9 +69,9 @@ const INVARIANTS: &[&str] = &[
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Scenario {
-    NoLiar,
-    LyingFollower,
-    LyingLeader,
+    NoAdversary,
+    ByzantineFollower,
+    ByzantineLeader,
 }
 
 /// A defect in every honest signer.
@@ -117,13 +117,13 @@ impl Mutation {
 
 fn run_seed(seed: u64, mutation: Option<Mutation>) -> BTreeSet<String> {
     let scenario = match seed % 8 {
-        0 | 1 => Scenario::NoLiar,
-        2 => Scenario::LyingFollower,
-        _ => Scenario::LyingLeader,
+        0 | 1 => Scenario::NoAdversary,
+        2 => Scenario::ByzantineFollower,
+        _ => Scenario::ByzantineLeader,
     };
     let (world, cluster) = World::new(seed, scenario, mutation);
     let world = match scenario {
-        Scenario::LyingLeader => LyingLeader::run(world, cluster),
+        Scenario::ByzantineLeader => ByzantineLeader::run(world, cluster),
         _ => HonestLeader::run(world, cluster),
     };
     world.oracle.events

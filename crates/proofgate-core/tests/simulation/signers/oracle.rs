@@ -1,5 +1,5 @@
 //! The invariants over everything that honest signers have signed or released. A statement counts as
-//! complete once they and the liar, who signs anything, are a majority. Each failure message starts
+//! complete once they and the adversary, who signs anything, are a majority. Each failure message starts
 //! with the invariant's name.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ struct RoundFacts {
 
 pub struct Oracle {
     committee: Committee,
-    liar: Option<CoordinatorId>,
+    adversary: Option<CoordinatorId>,
     signers: BTreeMap<Digest, BTreeSet<CoordinatorId>>,
     announcements: BTreeMap<Digest, Announcement>,
     batches: BTreeMap<Digest, (AcceptanceBatch, Vec<Acceptance>)>,
@@ -33,10 +33,10 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(committee: Committee, liar: Option<CoordinatorId>) -> Self {
+    pub fn new(committee: Committee, adversary: Option<CoordinatorId>) -> Self {
         Self {
             committee,
-            liar,
+            adversary,
             signers: BTreeMap::new(),
             announcements: BTreeMap::new(),
             batches: BTreeMap::new(),
@@ -51,10 +51,10 @@ impl Oracle {
         self.events.insert(event.into());
     }
 
-    /// Returns the signer's output. Without a liar, no denial may raise an alarm.
+    /// Returns the signer's output. Without an adversary, no denial may raise an alarm.
     pub fn filter_denial<T>(&mut self, result: Result<T, Denial>) -> Option<T> {
         if let Err(denial @ Denial::Rule(rule)) = result {
-            let is_false_alarm = self.liar.is_none() && denial.is_evidence_of_lie();
+            let is_false_alarm = self.adversary.is_none() && denial.is_evidence_of_lie();
             assert!(!is_false_alarm, "no_false_alarm: {rule:?}");
             self.count_event(format!("denied by {rule:?}"));
         }
@@ -77,7 +77,8 @@ impl Oracle {
     fn add_signature(&mut self, signer: CoordinatorId, statement: &impl Statement) -> bool {
         let signers = self.signers.entry(statement.compute_digest()).or_default();
         signers.insert(signer)
-            && signers.len() + usize::from(self.liar.is_some()) == self.committee.get_majority()
+            && signers.len() + usize::from(self.adversary.is_some())
+                == self.committee.get_majority()
     }
 
     pub fn record_logged(&mut self, signer: CoordinatorId, state: &ClusterState, subject: Subject) {
@@ -146,10 +147,12 @@ impl Oracle {
         );
         for (subset, members) in self.committee.list_subsets().iter().enumerate() {
             assert!(
-                members.iter().any(|member| Some(member.id) == self.liar)
+                members
+                    .iter()
+                    .any(|member| Some(member.id) == self.adversary)
                     || announcement.subset_keys[subset].0
                         == get_subset_key(subset).get_public_key(),
-                "secret_keys: the liar chose the key of subset {subset}"
+                "secret_keys: the adversary chose the key of subset {subset}"
             );
         }
     }

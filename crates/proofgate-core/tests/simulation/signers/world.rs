@@ -16,7 +16,7 @@ use crate::support::{cluster::*, proofs::*, *};
 pub struct World {
     pub rng: StdRng,
     pub committee: Committee,
-    pub liar: Option<CoordinatorId>,
+    pub adversary: Option<CoordinatorId>,
     /// The honest coordinators.
     pub nodes: Vec<Node>,
     pub oracle: Oracle,
@@ -27,20 +27,22 @@ impl World {
     pub fn new(seed: u64, scenario: Scenario, mutation: Option<Mutation>) -> (Self, Cluster) {
         let mut rng = StdRng::seed_from_u64(seed);
         let sizes: &[u32] = match scenario {
-            Scenario::NoLiar => &[3, 4, 4, 4, 4, 5, 6],
+            Scenario::NoAdversary => &[3, 4, 4, 4, 4, 5, 6],
             _ => &[4, 4, 4, 6],
         };
         let size = sizes[rng.random_range(0..sizes.len())];
         let consortium = Arc::new(create_consortium(size));
-        let liar = CoordinatorId(rng.random_range(1..=size));
-        let liar = (scenario != Scenario::NoLiar).then_some(liar);
-        let honest = (1..=size).map(CoordinatorId).filter(|&id| Some(id) != liar);
+        let adversary = CoordinatorId(rng.random_range(1..=size));
+        let adversary = (scenario != Scenario::NoAdversary).then_some(adversary);
+        let honest = (1..=size)
+            .map(CoordinatorId)
+            .filter(|&id| Some(id) != adversary);
         let committee = consortium.to_committee();
-        let mut oracle = Oracle::new(committee.clone(), liar);
+        let mut oracle = Oracle::new(committee.clone(), adversary);
         oracle.count_event(format!("{scenario:?} with {size} coordinators"));
         let world = Self {
             rng,
-            liar,
+            adversary,
             nodes: honest
                 .map(|id| Node::new(id, consortium.clone(), mutation))
                 .collect(),
@@ -82,7 +84,7 @@ impl World {
         }
     }
 
-    /// Returns the statement of `round` that a majority has signed among `voters`, by index, and the liar.
+    /// Returns the statement of `round` that a majority has signed among `voters`, by index, and the adversary.
     pub fn collect_majority<T: Statement + Clone>(
         &self,
         voters: &[usize],
@@ -94,8 +96,8 @@ impl World {
             .filter_map(|&index| get_signature(&self.nodes[index]));
         honest.cloned().find_map(|signed| {
             let copied = self
-                .liar
-                .map(|liar| sign_as(liar, signed.statement.clone()));
+                .adversary
+                .map(|adversary| sign_as(adversary, signed.statement.clone()));
             let mut signatures = copied.into_iter().chain([signed]);
             signatures.find_map(|signed| tally.add(&self.committee, signed).unwrap())
         })
@@ -121,7 +123,7 @@ impl World {
         })
     }
 
-    /// Has node `index` fetch the releases from `holders` and the liar, and audit the aggregate.
+    /// Has node `index` fetch the releases from `holders` and the adversary, and audit the aggregate.
     /// `get_state` returns what each node has applied.
     pub fn audit_result<'a>(
         &mut self,
@@ -135,7 +137,7 @@ impl World {
             .iter()
             .map(|&holder| self.nodes[holder].id)
             .collect();
-        ids.extend(self.liar);
+        ids.extend(self.adversary);
         ids.shuffle(&mut self.rng);
         let parameters = get_state(index).round.as_ref()?.to_context().parameters;
         let mut releases = Vec::new();
@@ -155,7 +157,7 @@ impl World {
         self.nodes[index].audit_result(get_state(index), seal, sums, oracle)
     }
 
-    /// The liar asks node `index` for one of its mask sums, with `seal` or with one that it forges.
+    /// The adversary asks node `index` for one of its mask sums, with `seal` or with one that it forges.
     pub fn request_releases(
         &mut self,
         index: usize,
@@ -180,9 +182,9 @@ impl World {
         self.nodes[index].release_sum(state, (&seal, &[subset]), &mut self.oracle);
     }
 
-    /// Returns `statement` with the liar's signature in the name of every member.
+    /// Returns `statement` with the adversary's signature in the name of every member.
     pub fn forge_signatures<T: Statement + Clone>(&self, statement: T) -> Endorsed<T> {
-        let signature = sign_as(self.liar.unwrap(), statement.clone()).signature;
+        let signature = sign_as(self.adversary.unwrap(), statement.clone()).signature;
         let members = self.committee.members.iter();
         Endorsed {
             statement,
@@ -190,15 +192,16 @@ impl World {
         }
     }
 
-    /// Returns the liar's offer of a key of its own for a subset that it does not belong to.
+    /// Returns the adversary's offer of a key of its own for a subset that it does not belong to.
     pub fn forge_offer(&mut self, committee: &Committee, round: u64) -> Signed<SubsetKey> {
-        let liar = self.liar.unwrap();
+        let adversary = self.adversary.unwrap();
         let subsets = committee.list_subsets().into_iter().zip(0..);
-        let foreign = subsets.filter(|(members, _)| members.iter().all(|member| member.id != liar));
+        let foreign =
+            subsets.filter(|(members, _)| members.iter().all(|member| member.id != adversary));
         let (members, subset) = foreign.choose(&mut self.rng).unwrap();
         let key = proofgate_proof::SecretKey::from_bytes(&[200; 32]);
         let mut offer = sign_as(
-            liar,
+            adversary,
             SubsetKey::wrap(committee, round, subset, &key).unwrap(),
         );
         if self.rng.random_bool(0.5) {
@@ -208,7 +211,7 @@ impl World {
     }
 
     /// Logs the header of an update over the bound, if a bank has sent none. Returns the decision to accept it
-    /// on the false verdict of the liar's verifier, with the matching mask claims of a valid proof.
+    /// on the false verdict of the adversary's verifier, with the matching mask claims of a valid proof.
     pub fn forge_acceptance(&mut self, cluster: &mut Cluster) -> Option<(SubmissionId, Decisions)> {
         let round = cluster
             .state
@@ -234,7 +237,7 @@ impl World {
         ))
     }
 
-    /// Returns a certificate of `round` that publishes a model of the liar's choice.
+    /// Returns a certificate of `round` that publishes a model of the adversary's choice.
     pub fn forge_publication(round: &Round) -> Certificate {
         let participants = list_participants(&round.ledger);
         create_publication(&round.announcement.statement, &participants, &[666])

@@ -72,7 +72,7 @@ impl FinalizerDriver {
             leader_connection,
             mask_sums,
             folds,
-            supply,
+            distributor,
             ..
         } = &self.components;
         let (number, origin) = (runner.get_number(), Instant::now());
@@ -132,7 +132,7 @@ impl FinalizerDriver {
                     }
                     FinalizerAction::ShareCertificate(certificate) => {
                         tracing::debug!(round = number, "a majority has signed the certificate");
-                        supply.share_unlogged(certificate.into());
+                        distributor.share_unlogged(certificate.into());
                     }
                     FinalizerAction::RejectSums {
                         masked_sum,

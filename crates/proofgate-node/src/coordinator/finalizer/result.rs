@@ -15,7 +15,7 @@ use proofgate_proof::{Aggregate, MaskSum, MaskedSum, Parameters};
 use proofgate_transport::Status;
 
 use crate::{
-    coordinator::{blobs::BlobStore, supply::ResultSupply},
+    coordinator::{blobs::BlobStore, distributor::ResultDistributor},
     failpoint,
     node::run_blocking,
 };
@@ -72,7 +72,7 @@ pub(super) async fn compute_result(
     sums: SealedSums,
     inputs: ResultInputs,
     blobs: &BlobStore,
-    supply: &Arc<ResultSupply>,
+    distributor: &Arc<ResultDistributor>,
 ) -> Result<(Audit, Certificate), Failure> {
     let ResultInputs {
         announcement,
@@ -120,10 +120,10 @@ pub(super) async fn compute_result(
     // The other nodes fetch the blob that banks download while it is stored and certified.
     let store_derivation_inputs = async {
         let Some(step) = &next.compact_step else {
-            return Ok((supply.store_aggregate(round, aggregate).await?, None));
+            return Ok((distributor.store_aggregate(round, aggregate).await?, None));
         };
         let (step, aggregate) = tokio::try_join!(
-            supply.store_aggregate(round, step.as_bytes().clone()),
+            distributor.store_aggregate(round, step.as_bytes().clone()),
             blobs.store_blob(aggregate)
         )?;
         Ok((aggregate, Some(step)))

@@ -19,8 +19,8 @@ use proofgate_transport::{Endpoint, Rpc, Status};
 use super::result::{Failure, ResultInputs, compute_result};
 use crate::{
     coordinator::{
-        blobs::BlobStore, exchange::OwnSignatures, folds::FoldStore, mask_sums::MaskSums,
-        signing::LocalSigner, supply::ResultSupply,
+        blobs::BlobStore, distributor::ResultDistributor, exchange::OwnSignatures,
+        folds::FoldStore, mask_sums::MaskSums, signing::LocalSigner,
     },
     failpoint,
     leader_connection::LeaderConnection,
@@ -43,7 +43,7 @@ pub(in crate::coordinator) struct Components {
     pub blobs: Arc<BlobStore>,
     pub folds: Arc<FoldStore>,
     pub mask_sums: Arc<MaskSums>,
-    pub supply: Arc<ResultSupply>,
+    pub distributor: Arc<ResultDistributor>,
 }
 
 /// What a task that has succeeded returns.
@@ -215,7 +215,7 @@ impl<'a> TaskRunner<'a> {
                 self.log_certificate(certificate.clone(), *task == Task::ProposeCertificate)
                     .boxed()
             }
-            Task::RescueSum(blob) => self.rescue_sum(blob).boxed(),
+            Task::ReplicateSum(blob) => self.replicate_sum(blob).boxed(),
         }
     }
 
@@ -331,11 +331,11 @@ impl<'a> TaskRunner<'a> {
             node,
             mask_sums,
             blobs,
-            supply,
+            distributor,
             ..
         } = self.components;
         let sums = mask_sums.open_sums(node.principal, &seal).await?;
-        let (audit, certificate) = compute_result(sums, inputs, blobs, supply).await?;
+        let (audit, certificate) = compute_result(sums, inputs, blobs, distributor).await?;
         Ok(Output::Result(audit, certificate.into()))
     }
 
@@ -376,7 +376,7 @@ impl<'a> TaskRunner<'a> {
         Ok(Output::None)
     }
 
-    async fn rescue_sum(&self, blob: BlobRef) -> Result<Output, Failure> {
+    async fn replicate_sum(&self, blob: BlobRef) -> Result<Output, Failure> {
         let Components { blobs, replica, .. } = self.components;
         let masked_sum = blobs.replicate_blob(blobs.get_blob(blob).await?).await?;
         let create_seal = |round: &Round| RoundCommand::Seal {

@@ -28,7 +28,7 @@ const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
     started_at: Instant,
-    /// A coordinator appears once for itself and once, as a verifier, for its stand-in.
+    /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
 }
 

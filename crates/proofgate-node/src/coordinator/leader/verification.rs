@@ -27,7 +27,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A lease lasts this long, plus the time to process its bodies at `MIN_VERIFY_RATE` bytes per second.
 const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
-/// After a disagreement, stand-ins run for this long, in case the pool cannot settle it.
+/// After a disagreement, fallback verifiers run for this long, in case the pool cannot settle it.
 const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
 
 pub(super) struct Verification {
@@ -257,8 +257,11 @@ pub(super) async fn handle_verdicts(
     }
     (report.released.into_iter()).for_each(|id| queue.release(node, id, now));
     let recorded = queue.record(&report.verdicts, &report.claims, &registry, now);
-    if let Some(dissent) = recorded.dissents.first() {
-        coordinator.node.monitor.report_dissent(round, dissent);
+    if let Some(disagreement) = recorded.disagreements.first() {
+        coordinator
+            .node
+            .monitor
+            .report_disagreement(round, disagreement);
         verification.last_dispute.record_occurrence();
         verification.work_added.notify_waiters();
     }

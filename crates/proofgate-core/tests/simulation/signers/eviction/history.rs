@@ -1,5 +1,5 @@
-//! What happens before and beside an eviction: the liar leads, and gives each coordinator another log.
-//! Unlike those of `lying_leader`, its snapshots take effect only if they pass the receiver's check.
+//! What happens before and beside an eviction: the adversary leads, and gives each coordinator another log.
+//! Unlike those of `byzantine_leader`, its snapshots take effect only if they pass the receiver's check.
 
 use proofgate_core::{state::*, *};
 use rand::{
@@ -15,7 +15,7 @@ const MAX_ROUND: usize = 4;
 pub const REPLACEMENT_ID: u32 = 9;
 
 impl Run {
-    /// The liar extends the log of one coordinator, and shows the result to some.
+    /// The adversary extends the log of one coordinator, and shows the result to some.
     pub fn run_episode(&mut self, step_count: usize) -> Option<()> {
         let rng = &mut self.world.rng;
         let followers =
@@ -36,7 +36,7 @@ impl Run {
             if !self.replicate_state((!is_snapshot).then_some(&before), &cluster.state, &audience) {
                 cluster.state = before;
             }
-            // The liar keeps the last signatures to itself.
+            // The adversary keeps the last signatures to itself.
             let before = cluster.state.clone();
             self.collect_signatures(&mut cluster, &audience);
             match self.world.rng.random_bool(0.85) {
@@ -130,7 +130,9 @@ impl Run {
             let (node, state) = (&mut self.world.nodes[index], &self.replicas[index].state);
             cluster.apply(node.sign_logged(state, &mut self.world.oracle));
         }
-        self.world.liar.inspect(|liar| cluster.endorse(liar.0));
+        self.world
+            .adversary
+            .inspect(|adversary| cluster.endorse(adversary.0));
         let audience = Vec::from_iter(
             audience
                 .iter()

@@ -1,4 +1,4 @@
-//! The real eviction against a liar that has forked the logs and mutated snapshots and proposals. At every
+//! The real eviction against an adversary that has forked the logs and mutated snapshots and proposals. At every
 //! step a coordinator may crash or lose its disk, the command may end, and a request may be repeated or late.
 
 mod history;
@@ -58,7 +58,7 @@ struct Run {
 }
 
 fn run_seed(seed: u64) -> BTreeSet<String> {
-    let (mut world, cluster) = World::new(seed, Scenario::LyingLeader, None);
+    let (mut world, cluster) = World::new(seed, Scenario::ByzantineLeader, None);
     let consortium = create_consortium(world.committee.members.len() as u32);
     let create_replica = |_| Replica::new(&consortium, cluster.state.clone());
     let mut replicas = Vec::from_iter(world.nodes.iter().map(create_replica));
@@ -69,7 +69,7 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
         None,
     ));
     let mut run = Run {
-        evicted: world.liar.unwrap(),
+        evicted: world.adversary.unwrap(),
         unreliable_index: world.rng.random_range(0..replicas.len()),
         world,
         replicas,
@@ -104,7 +104,7 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
 }
 
 impl Run {
-    /// Returns the longest chain that a majority holds without the liar.
+    /// Returns the longest chain that a majority holds without the adversary.
     fn list_confirmed_orders(&self) -> Vec<Arc<Signed<Order>>> {
         let founders = &self.replicas[..self.replicas.len() - 1];
         let chains = founders
@@ -131,7 +131,7 @@ impl Run {
         let has_no_vote = round.abort_request.is_none() && round.dismissed_abort_count == 0;
         (members.iter().all(is_shared) && round.is_complete() && has_no_vote).then_some(())?;
         let World { nodes, oracle, .. } = &mut self.world;
-        // A signer refuses if the liar has replaced batches that it has signed.
+        // A signer refuses if the adversary has replaced batches that it has signed.
         let seal = |&index: &usize| nodes[index].sign_seal(&self.replicas[index].state, oracle);
         members.iter().map(seal).collect::<Option<()>>()?;
         // If it has replaced them by as many others, each signer seals those of its own fork.
@@ -373,7 +373,7 @@ impl Run {
 
     /// The remaining members alone publish a further round.
     fn publish_round(&mut self, state: ClusterState) {
-        self.world.liar = None;
+        self.world.adversary = None;
         let members = Vec::from_iter(self.list_members(state.committees.get_latest()));
         let (known_count, log) = (state.certificates.len(), Vec::new());
         let mut cluster = Cluster { state, log };

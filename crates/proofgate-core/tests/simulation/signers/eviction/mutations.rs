@@ -1,4 +1,4 @@
-//! The liar's random changes to snapshots and to proposals.
+//! The adversary's random changes to snapshots and to proposals.
 
 use std::sync::Arc;
 

@@ -7,25 +7,29 @@ use proofgate_node::rpc::Propose;
 use proofgate_transport::Code;
 
 use crate::{
-    lying_evidence::{create_sites, sign_as, wait_for_accusation},
+    byzantine_evidence::{create_sites, sign_as, wait_for_accusation},
     support::{ANY_NODE, Cluster, wait_for},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the leader's answer to the `commands` of `liar` for round 1.
-async fn propose_commands(cluster: &Cluster, liar: Principal, commands: &[RoundCommand]) -> Code {
+/// Returns the leader's answer to the `commands` of `adversary` for round 1.
+async fn propose_commands(
+    cluster: &Cluster,
+    adversary: Principal,
+    commands: &[RoundCommand],
+) -> Code {
     let to_command = |command: &RoundCommand| Command::Round(1, command.clone());
     send_proposal(
         cluster,
-        liar,
+        adversary,
         Propose(commands.iter().map(to_command).collect()),
     )
     .await
 }
 
-async fn send_proposal(cluster: &Cluster, liar: Principal, request: Propose) -> Code {
-    let client = cluster.open_node_client(liar);
+async fn send_proposal(cluster: &Cluster, adversary: Principal, request: Propose) -> Code {
+    let client = cluster.open_node_client(adversary);
     wait_for("the leader's answer", async || {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
         let answer = client.call(&leader, request.clone(), CALL_TIMEOUT).await;
@@ -54,7 +58,7 @@ async fn start_long_rounds() -> Cluster {
 #[tokio::test]
 async fn follower_can_neither_close_a_round_nor_refuse_a_bank() {
     let cluster = start_long_rounds().await;
-    let (round, liar) = (
+    let (round, adversary) = (
         cluster.open_round().await,
         cluster.list_leader_first().await[1],
     );
@@ -84,10 +88,10 @@ async fn follower_can_neither_close_a_round_nor_refuse_a_bank() {
             ..Decisions::default()
         })],
     ] {
-        let code = propose_commands(&cluster, liar, &commands).await;
+        let code = propose_commands(&cluster, adversary, &commands).await;
         assert_eq!(code, Code::InvalidArgument, "{:?}", commands[0]);
     }
-    wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
+    wait_for_accusation(&cluster, "invalid_command", &[adversary]).await;
     round.expect_receipts(&honest).await;
 }
 
@@ -112,13 +116,13 @@ async fn leader_whose_round_time_runs_fast_is_named() {
 #[tokio::test]
 async fn padded_decisions_do_not_enter_the_state() {
     let cluster = Cluster::start(create_sites(4, false)).await;
-    let (round, liar) = (
+    let (round, adversary) = (
         cluster.open_round().await,
         cluster.list_leader_first().await[1],
     );
-    let victim = round.prove_update(8, 0);
-    round.send_header(&victim).await;
-    let submission = victim.submission.header.statement.compute_id();
+    let target = round.prove_update(8, 0);
+    round.send_header(&target).await;
+    let submission = target.submission.header.statement.compute_id();
     let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
     let create_evidence = |detail_length, statement_count| {
         let detail = "x".repeat(detail_length);
@@ -126,11 +130,11 @@ async fn padded_decisions_do_not_enter_the_state() {
             announcement: announcement.statement.compute_digest(),
             verdicts: vec![Verdict {
                 submission,
-                source: liar,
+                source: adversary,
                 finding: Finding::Refused(Refusal::InvalidProof { detail }),
             }],
         };
-        let statement = sign_as(&cluster, liar, liar, verdicts);
+        let statement = sign_as(&cluster, adversary, adversary, verdicts);
         Evidence::from_verdicts(vec![statement; statement_count]).into()
     };
     for (detail_length, statement_count) in [(16 << 20, 1), (40_000, 1), (20_000, 20)] {
@@ -138,10 +142,10 @@ async fn padded_decisions_do_not_enter_the_state() {
             evidence: create_evidence(detail_length, statement_count),
             ..SubmissionBatch::from_reports(1, Vec::new())
         };
-        let code = send_proposal(&cluster, liar, Propose(vec![Command::Batch(batch)])).await;
+        let code = send_proposal(&cluster, adversary, Propose(vec![Command::Batch(batch)])).await;
         assert_eq!(code, Code::OutOfRange);
     }
-    wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
+    wait_for_accusation(&cluster, "invalid_command", &[adversary]).await;
 
     // Every replica skips such a command if the leader logs it.
     cluster.arm_failpoint(ANY_NODE, "check_proposal", "fail");
@@ -150,8 +154,11 @@ async fn padded_decisions_do_not_enter_the_state() {
         unverifiable: vec![submission],
         evidence: create_evidence(40_000, 1),
     })];
-    assert_eq!(propose_commands(&cluster, liar, &commands).await, Code::Ok);
-    round.expect_receipts(&[victim]).await;
+    assert_eq!(
+        propose_commands(&cluster, adversary, &commands).await,
+        Code::Ok
+    );
+    round.expect_receipts(&[target]).await;
     round.submit_all().await;
     round.finish().await;
 }

@@ -1,4 +1,4 @@
-//! A coordinator, or its whole site, that forges the evidence of commands. The tests play the liar
+//! A coordinator, or its whole site, that forges the evidence of commands. The tests play the adversary
 //! with the keys of their own cluster's nodes.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -35,21 +35,21 @@ pub fn sign_as<T: Statement>(
     Signed::sign(statement, signer, identity.get_signing_key()).into()
 }
 
-/// Lists the commands with which `liar` and its site try to have `cheat` accepted, to have `victim`
+/// Lists the commands with which `adversary` and its site try to have `cheat` accepted, to have `target`
 /// called a cheater, to lower `min_participants` and to take over the committee.
 async fn forge_commands(
     cluster: &Cluster,
-    liar: Principal,
+    adversary: Principal,
     cheat: SubmissionId,
-    victim: SubmissionId,
+    target: SubmissionId,
 ) -> Vec<Command> {
-    let verifier = Principal::new(Role::Verifier, liar.id);
-    let other_verifier = Principal::new(Role::Verifier, liar.id % 4 + 1);
+    let verifier = Principal::new(Role::Verifier, adversary.id);
+    let other_verifier = Principal::new(Role::Verifier, adversary.id % 4 + 1);
     let mut commands = Vec::new();
     for (submission, finding) in [
         (cheat, Finding::Valid(Digest::default())),
         (
-            victim,
+            target,
             Finding::Refused(Refusal::InvalidProof {
                 detail: "forged".into(),
             }),
@@ -61,10 +61,10 @@ async fn forge_commands(
                 .1
                 .verdicts
         };
-        let (own, sibling) = (report(liar).await, report(verifier).await);
+        let (own, sibling) = (report(adversary).await, report(verifier).await);
         let impersonated = sign_as(
             cluster,
-            liar,
+            adversary,
             other_verifier,
             report(other_verifier).await.statement.clone(),
         );
@@ -113,10 +113,10 @@ async fn forge_commands(
             unix_time_s: 0,
             operation,
         };
-        for signer in [liar, Principal::new(Role::Operator, 1)] {
+        for signer in [adversary, Principal::new(Role::Operator, 1)] {
             commands.push(Command::Operate(sign_as(
                 cluster,
-                liar,
+                adversary,
                 signer,
                 order.clone(),
             )));
@@ -127,7 +127,7 @@ async fn forge_commands(
 
 /// Sends every forged command as a follower, and expects `code` from the leader. Then checks that
 /// none took effect.
-async fn send_forgeries(cluster: &Cluster, round: &Round<'_>, liar: Principal, code: Code) {
+async fn send_forgeries(cluster: &Cluster, round: &Round<'_>, adversary: Principal, code: Code) {
     let (honest, cheat) = (round.prove_honest(), round.prove_over_norm());
     let mut ids = Vec::new();
     for proven in [&cheat, &honest[0]] {
@@ -135,10 +135,10 @@ async fn send_forgeries(cluster: &Cluster, round: &Round<'_>, liar: Principal, c
         ids.push(proven.submission.header.statement.compute_id());
     }
     let (client, before) = (
-        cluster.open_node_client(liar),
+        cluster.open_node_client(adversary),
         cluster.operator.get_administration().await.unwrap(),
     );
-    for command in forge_commands(cluster, liar, ids[0], ids[1]).await {
+    for command in forge_commands(cluster, adversary, ids[0], ids[1]).await {
         let answer = wait_for("the leader's answer", async || {
             let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
             let answer = client
@@ -179,14 +179,14 @@ pub async fn wait_for_accusation(cluster: &Cluster, kind: &str, culprits: &[Prin
 #[tokio::test]
 async fn leader_rejects_the_forged_commands_of_a_follower_and_names_it() {
     let cluster = Cluster::start(create_sites(4, false)).await;
-    let (round, liar) = (
+    let (round, adversary) = (
         cluster.open_round().await,
         cluster.list_leader_first().await[1],
     );
-    send_forgeries(&cluster, &round, liar, Code::InvalidArgument).await;
-    wait_for_accusation(&cluster, "invalid_command", &[liar]).await;
+    send_forgeries(&cluster, &round, adversary, Code::InvalidArgument).await;
+    wait_for_accusation(&cluster, "invalid_command", &[adversary]).await;
     round.finish().await;
-    cluster.operate(Operation::Revoke(liar)).await;
+    cluster.operate(Operation::Revoke(adversary)).await;
     cluster.run_round().await;
 }
 
@@ -212,18 +212,18 @@ async fn replicas_skip_the_forged_commands_that_a_leader_logs_and_name_it() {
 #[tokio::test]
 async fn coordinator_that_refuses_every_header_keeps_no_bank_out() {
     let cluster = Cluster::start(create_sites(4, false)).await;
-    let (round, liar) = (cluster.open_round().await, cluster.list_coordinators()[0]);
-    cluster.arm_failpoint(liar, "refuse_header", "fail");
+    let (round, adversary) = (cluster.open_round().await, cluster.list_coordinators()[0]);
+    cluster.arm_failpoint(adversary, "refuse_header", "fail");
     for proven in round.prove_honest() {
         round
-            .expect_receipt(&proven, choose_coordinator(liar))
+            .expect_receipt(&proven, choose_coordinator(adversary))
             .await;
     }
-    cluster.wait_for_failpoint(liar, "refuse_header").await;
+    cluster.wait_for_failpoint(adversary, "refuse_header").await;
 
     let cheat = round.prove_over_norm();
     let outcome = round
-        .send_submission(&cheat, choose_coordinator(liar))
+        .send_submission(&cheat, choose_coordinator(adversary))
         .await;
     let session = cluster.get_session(cheat.bank);
     let path = session.get_refusal_path(&cheat.submission.header.statement);
@@ -236,11 +236,11 @@ async fn coordinator_that_refuses_every_header_keeps_no_bank_out() {
         ),
         (outcome, "invalid_proof")
     );
-    cluster.disarm_failpoint(liar, "refuse_header");
+    cluster.disarm_failpoint(adversary, "refuse_header");
     round.finish().await;
 }
 
-/// A liar and the two coordinators that lack an order would be a majority that ignores it.
+/// An adversary and the two coordinators that lack an order would be a majority that ignores it.
 #[tokio::test]
 async fn order_succeeds_only_once_a_majority_confirms_it() {
     let cluster = Cluster::start(create_sites(4, false)).await;
@@ -257,8 +257,8 @@ async fn order_succeeds_only_once_a_majority_confirms_it() {
 #[tokio::test]
 async fn coordinator_that_drops_an_order_cannot_confirm_it() {
     let cluster = Cluster::start(create_sites(4, false)).await;
-    let liar = cluster.list_coordinators()[1];
-    cluster.arm_failpoint(liar, "drop_order", "fail");
+    let adversary = cluster.list_coordinators()[1];
+    cluster.arm_failpoint(adversary, "drop_order", "fail");
     for id in 1..=10 {
         // A new session of operator 1 first calls the coordinator at index 1, unless that is slow.
         let operator = cluster.nodes.open_operator().unwrap();
@@ -269,7 +269,7 @@ async fn coordinator_that_drops_an_order_cannot_confirm_it() {
         let roster = operator.get_administration().await.unwrap().roster;
         assert!(!roster.banks.contains_key(&BankId(id)));
     }
-    assert!(cluster.has_fired(liar, "drop_order"));
+    assert!(cluster.has_fired(adversary, "drop_order"));
 }
 
 /// `operator configure` signs the settings that it has read, with the keys of its file replaced.
@@ -279,13 +279,13 @@ async fn operator_reads_no_settings_that_one_coordinator_has_made_up() {
     let expected = setup.settings.clone();
     let cluster = Cluster::start(setup).await;
     // A new session of operator 1 prefers the coordinator at index 1.
-    let liar = cluster.list_coordinators()[1];
-    cluster.arm_failpoint(liar, "false_settings", "fail");
+    let adversary = cluster.list_coordinators()[1];
+    cluster.arm_failpoint(adversary, "false_settings", "fail");
     wait_until("the false answer", async || {
         let operator = cluster.nodes.open_operator().unwrap();
         let administration = operator.get_administration().await.unwrap();
         assert_eq!(administration.settings, expected);
-        cluster.has_fired(liar, "false_settings")
+        cluster.has_fired(adversary, "false_settings")
     })
     .await;
 }
@@ -341,9 +341,9 @@ async fn false_announcement_leaves_no_trace_in_ingest_nodes() {
 async fn coordinator_that_drops_the_commitment_gets_no_header_refused() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    let victim = round.prove_update(8, 0);
+    let target = round.prove_update(8, 0);
     let client = cluster.open_node_client(cluster.list_leader_first().await[1]);
-    let (header, commitment) = (victim.submission.header.clone(), None);
+    let (header, commitment) = (target.submission.header.clone(), None);
     let request = Propose(vec![Command::Submit { header, commitment }]);
     wait_for("the logged header", async || {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
@@ -353,7 +353,7 @@ async fn coordinator_that_drops_the_commitment_gets_no_header_refused() {
             .ok()
     })
     .await;
-    round.expect_receipt(&victim, SendOptions::default()).await;
+    round.expect_receipt(&target, SendOptions::default()).await;
 }
 
 define_tests! {
@@ -367,12 +367,12 @@ async fn run_with_false_projections(site_count: u32) {
     let mut setup = create_sites(4, true);
     setup.topology.sites = site_count;
     let cluster = Cluster::start(setup).await;
-    let liar = cluster.nodes.list_nodes(Role::Ingest)[0];
-    cluster.arm_failpoint(liar, "projection", "fail");
+    let adversary = cluster.nodes.list_nodes(Role::Ingest)[0];
+    cluster.arm_failpoint(adversary, "projection", "fail");
     let round = cluster.open_round().await;
     let submissions: Vec<_> = (1..=10).map(|bank| round.prove_update(bank, 0)).collect();
     round.expect_receipts(&submissions).await;
-    wait_for_accusation(&cluster, "verdict_disagreement", &[liar]).await;
+    wait_for_accusation(&cluster, "verdict_disagreement", &[adversary]).await;
     round.finish().await;
 }
 

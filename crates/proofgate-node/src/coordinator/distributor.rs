@@ -22,22 +22,22 @@ use crate::{
 const PUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that banks wait, after the certificate, for this coordinator to supply the other nodes.
 /// Among the banks' streams, a node's copy would take as long as the whole delivery.
-const MAX_SUPPLY_DELAY: Duration = Duration::from_millis(200);
+const MAX_DISTRIBUTION_DELAY: Duration = Duration::from_millis(200);
 
-pub(super) struct ResultSupply {
+pub(super) struct ResultDistributor {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
     /// The latest aggregate that this coordinator has audited.
     aggregate: watch::Sender<Option<BlobRef>>,
-    is_supplying: watch::Sender<bool>,
+    is_distributing: watch::Sender<bool>,
     /// The latest certificate that banks may have. This coordinator's log gets it a commit later, or
     /// much later if its disk or its link is slow.
     pushed: LatestCertificate,
 }
 
-impl ResultSupply {
+impl ResultDistributor {
     pub fn new(
         node: Arc<Node>,
         applied: Arc<AppliedState>,
@@ -51,7 +51,7 @@ impl ResultSupply {
             leader_connection,
             blobs,
             aggregate: watch::Sender::default(),
-            is_supplying: watch::Sender::default(),
+            is_distributing: watch::Sender::default(),
         })
     }
 
@@ -95,9 +95,9 @@ impl ResultSupply {
     /// Waits until the other nodes have the latest aggregate, or have had their time to fetch it.
     pub async fn wait_until_supplied(&self) {
         _ = self
-            .is_supplying
+            .is_distributing
             .subscribe()
-            .wait_for(|is_supplying| !is_supplying)
+            .wait_for(|is_distributing| !is_distributing)
             .await;
     }
 
@@ -111,7 +111,7 @@ impl ResultSupply {
         let aggregate = self.blobs.cache_blob(bytes.clone()).await;
         if is_streamed(aggregate) {
             self.aggregate.send_replace(Some(aggregate));
-            self.is_supplying.send_replace(true);
+            self.is_distributing.send_replace(true);
             let view = &self.leader_connection.get_state().view;
             let is_up = |node: &Endpoint| view.find_live_ingest(node.principal).is_some();
             // Banks wait only for the nodes that have no nearer supplier.
@@ -126,17 +126,17 @@ impl ResultSupply {
             let pushes = Vec::from_iter(
                 pushes.filter_map(|(node, push)| is_dependent(node).then_some(push)),
             );
-            let supply = self.clone();
+            let distributor = self.clone();
             tokio::spawn(async move {
                 let expire = async {
-                    supply.wait_for_certificate(round).await;
-                    sleep(MAX_SUPPLY_DELAY).await;
+                    distributor.wait_for_certificate(round).await;
+                    sleep(MAX_DISTRIBUTION_DELAY).await;
                 };
                 tokio::select! {
                     _ = join_all(pushes) => {}
                     () = expire => {}
                 }
-                supply.is_supplying.send_replace(false);
+                distributor.is_distributing.send_replace(false);
             });
         }
         self.blobs

@@ -12,12 +12,12 @@ use tokio::time::{sleep, timeout};
 use super::Coordinator;
 use crate::verifier::{BINARY, Verifier, run_with_child};
 
-/// The stand-in stops once the pool has been complete for this long.
+/// The fallback verifier stops once the pool has been complete for this long.
 const STOP_DELAY: Duration = Duration::from_secs(5);
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 
 impl Coordinator {
-    pub(super) async fn supervise_stand_in(self: Arc<Self>) -> Infallible {
+    pub(super) async fn supervise_fallback_verifier(self: Arc<Self>) -> Infallible {
         LazyLock::force(&BINARY);
         let mut states = self.leader_connection.subscribe();
         loop {
@@ -31,11 +31,11 @@ impl Coordinator {
                     }
                 }
             };
-            tracing::info!("starting the stand-in verifier");
+            tracing::info!("starting the fallback verifier");
             tokio::select! {
                 () = is_unneeded => {}
                 Err(cause) = run_with_child(&self.node, &self.leader_connection, Verifier::serve_proofs) => {
-                    let message = format!("the stand-in verifier ended: {cause}");
+                    let message = format!("the fallback verifier ended: {cause}");
                     self.node.monitor.raise_alarm("stand_in_exited", message);
                 }
             }

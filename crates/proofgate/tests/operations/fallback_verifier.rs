@@ -9,13 +9,13 @@ use crate::support::{
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_stand_in_decides_rounds_without_the_right_to_open_a_file() {
+async fn a_fallback_verifier_decides_rounds_without_the_right_to_open_a_file() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     Load::start(&cluster).await.wait_for_rounds(1).await;
     let directory = cluster.get_directory().get_path().to_str().unwrap();
     let read_limit = |entry: fs::DirEntry| {
         let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        (command_line.contains(directory) && command_line.contains("--stand-in")).then_some(())?;
+        (command_line.contains(directory) && command_line.contains("--fallback")).then_some(())?;
         let limits = fs::read_to_string(entry.path().join("limits")).ok()?;
         let line = limits
             .lines()

@@ -16,7 +16,7 @@ use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, wait_for};
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A follower that keeps running, and whose key the test uses too.
-struct Liar {
+struct Adversary {
     principal: Principal,
     identity: Identity,
     client: Client,
@@ -24,7 +24,7 @@ struct Liar {
     committee: Committee,
 }
 
-impl Liar {
+impl Adversary {
     async fn take_over_follower(cluster: &Cluster) -> Self {
         let coordinators = cluster.list_leader_first().await;
         let directory = cluster.nodes.get_directory().get_node(coordinators[1]);
@@ -60,7 +60,7 @@ impl Liar {
     async fn wait_for_alarm(&self, cluster: &Cluster, node: Principal, kind: &str) {
         let name = self.principal.to_string();
         cluster
-            .wait_for_status(node, "an alarm that names the liar", |status| {
+            .wait_for_status(node, "an alarm that names the adversary", |status| {
                 let mut alarms = status.alarms.iter();
                 alarms.any(|alarm| alarm.kind == kind && alarm.message.contains(&name))
             })
@@ -86,15 +86,16 @@ async fn wait_for_seal(cluster: &Cluster, signer: Principal) -> Signed<Seal> {
 #[tokio::test]
 async fn follower_cannot_choose_the_key_of_another_subset() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     let key = SecretKey::generate();
     let mut offers = Vec::new();
-    for (members, subset) in liar.committee.list_subsets().iter().zip(0..) {
+    for (members, subset) in adversary.committee.list_subsets().iter().zip(0..) {
         if members
             .iter()
-            .all(|member| member.id.0 != liar.principal.id)
+            .all(|member| member.id.0 != adversary.principal.id)
         {
-            let offer = liar.sign(SubsetKey::wrap(&liar.committee, 2, subset, &key).unwrap());
+            let offer =
+                adversary.sign(SubsetKey::wrap(&adversary.committee, 2, subset, &key).unwrap());
             let signer = members[0].id.into();
             offers.extend([
                 Signed {
@@ -109,7 +110,9 @@ async fn follower_cannot_choose_the_key_of_another_subset() {
     // Offers for round 2 count from the moment that round 1 opens, and the first one wins.
     let repeat_offers = futures::future::join_all(offers.iter().map(async |offer| {
         loop {
-            let result = liar.propose(Command::OfferSubsetKey(offer.clone())).await;
+            let result = adversary
+                .propose(Command::OfferSubsetKey(offer.clone()))
+                .await;
             result.expect_err("the leader logged a forged offer");
         }
     }));
@@ -117,7 +120,8 @@ async fn follower_cannot_choose_the_key_of_another_subset() {
         round = cluster.open_round() => round,
         _ = repeat_offers => unreachable!("the offers repeat forever"),
     };
-    liar.wait_for_alarm(&cluster, liar.leader.principal, "invalid_command")
+    adversary
+        .wait_for_alarm(&cluster, adversary.leader.principal, "invalid_command")
         .await;
     first.submit_all().await;
     first.finish().await;
@@ -134,18 +138,18 @@ async fn follower_cannot_choose_the_key_of_another_subset() {
 #[tokio::test]
 async fn follower_gets_no_mask_sum_and_no_model_with_forged_signatures() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     cluster.arm_failpoint(ANY_NODE, "result_stored", "fail");
     let round = cluster.open_round().await;
     round.submit_all().await;
     cluster.release_clock();
-    let seal = wait_for_seal(&cluster, liar.leader.principal).await;
-    let subsets = liar.committee.list_subsets().into_iter().zip(0..);
+    let seal = wait_for_seal(&cluster, adversary.leader.principal).await;
+    let subsets = adversary.committee.list_subsets().into_iter().zip(0..);
     let mut held =
         subsets.filter(|(members, _)| members.iter().any(|member| member.id.0 == seal.signer.id));
     let subset = held.next().unwrap().1;
     let mut minority = Endorsed::new(seal.statement);
-    for signed in [&seal, &liar.sign(seal.statement)] {
+    for signed in [&seal, &adversary.sign(seal.statement)] {
         minority
             .signatures
             .insert(CoordinatorId(signed.signer.id), signed.signature);
@@ -156,16 +160,16 @@ async fn follower_gets_no_mask_sum_and_no_model_with_forged_signatures() {
     };
     for seal in [
         minority,
-        liar.forge_signatures(seal.statement),
-        liar.forge_signatures(empty),
+        adversary.forge_signatures(seal.statement),
+        adversary.forge_signatures(empty),
     ] {
         let request = ReleaseMaskSum {
             seal,
             subsets: vec![subset],
         };
-        let status = liar
+        let status = adversary
             .client
-            .call(&liar.leader, request, CALL_TIMEOUT)
+            .call(&adversary.leader, request, CALL_TIMEOUT)
             .await
             .unwrap_err();
         assert!(
@@ -175,7 +179,8 @@ async fn follower_gets_no_mask_sum_and_no_model_with_forged_signatures() {
             "{status}"
         );
     }
-    liar.wait_for_alarm(&cluster, liar.leader.principal, "signer_refused")
+    adversary
+        .wait_for_alarm(&cluster, adversary.leader.principal, "signer_refused")
         .await;
 
     let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
@@ -183,9 +188,9 @@ async fn follower_gets_no_mask_sum_and_no_model_with_forged_signatures() {
     let mut state = announcement.base;
     state.model = blob;
     let result = RoundResult::Aborted(AbortReason::DataLost { lost_count: 1 });
-    let certificate = liar.forge_signatures(announcement.to_certificate(state, result));
+    let certificate = adversary.forge_signatures(announcement.to_certificate(state, result));
     let publish = Command::Round(1, RoundCommand::Publish(certificate.into()));
-    liar.propose(publish).await.unwrap_err();
+    adversary.propose(publish).await.unwrap_err();
     cluster.disarm_failpoint(ANY_NODE, "result_stored");
     round.expect_publication().await;
 }
@@ -193,11 +198,11 @@ async fn follower_gets_no_mask_sum_and_no_model_with_forged_signatures() {
 #[tokio::test]
 async fn wrong_mask_sums_of_one_holder_only_delay_the_model() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = cluster.list_leader_first().await[1];
-    cluster.arm_failpoint(liar, "wrong_release", "fail");
-    // The liar signs no model, so the round needs every other coordinator's audit.
-    cluster.arm_failpoint(liar, "result_stored", "fail");
-    // A wrong sum that was fetched is not used if the set still grows, or if the liar is slow.
+    let adversary = cluster.list_leader_first().await[1];
+    cluster.arm_failpoint(adversary, "wrong_release", "fail");
+    // The adversary signs no model, so the round needs every other coordinator's audit.
+    cluster.arm_failpoint(adversary, "result_stored", "fail");
+    // A wrong sum that was fetched is not used if the set still grows, or if the adversary is slow.
     for _ in 0..30 {
         cluster.run_round().await;
         let alarms = cluster.operator.get_status().await.unwrap().alarms;

@@ -28,34 +28,34 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const FORGED_TERM: u64 = 1_000_000;
 
 /// A follower whose process is stopped, and whose key the test uses.
-pub struct Liar<'a> {
+pub struct Adversary<'a> {
     cluster: &'a Cluster,
     client: Client,
     pub principal: Principal,
-    pub victims: Vec<Principal>,
+    pub targets: Vec<Principal>,
 }
 
-impl<'a> Liar<'a> {
+impl<'a> Adversary<'a> {
     pub async fn take_over_follower(cluster: &'a Cluster) -> Self {
-        let mut victims = cluster.list_leader_first().await;
-        let principal = victims.pop().unwrap();
-        for &victim in &victims {
-            cluster.wait_until_caught_up(victim).await;
+        let mut targets = cluster.list_leader_first().await;
+        let principal = targets.pop().unwrap();
+        for &target in &targets {
+            cluster.wait_until_caught_up(target).await;
         }
         cluster.nodes.kill_node(principal);
         Self {
             cluster,
             client: cluster.open_node_client(principal),
             principal,
-            victims,
+            targets,
         }
     }
 
     /// Founding voters use their coordinator ids as Raft ids.
-    fn create_envelope(&self, victim: Principal) -> Envelope {
+    fn create_envelope(&self, target: Principal) -> Envelope {
         Envelope {
             sender: forge_claim(self.principal, 0),
-            target: victim.id.into(),
+            target: target.id.into(),
             target_claim: None,
         }
     }
@@ -70,7 +70,7 @@ impl<'a> Liar<'a> {
 
     async fn send_entries(
         &self,
-        victim: Principal,
+        target: Principal,
         prev_log_id: Option<LogId>,
         entries: Vec<EntryOf<RaftTypes>>,
     ) -> Result<AppendResponse, Status> {
@@ -80,8 +80,8 @@ impl<'a> Liar<'a> {
             leader_commit: entries.last().map(|entry| entry.log_id),
             entries,
         };
-        let request = RaftAppend(self.create_envelope(victim), request, false);
-        let endpoint = self.cluster.get_endpoint(victim);
+        let request = RaftAppend(self.create_envelope(target), request, false);
+        let endpoint = self.cluster.get_endpoint(target);
         self.client
             .call(&endpoint, request, CALL_TIMEOUT)
             .await
@@ -98,23 +98,23 @@ impl<'a> Liar<'a> {
         Membership::new(vec![[raft_id].into()], disks).unwrap()
     }
 
-    /// Gives each victim a committed log of another length, in which only the liar votes.
+    /// Gives each target a committed log of another length, in which only the adversary votes.
     pub async fn make_itself_the_only_voter(&self) {
         let leader = self
             .cluster
             .nodes
-            .get_status(self.victims[0])
+            .get_status(self.targets[0])
             .await
             .unwrap();
         // The first message deposes the honest leader, whose log then stands still.
-        for &victim in &self.victims {
-            self.send_entries(victim, None, Vec::new()).await.unwrap();
+        for &target in &self.targets {
+            self.send_entries(target, None, Vec::new()).await.unwrap();
         }
-        for (&victim, blank_count) in self.victims.iter().zip(0..) {
+        for (&target, blank_count) in self.targets.iter().zip(0..) {
             let index = self
                 .cluster
                 .nodes
-                .get_status(victim)
+                .get_status(target)
                 .await
                 .unwrap()
                 .applied_index;
@@ -128,7 +128,7 @@ impl<'a> Liar<'a> {
                     payload,
                 });
             let response = self
-                .send_entries(victim, Some(previous), entries.collect())
+                .send_entries(target, Some(previous), entries.collect())
                 .await;
             assert!(
                 matches!(response, Ok(AppendResponse::Matched(_))),
@@ -137,10 +137,10 @@ impl<'a> Liar<'a> {
         }
     }
 
-    pub async fn read_state(&self, victim: Principal) -> ClusterState {
+    pub async fn read_state(&self, target: Principal) -> ClusterState {
         let (client, endpoint) = (
             self.cluster.operator.get_session().get_client(),
-            self.cluster.get_endpoint(victim),
+            self.cluster.get_endpoint(target),
         );
         ClusterState::decode(
             client
@@ -153,7 +153,7 @@ impl<'a> Liar<'a> {
 
     pub async fn send_snapshot(
         &self,
-        victim: Principal,
+        target: Principal,
         state: &ClusterState,
     ) -> Result<(), Status> {
         const FORMAT_VERSION: u8 = 2;
@@ -169,8 +169,8 @@ impl<'a> Liar<'a> {
             )
             .into(),
         );
-        let request = RaftSnapshot(self.create_envelope(victim), self.create_vote(), meta);
-        let endpoint = self.cluster.get_endpoint(victim);
+        let request = RaftSnapshot(self.create_envelope(target), self.create_vote(), meta);
+        let endpoint = self.cluster.get_endpoint(target);
         self.client
             .upload(&endpoint, request, chunks, CALL_TIMEOUT)
             .await
@@ -178,25 +178,25 @@ impl<'a> Liar<'a> {
     }
 
     pub async fn wait_for_alarms(&self) {
-        for &victim in &self.victims {
-            let names_liar = |alarm: &proofgate_proto::status::Alarm| {
-                (alarm.kind.as_str(), alarm.node) == ("invalid_raft_message", victim)
+        for &target in &self.targets {
+            let names_adversary = |alarm: &proofgate_proto::status::Alarm| {
+                (alarm.kind.as_str(), alarm.node) == ("invalid_raft_message", target)
                     && alarm.message.contains(&self.principal.to_string())
             };
-            let description = "an alarm that names the liar";
+            let description = "an alarm that names the adversary";
             self.cluster
-                .wait_for_status(victim, description, |status| {
-                    status.alarms.iter().any(names_liar)
+                .wait_for_status(target, description, |status| {
+                    status.alarms.iter().any(names_adversary)
                 })
                 .await;
         }
     }
 
-    /// Makes the victims read their disks, and checks that they are still a majority.
-    async fn restart_victims(&self) {
+    /// Makes the targets read their disks, and checks that they are still a majority.
+    async fn restart_targets(&self) {
         self.cluster.assert_no_exits();
-        self.cluster.kill_nodes(&self.victims);
-        self.cluster.start_nodes(&self.victims);
+        self.cluster.kill_nodes(&self.targets);
+        self.cluster.start_nodes(&self.targets);
         self.cluster.wait_for_leader().await;
     }
 }
@@ -214,31 +214,34 @@ async fn false_write_count_discards_no_log() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    for &victim in &liar.victims {
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    for &target in &adversary.targets {
         let send_vote = async |envelope| {
             let request = RaftVote {
                 envelope,
-                request: VoteRequest::new(Vote::new(1, liar.principal.id.into()), None),
+                request: VoteRequest::new(Vote::new(1, adversary.principal.id.into()), None),
                 is_pre_vote: true,
             };
-            let endpoint = cluster.get_endpoint(victim);
-            liar.client.call(&endpoint, request, CALL_TIMEOUT).await
+            let endpoint = cluster.get_endpoint(target);
+            adversary
+                .client
+                .call(&endpoint, request, CALL_TIMEOUT)
+                .await
         };
-        let honest_envelope = liar.create_envelope(victim);
+        let honest_envelope = adversary.create_envelope(target);
         let (_, issued) = send_vote(honest_envelope).await.unwrap();
         let raised = WriteClaim {
             write_count: u64::MAX,
             ..issued
         };
-        let about_victim = Envelope {
+        let about_target = Envelope {
             target_claim: Some(raised),
             ..honest_envelope
         };
-        let status = send_vote(about_victim).await.unwrap_err();
+        let status = send_vote(about_target).await.unwrap_err();
         assert!(status.message().contains("never issued"), "{status}");
-        // The victim must not pass a false count on to a third coordinator either.
-        for &third in &liar.victims {
+        // The target must not pass a false count on to a third coordinator either.
+        for &third in &adversary.targets {
             let about_third = Envelope {
                 sender: forge_claim(third, u64::MAX),
                 ..honest_envelope
@@ -246,8 +249,8 @@ async fn false_write_count_discards_no_log() {
             send_vote(about_third).await.unwrap_err();
         }
     }
-    liar.wait_for_alarms().await;
-    liar.restart_victims().await;
+    adversary.wait_for_alarms().await;
+    adversary.restart_targets().await;
     round.finish().await;
 }
 
@@ -257,26 +260,29 @@ async fn false_entries_overwrite_no_committed_entry() {
     cluster.run_round().await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     let create_entry = |index| EntryOf::<RaftTypes> {
-        log_id: liar.create_log_id(index),
+        log_id: adversary.create_log_id(index),
         payload: EntryPayload::Blank,
     };
-    for &victim in &liar.victims {
+    for &target in &adversary.targets {
         let index = cluster
             .nodes
-            .get_status(victim)
+            .get_status(target)
             .await
             .unwrap()
             .applied_index;
         let from_start = (0..index + 10).map(create_entry).collect();
         let backwards = (1..index + 2).rev().map(create_entry).collect();
         for entries in [from_start, backwards] {
-            liar.send_entries(victim, None, entries).await.unwrap_err();
+            adversary
+                .send_entries(target, None, entries)
+                .await
+                .unwrap_err();
         }
     }
-    liar.wait_for_alarms().await;
-    liar.restart_victims().await;
+    adversary.wait_for_alarms().await;
+    adversary.restart_targets().await;
     round.finish().await;
 }
 
@@ -284,14 +290,14 @@ async fn false_entries_overwrite_no_committed_entry() {
 #[tokio::test]
 async fn entries_of_version_1_are_refused_once_the_charter_is_known() {
     let cluster = Cluster::start(Setup::default()).await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     let entry = EntryOf::<RaftTypes> {
-        log_id: liar.create_log_id(1_000_001),
+        log_id: adversary.create_log_id(1_000_001),
         payload: EntryPayload::Normal(CommandBatch::V1(Vec::new())),
     };
-    let previous = Some(liar.create_log_id(1_000_000));
-    let answer = liar
-        .send_entries(liar.victims[0], previous, vec![entry])
+    let previous = Some(adversary.create_log_id(1_000_000));
+    let answer = adversary
+        .send_entries(adversary.targets[0], previous, vec![entry])
         .await;
     let status = answer.unwrap_err();
     assert!(status.message().contains("version 1"), "{status}");
@@ -302,20 +308,20 @@ async fn false_snapshots_replace_no_state() {
     let cluster = Cluster::start(Setup::default()).await;
     let honest = cluster.run_round().await;
     let round = cluster.open_round().await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    let without_receipts = liar.read_state(liar.victims[0]).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let without_receipts = adversary.read_state(adversary.targets[0]).await;
     round
         .expect_receipts(&round.prove_honest()[..honest.len() / 2])
         .await;
-    for &victim in &liar.victims {
+    for &target in &adversary.targets {
         let read_index = async |node| cluster.nodes.get_status(node).await.unwrap().applied_index;
         let index = read_index(cluster.wait_for_leader().await).await;
         cluster
-            .wait_for_status(victim, "the receipts", |status| {
+            .wait_for_status(target, "the receipts", |status| {
                 status.applied_index >= index
             })
             .await;
-        let state = liar.read_state(victim).await;
+        let state = adversary.read_state(target).await;
         let forge = |change: &dyn Fn(&mut ClusterState)| {
             let mut forged = state.clone();
             change(&mut forged);
@@ -339,12 +345,12 @@ async fn false_snapshots_replace_no_state() {
                 "its settings",
             ),
         ] {
-            let status = liar.send_snapshot(victim, &forged).await.unwrap_err();
+            let status = adversary.send_snapshot(target, &forged).await.unwrap_err();
             assert!(status.message().contains(expected), "{status}");
         }
     }
-    liar.wait_for_alarms().await;
-    liar.restart_victims().await;
+    adversary.wait_for_alarms().await;
+    adversary.restart_targets().await;
     round.finish().await;
 }
 
@@ -352,9 +358,9 @@ async fn false_snapshots_replace_no_state() {
 #[tokio::test]
 async fn snapshot_undoes_no_order_that_is_confirmed_during_its_check() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     let leader = cluster.wait_for_leader().await;
-    let state = liar.read_state(leader).await;
+    let state = adversary.read_state(leader).await;
     cluster.arm_failpoint(leader, "snapshot_checked", "fail");
     let revoke_bank = async {
         cluster.wait_for_failpoint(leader, "snapshot_checked").await;
@@ -364,9 +370,9 @@ async fn snapshot_undoes_no_order_that_is_confirmed_during_its_check() {
         cluster.disarm_failpoint(leader, "snapshot_checked");
         is_confirmed
     };
-    let (result, is_confirmed) = tokio::join!(liar.send_snapshot(leader, &state), revoke_bank);
+    let (result, is_confirmed) = tokio::join!(adversary.send_snapshot(leader, &state), revoke_bank);
     result.unwrap();
-    let roster = liar.read_state(leader).await.roster;
+    let roster = adversary.read_state(leader).await.roster;
     assert!(!(is_confirmed && roster.banks.contains_key(&BankId(1))));
 }
 
@@ -374,14 +380,14 @@ async fn snapshot_undoes_no_order_that_is_confirmed_during_its_check() {
 #[tokio::test]
 async fn confirmed_order_is_applied_after_a_crash_without_a_leader() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = Liar::take_over_follower(&cluster).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
     cluster.operate(Operation::Revoke(BankId(1).into())).await;
-    cluster.kill_nodes(&liar.victims);
-    for &victim in &liar.victims {
-        cluster.start_nodes(&[victim]);
-        cluster.wait_for_status(victim, "the start", |_| true).await;
-        let roster = liar.read_state(victim).await.roster;
-        assert!(!roster.banks.contains_key(&BankId(1)), "{victim}");
-        cluster.kill_nodes(&[victim]);
+    cluster.kill_nodes(&adversary.targets);
+    for &target in &adversary.targets {
+        cluster.start_nodes(&[target]);
+        cluster.wait_for_status(target, "the start", |_| true).await;
+        let roster = adversary.read_state(target).await.roster;
+        assert!(!roster.banks.contains_key(&BankId(1)), "{target}");
+        cluster.kill_nodes(&[target]);
     }
 }

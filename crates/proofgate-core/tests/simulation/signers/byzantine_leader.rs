@@ -13,7 +13,7 @@ use crate::support::{cluster::*, proofs::*, *};
 /// Bounds the number of distinct proofs.
 const MAX_ROUND: usize = 4;
 
-pub struct LyingLeader {
+pub struct ByzantineLeader {
     world: World,
     saved: Vec<ClusterState>,
     /// The longest chain of committees and the valid certificates that any signer has seen.
@@ -23,7 +23,7 @@ pub struct LyingLeader {
     seal: Option<Endorsed<Seal>>,
 }
 
-impl LyingLeader {
+impl ByzantineLeader {
     pub fn run(world: World, cluster: Cluster) -> World {
         let mut run = Self {
             world,
@@ -35,7 +35,7 @@ impl LyingLeader {
         for _ in 0..run.world.rng.random_range(3..14) {
             run.run_episode();
         }
-        run.evict_liar();
+        run.evict_adversary();
         run.world
     }
 
@@ -101,7 +101,7 @@ impl LyingLeader {
         for &index in audience {
             cluster.apply(world.nodes[index].sign_logged(&shown, &mut world.oracle));
         }
-        cluster.endorse(world.liar?.0);
+        cluster.endorse(world.adversary?.0);
         let number = shown
             .round
             .as_ref()
@@ -223,10 +223,10 @@ impl LyingLeader {
         (kind > 0).then_some(())
     }
 
-    /// Whatever the liar has done, and goes on doing, the others end its last round.
-    fn evict_liar(&mut self) {
+    /// Whatever the adversary has done, and goes on doing, the others end its last round.
+    fn evict_adversary(&mut self) {
         let eviction = Eviction {
-            evicted: self.world.liar.unwrap(),
+            evicted: self.world.adversary.unwrap(),
             order: compute_hash(&"eviction"),
             nonce: 1,
             epoch: 1,
@@ -235,7 +235,7 @@ impl LyingLeader {
                 reason: "eviction".into(),
             },
         };
-        // The operator does not reach the members beyond a majority, which go on signing for the liar.
+        // The operator does not reach the members beyond a majority, which go on signing for the adversary.
         let (node_count, majority) = (self.world.nodes.len(), self.world.committee.get_majority());
         let reached_count = self.world.rng.random_range(majority..=node_count);
         let mut reached = (0..node_count).sample(&mut self.world.rng, reached_count);
@@ -247,7 +247,7 @@ impl LyingLeader {
         self.run_episode();
         let mut resolution = self.create_resolution(eviction.clone(), reports.clone());
         if self.world.rng.random_bool(0.5) {
-            // The liar replays a part of the reports.
+            // The adversary replays a part of the reports.
             let mut partial = reports;
             partial.sort_by_key(|report| report.certificate.is_some());
             partial.truncate(1);

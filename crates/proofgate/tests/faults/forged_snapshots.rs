@@ -19,8 +19,8 @@ use proofgate_transport::{BankLimits, Identity, Router, serve};
 use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
+    byzantine_raft::Adversary,
     eviction::{evict, expect_eviction_abort},
-    lying_raft::Liar,
     support::{Cluster, Setup, wait_until},
 };
 
@@ -34,8 +34,8 @@ define_tests! {
 }
 
 /// Sends `state` to every other coordinator, and returns how many have installed it.
-async fn broadcast_snapshot(liar: &Liar<'_>, state: &ClusterState) -> usize {
-    let sends = (liar.victims.iter()).map(|&victim| liar.send_snapshot(victim, state));
+async fn broadcast_snapshot(adversary: &Adversary<'_>, state: &ClusterState) -> usize {
+    let sends = (adversary.targets.iter()).map(|&target| adversary.send_snapshot(target, state));
     join_all(sends).await.into_iter().flatten().count()
 }
 
@@ -46,22 +46,22 @@ async fn send_expanding_snapshot(coordinator_count: u32) {
     cluster.run_round().await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    let mut state = liar.read_state(liar.victims[0]).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let mut state = adversary.read_state(adversary.targets[0]).await;
     let committee = state.committees.get_latest();
     let subsets = committee.list_subsets();
     let is_own = |members: &Vec<&proofgate_core::Member>| {
-        members.iter().any(|it| it.id.0 == liar.principal.id)
+        members.iter().any(|it| it.id.0 == adversary.principal.id)
     };
     let subset = subsets.iter().position(is_own).unwrap() as u32;
     let mut key = SubsetKey::wrap(committee, 3, subset, &SecretKey::generate()).unwrap();
     (key.wrapped_keys).push((CoordinatorId(0), Bytes::from(vec![0; 2 << 20])));
-    let directory = cluster.nodes.get_directory().get_node(liar.principal);
+    let directory = cluster.nodes.get_directory().get_node(adversary.principal);
     let identity = Identity::load(&directory.get_identity_path()).unwrap();
-    let offer = Signed::sign(key, liar.principal, identity.get_signing_key());
+    let offer = Signed::sign(key, adversary.principal, identity.get_signing_key());
     state.next_subset_keys.insert(subset, offer);
 
-    for (is_archived, expected_count) in [(true, 0), (false, liar.victims.len())] {
+    for (is_archived, expected_count) in [(true, 0), (false, adversary.targets.len())] {
         let mut message = schema::ClusterState::from_value(&state);
         let padded = match is_archived {
             true => &mut message.archive[0],
@@ -70,17 +70,24 @@ async fn send_expanding_snapshot(coordinator_count: u32) {
         let empty = schema::Decisions::from_value(&Decisions::default());
         let ledger = padded.ledger.as_mut().unwrap();
         ledger.decisions.extend(std::iter::repeat_n(empty, 200_000));
-        let installed_count = broadcast_snapshot(&liar, &message.into_value().unwrap()).await;
+        let installed_count = broadcast_snapshot(&adversary, &message.into_value().unwrap()).await;
         assert_eq!(installed_count, expected_count);
     }
-    cluster.kill_nodes(&liar.victims);
-    cluster.start_nodes(&liar.victims);
-    evict(&cluster, liar.principal).await.unwrap();
+    cluster.kill_nodes(&adversary.targets);
+    cluster.start_nodes(&adversary.targets);
+    evict(&cluster, adversary.principal).await.unwrap();
     expect_eviction_abort(&round).await;
-    assert!(liar.read_state(liar.victims[0]).await.encode().len() < 100_000);
+    assert!(
+        adversary
+            .read_state(adversary.targets[0])
+            .await
+            .encode()
+            .len()
+            < 100_000
+    );
     cluster.run_round().await;
-    cluster.kill_nodes(&liar.victims);
-    cluster.start_nodes(&liar.victims);
+    cluster.kill_nodes(&adversary.targets);
+    cluster.start_nodes(&adversary.targets);
     cluster.run_round().await;
     cluster.assert_no_exits();
 }
@@ -93,8 +100,8 @@ async fn send_snapshot_in_round(coordinator_count: u32, is_altered: bool) {
     round.submit_all().await;
     let [first, second] = [0, 1].map(|variant| round.prove_update(8, variant).submission);
     (cluster.get_session(8).commit(first.commitment).await).unwrap();
-    let liar = Liar::take_over_follower(&cluster).await;
-    let mut state = liar.read_state(liar.victims[0]).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let mut state = adversary.read_state(adversary.targets[0]).await;
     if is_altered {
         let ledger = &mut state.round.as_mut().unwrap().ledger;
         let [expected, received] =
@@ -103,9 +110,9 @@ async fn send_snapshot_in_round(coordinator_count: u32, is_altered: bool) {
         let id = second.header.statement.compute_id();
         ledger.refuse_unchecked(id, Refusal::CommitmentConflict { expected, received });
     }
-    let expected_count = liar.victims.len() * usize::from(!is_altered);
-    assert_eq!(broadcast_snapshot(&liar, &state).await, expected_count);
-    evict(&cluster, liar.principal).await.unwrap();
+    let expected_count = adversary.targets.len() * usize::from(!is_altered);
+    assert_eq!(broadcast_snapshot(&adversary, &state).await, expected_count);
+    evict(&cluster, adversary.principal).await.unwrap();
     expect_eviction_abort(&round).await;
     cluster.run_round().await;
 }
@@ -116,22 +123,22 @@ async fn snapshot_drains_no_node_and_its_other_changes_end_with_the_eviction() {
     (setup.topology.sites, setup.topology.verifiers) = (4, 4);
     let cluster = Cluster::start(setup).await;
     cluster.run_round().await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    let mut state = liar.read_state(liar.victims[0]).await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let mut state = adversary.read_state(adversary.targets[0]).await;
     let mut drained = state.clone();
     let nodes = [Role::Ingest, Role::Verifier].map(|role| cluster.nodes.list_nodes(role));
-    let others = (nodes.concat().into_iter()).filter(|node| node.id != liar.principal.id);
+    let others = (nodes.concat().into_iter()).filter(|node| node.id != adversary.principal.id);
     (Arc::make_mut(&mut drained.roster).exclusions.drained_nodes).extend(others);
-    assert_eq!(broadcast_snapshot(&liar, &drained).await, 0);
-    liar.wait_for_alarms().await;
+    assert_eq!(broadcast_snapshot(&adversary, &drained).await, 0);
+    adversary.wait_for_alarms().await;
     // No signature covers the record of a refused order.
     state.operations.push(Arc::new(OperationRecord {
         error: Some("forged".into()),
         ..OperationRecord::clone(&state.operations[0])
     }));
-    assert_eq!(broadcast_snapshot(&liar, &state).await, 3);
+    assert_eq!(broadcast_snapshot(&adversary, &state).await, 3);
 
-    evict(&cluster, liar.principal).await;
+    evict(&cluster, adversary.principal).await;
     let administration = cluster.operator.get_administration().await.unwrap();
     assert_eq!(administration.roster.exclusions.drained_nodes, [].into());
     assert!((administration.operations.iter()).all(|record| record.error.is_none()));
@@ -142,8 +149,8 @@ async fn snapshot_drains_no_node_and_its_other_changes_end_with_the_eviction() {
 #[tokio::test]
 async fn forged_restart_is_not_decoded_and_its_evicted_sender_is_not_asked_again() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let liar = Liar::take_over_follower(&cluster).await;
-    let directory = cluster.nodes.get_directory().get_node(liar.principal);
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let directory = cluster.nodes.get_directory().get_node(adversary.principal);
     let identity = Identity::load(&directory.get_identity_path()).unwrap();
     let state = Bytes::from_static(b"no state");
     let order = RestartOrder {
@@ -161,7 +168,7 @@ async fn forged_restart_is_not_decoded_and_its_evicted_sender_is_not_asked_again
         std::future::ready(Ok(Some(restart.clone())))
     };
     let committees = cluster.operator.get_session().get_committees();
-    let member = (committees.get_latest()).find_member(CoordinatorId(liar.principal.id));
+    let member = (committees.get_latest()).find_member(CoordinatorId(adversary.principal.id));
     let listener = TcpListener::bind(&member.unwrap().address).await.unwrap();
     let router = Router::new().route(&polled_epochs, offer_restart);
     let mut server = JoinSet::new();
@@ -172,16 +179,16 @@ async fn forged_restart_is_not_decoded_and_its_evicted_sender_is_not_asked_again
         BankLimits::default(),
         Arc::new(|_, _| Ok(())),
     ));
-    let has_polled_twice = async || polled_epochs.lock().len() > liar.victims.len();
+    let has_polled_twice = async || polled_epochs.lock().len() > adversary.targets.len();
     wait_until("a second poll for a restart", has_polled_twice).await;
 
-    evict(&cluster, liar.principal).await;
+    evict(&cluster, adversary.principal).await;
     cluster.run_round().await;
-    for &victim in &liar.victims {
+    for &target in &adversary.targets {
         let path = cluster
             .nodes
             .get_directory()
-            .get_node(victim)
+            .get_node(target)
             .get_log_path();
         let log = std::fs::read_to_string(path).unwrap();
         assert!(!log.contains("the restart is invalid"), "{log}");
