@@ -216,16 +216,19 @@ async fn submit_crashing_proof(action: &str) {
     round.finish().await;
 }
 
+/// The leader lacks half of the subset keys, so every receipt needs a follower's check. The first
+/// follower that is asked stays paused until the end of the test.
 #[tokio::test]
 async fn paused_key_holder_delays_no_decision_until_it_returns() {
     let cluster = Cluster::start(create_sites(4, true)).await;
-    let follower = cluster.list_leader_first().await[1];
     let round = cluster.open_round().await;
-    cluster.arm_failpoint(follower, "claims_requested", "pause");
+    // A node's own action takes precedence, and `fail` has no effect at this step.
+    cluster.arm_failpoint(cluster.wait_for_leader().await, "claims_requested", "fail");
+    cluster.arm_failpoint(ANY_NODE, "claims_requested", "pause once");
     let submissions: Vec<_> = (1..=10).map(|bank| round.prove_update(bank, 0)).collect();
     round.expect_receipts(&submissions).await;
     cluster
-        .wait_for_failpoint(follower, "claims_requested")
+        .wait_for_failpoint(ANY_NODE, "claims_requested")
         .await;
     round.finish().await;
 }
