@@ -133,15 +133,21 @@ fn is_tool(name: &str) -> bool {
 fn main() -> ExitCode {
     let command = help::separate_tools(Arguments::command(), is_tool);
     let arguments = Arguments::from_arg_matches(&command.get_matches());
-    match run_command(arguments.unwrap_or_else(|error| error.exit())) {
-        Ok(()) => ExitCode::SUCCESS,
+    let arguments = arguments.unwrap_or_else(|error| error.exit());
+    let is_node = matches!(arguments.command, Command::Node(_));
+    let status = match run_command(arguments) {
+        Ok(()) => 0,
         Err(error) => {
             // If stderr is closed too, the exit status is the only report.
             _ = writeln!(std::io::stderr(), "error: {}", output::format_error(&error));
             match error.downcast_ref() {
-                Some(proofgate_client::Error::Refused(_)) => ExitCode::from(REFUSAL_EXIT_STATUS),
-                _ => ExitCode::FAILURE,
+                Some(proofgate_client::Error::Refused(_)) => REFUSAL_EXIT_STATUS,
+                _ => 1,
             }
         }
+    };
+    if is_node {
+        runtime::exit_immediately(status);
     }
+    ExitCode::from(status)
 }

@@ -69,3 +69,12 @@ pub fn run_future<T>(
     runtime.shutdown_background();
     result
 }
+
+/// Ends a process whose server threads may still run. An ordinary exit frees the entropy source of the TLS
+/// library, which then aborts the process if one of them is in a handshake.
+#[allow(unsafe_code)]
+pub fn exit_immediately(status: u8) -> ! {
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    // SAFETY: `_exit` has no precondition.
+    unsafe { libc::_exit(status.into()) }
+}
