@@ -46,9 +46,21 @@ impl Client {
         expected_duration: Duration,
         timeout: Duration,
     ) -> Result<R::Response, Status> {
+        let call = self.call(endpoint, request, timeout);
+        self.run_monitored(endpoint, expected_duration, call).await
+    }
+
+    /// Runs `work`, which should receive bytes from `endpoint` from `expected_duration` on. After that time, a
+    /// silent connection to `endpoint` is replaced, which fails the calls on it.
+    pub async fn run_monitored<T>(
+        &self,
+        endpoint: &Endpoint,
+        expected_duration: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
         tokio::select! {
             biased;
-            result = self.call(endpoint, request, timeout) => result,
+            result = work => result,
             never = self.monitor_call(endpoint, expected_duration) => match never {},
         }
     }
@@ -69,10 +81,10 @@ impl Client {
             let may_be_dropped = handle.may_be_dropped();
             sleep(expected_duration).await;
             if !may_be_dropped {
-                sleep(STALL_TIMEOUT.saturating_sub(handle.get_silence())).await;
+                handle.wait_for_stall().await;
             }
             while !handle.replace_if_silent().await {
-                sleep(STALL_TIMEOUT).await;
+                handle.wait_for_stall().await;
             }
         }
         std::future::pending().await
@@ -112,6 +124,12 @@ impl ConnectionHandle<'_> {
             }
         }
         false
+    }
+
+    async fn wait_for_stall(&self) {
+        while self.get_silence() < STALL_TIMEOUT {
+            sleep(STALL_TIMEOUT.saturating_sub(self.get_silence())).await;
+        }
     }
 
     fn get_silence(&self) -> Duration {

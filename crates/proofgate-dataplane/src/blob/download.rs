@@ -77,7 +77,7 @@ impl<'a> BlobDownload<'a> {
         }
         let attempts: Vec<_> = sources
             .iter()
-            .map(|source| self.read_chaining_values(source))
+            .map(|source| self.run_monitored(source, self.read_chaining_values(source)))
             .collect();
         let Ok(mut answers) = call_hedged(attempts, 1, CHAINING_VALUES_HEDGE_DELAY).await else {
             return false;
@@ -90,6 +90,13 @@ impl<'a> BlobDownload<'a> {
         });
         *self.assembly.get_mut() = assembly.await;
         self.assembly.get_mut().find_missing_chunks().len() < count_chunks(blob.length)
+    }
+
+    /// Runs `work`, and replaces the connection to `source` if a NAT or an outage has silenced it. Another
+    /// source is no remedy, since its connection has usually had the same fate.
+    async fn run_monitored<T>(&self, source: &Endpoint, work: impl Future<Output = T>) -> T {
+        let expected_duration = self.start_pace(source).wait;
+        (self.client.run_monitored(source, expected_duration, work)).await
     }
 
     async fn read_chaining_values(
@@ -182,7 +189,8 @@ impl<'a> BlobDownload<'a> {
     ) -> Result<(), Status> {
         let source = candidate.source;
         let start = Instant::now();
-        let result = self.use_source(schedule, source, opening).await;
+        let transfer = Box::pin(self.use_source(schedule, source, opening));
+        let result = self.run_monitored(source, transfer).await;
         tracing::debug!(
             source = %source.principal,
             duration = ?start.elapsed(),
