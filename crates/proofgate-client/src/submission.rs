@@ -300,9 +300,10 @@ impl Session {
                     }
                     probed_at.get_or_insert_with(Instant::now);
                 }
-                // A long poll would find a coordinator that the bank can reach only after the silence limit.
-                Some(()) = OptionFuture::from(probed_at.map(|time| outgoing.wait_for_stall(time))), if upload.is_some() => {
-                    let request = self.create_poll(outgoing, log_index, true, Schedule::IMMEDIATE);
+                // These polls show the leader that the bank is up. A long poll would find a coordinator that the
+                // bank can reach only after the silence limit.
+                Some(()) = OptionFuture::from(probed_at.map(|time| outgoing.wait_for_stall(time))), if upload.is_some() || log_index == 0 => {
+                    let request = self.create_poll(outgoing, log_index, upload.is_some(), Schedule::IMMEDIATE);
                     let check = |progress: &Progress| self.check_progress(outgoing, progress);
                     let schedule = Schedule { is_urgent: true, ..Schedule::IMMEDIATE };
                     call = self.call_coordinators(request, schedule, check).boxed();

@@ -129,8 +129,6 @@ pub struct Timeouts {
     pub leader_search: Duration,
     /// A bank gets this long to notice a stall and to find another node, before its silence counts.
     pub bank_failover: Duration,
-    /// Replaces `bank_failover` after a failure of the service, since a bank may call failed nodes in turn.
-    pub repeated_bank_failover: Duration,
     /// The wait for the key of a mask sum, from the seal's majority on, if its holder has not signed the seal.
     pub straggler_key: Duration,
     /// A follower proposes a certificate if the log still lacks it this long after its majority.
@@ -152,7 +150,6 @@ impl Timeouts {
             node_suspect: derive(500, 1),
             leader_search: derive(300, 1),
             bank_failover: derive(2_000, 2),
-            repeated_bank_failover: derive(5_000, 4),
             straggler_key: derive(25, 2),
             certificate_commit: derive(100, 2),
         };
@@ -257,8 +254,9 @@ impl Timeouts {
             "a node's failure must be detected before its banks count as silent"
         );
         assert!(
-            SMALL_BODY_STATUS_TIMEOUT * 2 + heartbeat_period < self.repeated_bank_failover,
-            "a bank must leave two silent coordinators before it counts as silent itself"
+            STALL_TIMEOUT + MAX_CLIENT_ROUND_TRIP * RECONNECT_ROUND_TRIP_COUNT + heartbeat_period
+                < bank_silence,
+            "a bank whose upload stalls must poll a further coordinator before it counts as silent"
         );
     }
 }

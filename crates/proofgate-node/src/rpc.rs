@@ -11,7 +11,7 @@ use openraft::raft::{
 use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
     Signed, SubmissionId,
-    closing::{FoldError, UploadProgress},
+    closing::{BankPoll, FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     signer::{ReleaseKey, Seal},
     state::{Command, Exclusions, Subject},
@@ -119,8 +119,8 @@ pub struct IngestLoad {
     pub uploads: Vec<UploadProgress>,
     /// The number of bodies that banks have sent to this process in full.
     pub completed_upload_count: u64,
-    /// The round trips, in milliseconds, of the banks whose bodies are missing.
-    pub bank_round_trips: Vec<(SubmissionId, u32)>,
+    /// The latest polls of the banks whose bodies are missing.
+    pub bank_polls: Vec<BankPoll>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
     /// Whether its disk has stalled recently.

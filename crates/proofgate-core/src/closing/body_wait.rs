@@ -1,6 +1,7 @@
 //! Decides which missing bodies a closed round still waits for.
 //!
-//! A body is awaited until its body window ends, unless its bank is silent or too slow to finish.
+//! A body is awaited until its body window ends, unless its bank is silent or too slow to finish. A bank that
+//! calls failed nodes in turn is not silent, since it keeps polling the coordinators.
 //! Neither counts before the bank has had the time to reconnect after the deadline.
 //! The bodies expire together, once none is awaited, so a bank may resume until then.
 
@@ -71,12 +72,9 @@ struct MissingBody {
     is_accepted: bool,
     /// Whether the service had the body and lost it. Its bank then gets the whole window.
     is_lost: bool,
-    /// Whether the service failed while the body was awaited. The leader does not see a bank that calls
-    /// failed nodes in turn.
-    may_be_failing_over: bool,
     /// The part of the body window that has passed.
     waited: Duration,
-    /// The time since its latest byte, without the time for which the service is to blame.
+    /// The time since its latest byte or poll, without the time for which the service is to blame.
     silence: Duration,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,
@@ -86,13 +84,9 @@ struct MissingBody {
 }
 
 impl MissingBody {
-    /// Returns how much longer the bank may be silent, counting from its latest byte.
+    /// Returns how much longer the bank may be silent.
     fn get_remaining_silence(&self, round: &Round, timeouts: &Timeouts) -> Duration {
-        let failover = match self.may_be_failing_over {
-            true => timeouts.repeated_bank_failover,
-            false => timeouts.bank_failover,
-        };
-        (failover + round.settings.get_silence_timeout()).saturating_sub(self.silence)
+        (timeouts.bank_failover + round.settings.get_silence_timeout()).saturating_sub(self.silence)
     }
 
     /// Returns the time after the deadline by which the bank is seen, if its outage ends at the deadline.
@@ -132,8 +126,7 @@ impl BodyWait {
     ) {
         // An earlier failure of the service is over by the deadline, and must not use up its limits.
         let remaining = Duration::from_millis(round.clock.get_remaining_ms());
-        let is_near_deadline =
-            remaining <= health.timeouts.repeated_bank_failover + MIN_SILENCE_TIMEOUT;
+        let is_near_deadline = remaining <= health.timeouts.bank_failover + MIN_SILENCE_TIMEOUT;
         let elapsed = interval.elapsed;
         let window_elapsed = if self.is_closed {
             elapsed
@@ -160,8 +153,6 @@ impl BodyWait {
         let is_queue_suspected = is_overloaded
             || (is_near_deadline && self.charge_minority_pause(round, health, elapsed));
         let has_node_failed = is_near_deadline && self.detect_node_failure(health);
-        let is_service_failing = is_near_deadline
-            && (is_outage || is_overloaded || has_node_failed || health.is_any_node_newly_down());
 
         let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in health.list_live_nodes() {
@@ -172,12 +163,6 @@ impl BodyWait {
         }
         let known_ids: BTreeSet<_> = self.bodies.keys().copied().collect();
         self.update_bodies(round, health, alarms);
-        for (id, round_trip_ms) in health.nodes.iter().flat_map(|node| &node.bank_round_trips) {
-            if let Some(body) = self.bodies.get_mut(id) {
-                let reported = Duration::from_millis((*round_trip_ms).into());
-                body.round_trip = body.round_trip.max(Some(reported));
-            }
-        }
         for (id, body) in &mut self.bodies {
             // A header may have been logged at the very end of the tick.
             let (elapsed, window_elapsed) = match known_ids.contains(id) {
@@ -192,7 +177,6 @@ impl BodyWait {
                 .get_remaining_silence(round, &health.timeouts)
                 .is_zero();
             let is_excused = has_node_failed && is_recent;
-            body.may_be_failing_over |= is_service_failing && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
             if is_active || is_outage || is_excused {
                 body.silence = Duration::ZERO;
@@ -205,6 +189,7 @@ impl BodyWait {
                 body.waited += window_elapsed;
             }
         }
+        self.record_polls(health);
         self.excuse_shared_outages(health, elapsed, alarms);
         self.is_closed = round.phase != Phase::Open;
         let is_contended = self
@@ -215,6 +200,18 @@ impl BodyWait {
         } else {
             self.uncontended_time + elapsed
         };
+    }
+
+    fn record_polls(&mut self, health: &ClusterHealth) {
+        let to_duration = |ms: u32| Duration::from_millis(ms.into());
+        for node in &health.nodes {
+            for poll in &node.bank_polls {
+                if let Some(body) = self.bodies.get_mut(&poll.submission) {
+                    body.round_trip = body.round_trip.max(poll.round_trip_ms.map(to_duration));
+                    body.silence = body.silence.min(to_duration(poll.age_ms) + node.silence);
+                }
+            }
+        }
     }
 
     fn excuse_shared_outages(

@@ -39,8 +39,19 @@ pub struct NodeHealth {
     pub uploads: Vec<UploadProgress>,
     /// The number of bodies that banks have sent to this incarnation in full.
     pub completed_upload_count: u64,
-    /// The round trips, in milliseconds, that banks with missing bodies have reported to this coordinator.
-    pub bank_round_trips: Vec<(SubmissionId, u32)>,
+    /// The latest poll that this coordinator has received for each missing body.
+    pub bank_polls: Vec<BankPoll>,
+}
+
+/// A bank's request to log its header, or for the outcome. It shows that the bank is up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BankPoll {
+    /// The submission.
+    pub submission: SubmissionId,
+    /// The round trip that the bank has reported.
+    pub round_trip_ms: Option<u32>,
+    /// The time since the request.
+    pub age_ms: u32,
 }
 
 /// One upload from a bank, from its first message until the body is logged as stored.
@@ -102,12 +113,6 @@ impl ClusterHealth {
             .filter(|health| health.node.role == Role::Ingest)
             .partition(|health| health.is_overloaded);
         overloaded.len() > healthy.len()
-    }
-
-    /// Returns whether a node is down and not yet lost, so that banks may still be calling it.
-    pub(super) fn is_any_node_newly_down(&self) -> bool {
-        (self.nodes.iter())
-            .any(|health| (NODE_DOWN_TIMEOUT..NODE_LOST_TIMEOUT).contains(&health.silence))
     }
 
     /// Returns whether a node has a backlog, or went silent so recently that banks may still wait for it.

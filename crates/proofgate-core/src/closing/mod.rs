@@ -19,5 +19,5 @@ pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
 pub use fold_weights::{ClassSum, FoldWeights, WeightCorrection};
 pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};
-pub use health::{ClusterHealth, NodeHealth, UploadProgress};
+pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

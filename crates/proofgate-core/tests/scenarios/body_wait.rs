@@ -23,8 +23,11 @@ struct Scenario {
 }
 
 fn report_round_trip(leader: &mut TestLeader, submission: &Submission, round_trip_ms: u32) {
-    let id = submission.header.statement.compute_id();
-    (leader.health.nodes[0].bank_round_trips).push((id, round_trip_ms));
+    leader.health.nodes[0].bank_polls.push(BankPoll {
+        submission: submission.header.statement.compute_id(),
+        round_trip_ms: Some(round_trip_ms),
+        age_ms: u32::MAX,
+    });
 }
 
 impl Scenario {
@@ -101,7 +104,7 @@ fn silent_bank_is_awaited_for_one_second_and_four_round_trips_after_the_deadline
         }
     }
     let mut scenario = Scenario::start(1_000);
-    scenario.leader.health.nodes[0].bank_round_trips.clear();
+    scenario.leader.health.nodes[0].bank_polls.clear();
     assert_eq!(scenario.wait_for_refusal(|_, _| None), MAX_RECONNECT_MS);
 }
 
@@ -326,7 +329,7 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 5_600), (1_000, 1_000)] {
+    for (header_at_ms, expected_ms) in [(17_600, 2_600), (1_000, 1_000)] {
         let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
             let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
@@ -337,8 +340,9 @@ fn failure_of_a_node_restarts_a_recent_silence_once() {
 }
 
 #[test]
-fn bank_that_was_awaited_during_a_failure_of_the_service_may_be_silent_for_six_seconds() {
-    let failures: [fn(&mut TestLeader, bool); 3] = [
+fn bank_that_polls_is_awaited_while_it_calls_failed_nodes_and_a_dead_one_is_not() {
+    let failures: [fn(&mut TestLeader, bool); 4] = [
+        |_, _| {},
         |leader, is_failing| {
             leader.get_node(get_ingest(2)).silence = NODE_DOWN_TIMEOUT * u32::from(is_failing)
         },
@@ -348,12 +352,30 @@ fn bank_that_was_awaited_during_a_failure_of_the_service_may_be_silent_for_six_s
         |leader, is_failing| leader.health.can_store_bodies = !is_failing,
     ];
     for set_failure in failures {
-        let waited_ms = Scenario::start(17_000).wait_for_refusal(|leader, now_ms| {
-            set_failure(leader, (18_000..18_400).contains(&now_ms));
-            None
-        });
-        assert!((3_000..4_500).contains(&waited_ms), "waited {waited_ms} ms");
+        let wait_with_polls_until = |last_poll_ms: u64| {
+            Scenario::start(17_000).wait_for_refusal(|leader, now_ms| {
+                set_failure(leader, (18_000..18_400).contains(&now_ms));
+                let polled_at_ms = now_ms.min(last_poll_ms) / 1_000 * 1_000;
+                leader.health.nodes[0].bank_polls[0].age_ms = (now_ms - polled_at_ms) as u32;
+                None
+            })
+        };
+        let waited_ms = wait_with_polls_until(17_000);
+        assert!((1_000..1_500).contains(&waited_ms), "waited {waited_ms} ms");
+        assert_eq!(wait_with_polls_until(DEADLINE_MS), 3_000);
+        Scenario::start(0).assert_whole_window(wait_with_polls_until(u64::MAX));
     }
+}
+
+#[test]
+fn poll_after_the_deadline_ends_a_long_silence() {
+    let waited_ms = Scenario::start(1_000).wait_for_refusal(|leader, now_ms| {
+        if let Some(age_ms) = now_ms.checked_sub(DEADLINE_MS + 600) {
+            leader.health.nodes[0].bank_polls[0].age_ms = age_ms as u32;
+        }
+        None
+    });
+    assert_eq!(waited_ms, 3_600);
 }
 
 #[test]
@@ -391,8 +413,7 @@ fn new_leader_restarts_the_wait() {
     scenario.leader.run_for(&mut scenario.cluster, 3_000);
     scenario.cluster.state.begin_term();
     scenario.leader.driver = RoundDriver::take_over(scenario.leader.now);
-    let waited_ms = scenario.wait_for_refusal(|_, _| None);
-    scenario.assert_whole_window(waited_ms - 2_000);
+    assert_eq!(scenario.wait_for_refusal(|_, _| None), 2_000 + 3_000);
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         is_upload_target: true,
         uploads: Vec::new(),
         completed_upload_count: 0,
-        bank_round_trips: Vec::new(),
+        bank_polls: Vec::new(),
     };
     ClusterHealth {
         timeouts: Timeouts::from_round_trip_ms(0),

@@ -90,7 +90,7 @@ pub(super) async fn handle_submit(
         coordinator.history.record_refusal(round, &peer, &refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
-    (coordinator.ingest.bank_round_trips).record_report(id, round_trip_ms);
+    (coordinator.ingest.bank_polls).record_poll(id, round_trip_ms);
     let progress = timeout_at(
         wait_end,
         coordinator.wait_for_progress(round, id, is_uploading),

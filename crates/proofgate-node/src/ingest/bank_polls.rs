@@ -1,30 +1,40 @@
-//! The round trips that banks report with their headers, from which the wait for a silent bank follows.
+//! The latest poll of each bank whose body is missing, from which the wait for that bank follows.
 
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use proofgate_core::{
     SubmissionId,
+    closing::BankPoll,
     state::{AttemptStatus, ClusterState},
 };
+use tokio::time::Instant;
 
-/// The milliseconds that each bank has reported to this coordinator, while its body is missing.
+/// The time of each bank's latest poll at this coordinator, and the latest round trip that it has reported.
 #[derive(Default)]
-pub(crate) struct BankRoundTrips(Mutex<HashMap<SubmissionId, u32>>);
+pub(crate) struct BankPolls(Mutex<HashMap<SubmissionId, (Instant, Option<u32>)>>);
 
-impl BankRoundTrips {
-    /// Records the report that came with the logged header `id`.
-    pub fn record_report(&self, id: SubmissionId, round_trip_ms: Option<u32>) {
-        self.0.lock().extend(round_trip_ms.map(|ms| (id, ms)));
+impl BankPolls {
+    /// Records a request that came with the logged header `id`.
+    pub fn record_poll(&self, id: SubmissionId, round_trip_ms: Option<u32>) {
+        let mut polls = self.0.lock();
+        let round_trip_ms = round_trip_ms.or_else(|| polls.get(&id)?.1);
+        polls.insert(id, (Instant::now(), round_trip_ms));
     }
 
-    /// Lists the reports of the bodies that `state` lacks, and forgets the others.
-    pub(super) fn list_reports(&self, state: &ClusterState) -> Vec<(SubmissionId, u32)> {
-        let mut reports = self.0.lock();
-        reports.retain(|&id, _| {
+    /// Lists the polls for the bodies that `state` lacks, and forgets the others.
+    pub(super) fn list_polls(&self, state: &ClusterState) -> Vec<BankPoll> {
+        let mut polls = self.0.lock();
+        polls.retain(|&id, _| {
             let attempt = (state.round.as_ref()).and_then(|round| round.ledger.find_attempt(id));
             attempt.is_some_and(|it| it.status == AttemptStatus::Pending && it.holders.is_empty())
         });
-        reports.iter().map(|(&id, &ms)| (id, ms)).collect()
+        (polls.iter())
+            .map(|(&submission, &(received_at, round_trip_ms))| BankPoll {
+                submission,
+                round_trip_ms,
+                age_ms: received_at.elapsed().as_millis() as u32,
+            })
+            .collect()
     }
 }

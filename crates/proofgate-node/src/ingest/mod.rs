@@ -2,6 +2,7 @@
 //! and dedicated nodes run nothing else.
 
 mod admission;
+mod bank_polls;
 mod batches;
 mod header_entry;
 mod partial_sum;
@@ -9,7 +10,6 @@ mod proof_queue;
 mod reads;
 mod replication;
 mod reports;
-mod round_trips;
 mod unreachable;
 mod upload;
 
@@ -32,8 +32,8 @@ pub(crate) use self::{
     reports::log_batches,
 };
 use self::{
-    batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue, replication::Partners,
-    reports::SignedReports, round_trips::BankRoundTrips, unreachable::UnreachableNodes,
+    bank_polls::BankPolls, batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue,
+    replication::Partners, reports::SignedReports, unreachable::UnreachableNodes,
     upload::Transfers,
 };
 use crate::{
@@ -90,7 +90,7 @@ pub(crate) struct Ingest {
     batches: Batches,
     headers: WaitingHeaders,
     transfers: Transfers,
-    pub bank_round_trips: BankRoundTrips,
+    pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
     disk_stall: RecentEvent,
@@ -121,7 +121,7 @@ impl Ingest {
             batches: Batches::start(ingest),
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
-            bank_round_trips: BankRoundTrips::default(),
+            bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
             disk_stall: RecentEvent::default(),
@@ -153,8 +153,8 @@ impl Ingest {
             upload_count: self.transfers.count_open(),
             uploads,
             completed_upload_count: self.transfers.count_completed(),
-            bank_round_trips: (self.replica.get()).map_or_else(Vec::new, |replica| {
-                self.bank_round_trips.list_reports(&replica.applied.read())
+            bank_polls: (self.replica.get()).map_or_else(Vec::new, |replica| {
+                self.bank_polls.list_polls(&replica.applied.read())
             }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),

@@ -308,3 +308,41 @@ async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout(
     );
     cluster.assert_no_exits();
 }
+
+/// The bank's polls stand for those between its calls to failed nodes, which take twice the silence limit.
+#[tokio::test]
+async fn bank_that_polls_is_awaited_although_no_byte_of_its_body_arrives() {
+    let mut setup = create_setup(60_000, 1);
+    setup.settings.min_upload_rate = 10_000;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare(&cluster, 1).await;
+    let submission = bank.prepared.load_submission().await.unwrap();
+    let poll = || (bank.bank.get_session()).send_header(&submission, SendOptions::default());
+    poll().await.unwrap();
+    let end = start_clock(&cluster).await + Duration::from_secs(5);
+    while Instant::now() < end {
+        poll().await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+    }
+    bank.expect_receipt().await;
+    cluster.assert_no_exits();
+}
+
+/// Keepalives would close the dropped connections after 16 s.
+#[tokio::test]
+async fn download_completes_although_a_nat_has_dropped_every_connection() {
+    let cluster = Cluster::start(create_setup(100_000, 1)).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let session = bank.get_session();
+    let (state, sources) = session.get_model_state(None).await.unwrap();
+    for source in &sources {
+        session.get_client().get_connection(source).await.unwrap();
+    }
+    link.state.lock().drop_connections();
+    let download = session.download(&sources, state.model);
+    let model = timeout(Duration::from_secs(12), download).await.unwrap();
+    assert_eq!(model.unwrap().len() as u64, state.model.length);
+}

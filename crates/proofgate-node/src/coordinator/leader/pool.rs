@@ -114,7 +114,7 @@ impl Pool {
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
                 completed_upload_count: load.completed_upload_count,
-                bank_round_trips: load.bank_round_trips.clone(),
+                bank_polls: load.bank_polls.clone(),
             })
         })
     }
