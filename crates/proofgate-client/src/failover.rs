@@ -270,6 +270,16 @@ impl Session {
         Ok(response)
     }
 
+    /// Updates the hedge delay after a call of `duration` that let the coordinator wait for `wait`.
+    fn record_response_time(&self, duration: Duration, wait: Duration) {
+        let extension = &mut *self.0.hedge_extension.lock();
+        *extension = match duration.checked_sub(wait) {
+            Some(excess) => (2 * excess).min(MAX_HEDGE_EXTENSION),
+            // A poll that ends early gives only an upper bound.
+            None => (2 * duration).min(*extension),
+        };
+    }
+
     async fn attempt_call<R: Request>(
         &self,
         endpoint: &Endpoint,
@@ -293,10 +303,7 @@ impl Session {
         };
         self.observe(endpoint, started_at, request, &result);
         let response = result?;
-        // A poll that ends before its wait says nothing about the coordinator's speed.
-        if let Some(excess) = started_at.elapsed().checked_sub(schedule.wait) {
-            *self.0.hedge_extension.lock() = (2 * excess).min(MAX_HEDGE_EXTENSION);
-        }
+        self.record_response_time(started_at.elapsed(), schedule.wait);
         if let Err(cause) = check(&response) {
             self.record_cause(format!(
                 "the answer of {} was discarded: {cause}",

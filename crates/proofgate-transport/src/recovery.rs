@@ -116,6 +116,8 @@ impl ConnectionHandle<'_> {
     pub async fn replace_unless(&self, has_recovered: impl Fn() -> bool) -> bool {
         while !has_recovered() {
             self.connection.activity.retire();
+            // An earlier successor that has been idle may have been dropped too.
+            self.client.renew_connection(self.endpoint, STALL_TIMEOUT);
             if self.client.get_connection(self.endpoint).await.is_err() {
                 sleep(compute_dial_interval(Duration::ZERO)).await;
             } else if !has_recovered() {
