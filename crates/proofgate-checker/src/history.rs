@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::availability::Availability;
-use crate::timeliness::Timeline;
-use crate::*;
-
-/// An event's payload and its time.
-pub(crate) type Timed<'a, T> = (f64, &'a T);
+use crate::{
+    attempt::{Attempt, Timed},
+    availability::Availability,
+    timeliness::Timeline,
+    *,
+};
 
 pub(crate) struct History<'a> {
     pub run: &'a Run,
@@ -30,20 +30,6 @@ pub(crate) struct Round<'a> {
     pub extension_s: f64,
     pub resources: Vec<&'a Resources>,
     pub traffic: Vec<&'a Traffic>,
-}
-
-/// A submission and all its answers.
-pub(crate) struct Attempt<'a> {
-    pub submission: &'a Submission,
-    pub sent_s: f64,
-    pub receipts: Vec<Timed<'a, [u32]>>,
-    pub refusals: Vec<Timed<'a, str>>,
-    /// The outages of the bank between the round's opening and the first answer, each with its end.
-    pub outages: Vec<Timed<'a, BankOutage>>,
-    /// Whether sending started early enough, or as the library advised, and no outage excuses a refusal.
-    pub is_on_time: bool,
-    /// Whether the update is known to exceed the round's dimension or bounds. Set by the recomputation.
-    pub is_out_of_bounds: bool,
 }
 
 /// Why events are no history of a single run.

@@ -4,6 +4,7 @@
 //! [`UpdateDescriptor::generate`], so that the history names an update in a few bytes. A [`Scanner`] searches disks
 //! and logs for plain updates. This crate shares no code with the service; `docs/history-checker.md` is its manual.
 
+mod attempt;
 mod availability;
 mod checks;
 mod event;

@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::history::{Attempt, Round};
-use crate::{Behavior, Latency, RoundReport};
+use crate::{Behavior, Latency, RoundReport, attempt::Attempt, history::Round};
 
 pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
     let aggregated = round.find_aggregated();

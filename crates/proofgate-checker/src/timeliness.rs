@@ -1,8 +1,10 @@
 //! Which submissions the service must accept, given when they were sent and what happened to their banks.
 
-use crate::availability::Availability;
-use crate::history::{Attempt, Timed};
-use crate::{Advice, BankOutage, Behavior, Tolerances};
+use crate::{
+    Advice, BankOutage, Behavior, Tolerances,
+    attempt::{Attempt, Timed},
+    availability::Availability,
+};
 
 /// A bank that follows the advice survives one outage of this length, or of
 /// [`ADVISED_OUTAGE_SHARE`] of the round if that is less.

@@ -7,12 +7,9 @@ use prost_reflect::{
     EnumDescriptor, FieldDescriptor, FileDescriptor, MessageDescriptor, OneofDescriptor, Value,
 };
 
-use crate::{
-    PACKAGE, RUNTIME, get_option,
-    names::{
-        format_field_type, format_message_name, format_message_path, format_oneof_path,
-        is_required_message,
-    },
+use crate::names::{
+    PACKAGE, RUNTIME, format_field_type, format_message_name, format_message_path,
+    format_oneof_path, get_option, is_required_message,
 };
 
 /// One alternative of a conversion: all of a struct, or one variant of an enum.

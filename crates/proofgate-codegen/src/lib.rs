@@ -13,10 +13,8 @@ use std::{env, fs, path::PathBuf};
 use anyhow::{Context, anyhow};
 use prost_reflect::{FileDescriptor, MessageDescriptor, MethodDescriptor, Value};
 
+use self::names::{PACKAGE, RUNTIME, get_option};
 use crate::names::{format_element_type, format_message_path};
-
-const PACKAGE: &str = "proofgate.v2";
-const RUNTIME: &str = "proofgate_core::protobuf";
 
 /// Compiles `proto/*.proto`. They may import the files of any direct dependency that has a `links`
 /// key; the crate's `schema` module must then import that dependency's `schema::*`.
@@ -82,14 +80,6 @@ fn list_messages(file: &FileDescriptor) -> Vec<MessageDescriptor> {
         messages.push(message);
     }
     messages
-}
-
-/// Returns the option `name` of `rust.proto`, or its default.
-fn get_option(message: &MessageDescriptor, name: &str) -> Value {
-    let extension = (message.parent_pool())
-        .get_extension_by_name(&format!("{PACKAGE}.{name}"))
-        .expect("rust.proto is imported and declares the option");
-    message.options().get_extension(&extension).into_owned()
 }
 
 fn generate_layout(message: &MessageDescriptor) -> String {

@@ -1,9 +1,7 @@
 //! The names and types that prost gives to messages and fields.
 
 use heck::{ToSnakeCase, ToUpperCamelCase};
-use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor, OneofDescriptor};
-
-use crate::PACKAGE;
+use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor, OneofDescriptor, Value};
 
 /// Returns the name without the package, for error messages.
 pub fn format_message_name(message: &MessageDescriptor) -> &str {
@@ -57,4 +55,16 @@ pub fn format_field_type(field: &FieldDescriptor) -> String {
 /// Returns whether prost wraps `field` in an `Option` that its Rust type lacks.
 pub fn is_required_message(field: &FieldDescriptor) -> bool {
     field.kind().as_message().is_some() && !field.is_list() && field.containing_oneof().is_none()
+}
+
+pub(crate) const PACKAGE: &str = "proofgate.v2";
+
+pub(crate) const RUNTIME: &str = "proofgate_core::protobuf";
+
+/// Returns the option `name` of `rust.proto`, or its default.
+pub(crate) fn get_option(message: &MessageDescriptor, name: &str) -> Value {
+    let extension = (message.parent_pool())
+        .get_extension_by_name(&format!("{PACKAGE}.{name}"))
+        .expect("rust.proto is imported and declares the option");
+    message.options().get_extension(&extension).into_owned()
 }

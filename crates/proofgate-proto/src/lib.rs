@@ -3,6 +3,7 @@
 //! Every RPC is idempotent. `Unavailable`, `DeadlineExceeded`, `ResourceExhausted` and a broken
 //! connection mean "retry, here or on another node". A refusal is a response, never a status.
 
+pub mod advice;
 pub mod bank;
 pub mod blob;
 mod files;

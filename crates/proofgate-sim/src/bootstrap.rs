@@ -5,7 +5,7 @@ use proofgate_core::{Role, state::Operation};
 use proofgate_model::OptimizerState;
 use proofgate_proto::read_toml;
 
-use crate::{ClusterDirectory, LocalCluster};
+use crate::ClusterDirectory;
 
 const ENROLLMENT_BATCH_LENGTH: usize = 5_000;
 
@@ -33,7 +33,10 @@ pub(crate) async fn bootstrap_cluster(
 }
 
 /// Pins the keys and the sites that the cluster lacks, which upgrades a cluster of version 1.
-async fn register_nodes(operator: &Operator, directory: &ClusterDirectory) -> anyhow::Result<()> {
+pub(crate) async fn register_nodes(
+    operator: &Operator,
+    directory: &ClusterDirectory,
+) -> anyhow::Result<()> {
     let administration = operator.get_administration().await?;
     let (registry, bank_count) = (administration.registry, administration.roster.banks.len());
     let mut nodes = directory.list_registrations()?;
@@ -53,11 +56,4 @@ async fn register_nodes(operator: &Operator, directory: &ClusterDirectory) -> an
         operator.operate(Operation::Register(nodes)).await?;
     }
     Ok(())
-}
-
-impl LocalCluster {
-    /// Registers the ingest nodes and the verifiers that were added since the start.
-    pub async fn register_nodes(&self) -> anyhow::Result<()> {
-        register_nodes(&self.open_operator()?, self.get_directory()).await
-    }
 }

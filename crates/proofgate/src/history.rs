@@ -2,10 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use proofgate_core::{BankId, text::escape_text};
-use proofgate_proto::status::{BankOutcome, RoundDelay, RoundDetail};
+use proofgate_core::{BankId, state::Phase, text::escape_text};
+use proofgate_proto::status::{BankOutcome, RoundDelay, RoundDetail, RoundStatus};
 
-use crate::{report::format_report, status::format_round};
+use crate::report::format_report;
 
 pub fn format_round_detail(RoundDetail { status, groups, .. }: &RoundDetail) -> String {
     let mut lines = vec![format!("round {}: {}", status.round, format_round(status))];
@@ -66,4 +66,46 @@ pub fn format_time(unix_ms: u64) -> String {
     const MAX_UNIX_MS: u64 = 253_402_300_799_000;
     let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
     humantime::format_rfc3339_seconds(time).to_string()
+}
+
+pub(crate) fn format_phase(phase: Phase, remaining_ms: u64) -> String {
+    match phase {
+        Phase::Open => format!(
+            "open for {}",
+            humantime::format_duration(Duration::from_secs(remaining_ms.div_ceil(1_000)))
+        ),
+        _ => format!("{phase:?}").to_lowercase(),
+    }
+}
+
+pub fn format_round(round: &RoundStatus) -> String {
+    if let Some(replacement) = round.get_replacement() {
+        return replacement.to_string();
+    }
+    let mut parts = vec![
+        format_phase(round.phase, round.remaining_ms),
+        match round.phase {
+            Phase::Aborted if round.accepted_count > 0 => {
+                format!("{} accepted and void", round.accepted_count)
+            }
+            _ => format!("{} accepted", round.accepted_count),
+        },
+    ];
+    parts.extend((round.pending_count > 0).then(|| format!("{} pending", round.pending_count)));
+    parts.extend(
+        round
+            .refusals
+            .iter()
+            .map(|(reason, count)| format!("{count} {reason}")),
+    );
+    parts
+        .extend((round.extension_ms > 0).then(|| format!("extended by {} ms", round.extension_ms)));
+    parts.extend((round.times.closing_ms).map(|closing_ms| format!("closed in {closing_ms} ms")));
+    parts.extend(
+        round
+            .abort_reason
+            .as_ref()
+            .map(|reason| format!("because {reason}")),
+    );
+    parts.join(", ")
 }

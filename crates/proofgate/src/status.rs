@@ -1,22 +1,21 @@
 //! Shows the state of the cluster: all of it to an operator, and the round to a bank.
 
-use std::{fmt::Write, time::Duration};
+use std::fmt::Write;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{BankId, Principal, Role, state::Phase, text::quote_text};
+use proofgate_core::{BankId, Principal, Role, text::quote_text};
 use proofgate_proto::{
-    bank::RoundInfo,
-    health::Health,
-    status::{ClusterStatus, RoundStatus},
-    weights::list_advice,
+    advice::list_advice, bank::RoundInfo, health::Health, status::ClusterStatus,
 };
 use serde_json::json;
 
 use crate::{
     client_options::ClientOptions,
-    history::{format_bank_outcomes, format_delay, format_round_detail},
+    history::{
+        format_bank_outcomes, format_delay, format_phase, format_round, format_round_detail,
+    },
     output::{print_json, print_line},
     report::{format_bounds, format_certified_report, format_report},
 };
@@ -120,48 +119,6 @@ impl StatusOptions {
             format_bounds((&announcement.plan).into()),
         ))
     }
-}
-
-fn format_phase(phase: Phase, remaining_ms: u64) -> String {
-    match phase {
-        Phase::Open => format!(
-            "open for {}",
-            humantime::format_duration(Duration::from_secs(remaining_ms.div_ceil(1_000)))
-        ),
-        _ => format!("{phase:?}").to_lowercase(),
-    }
-}
-
-pub fn format_round(round: &RoundStatus) -> String {
-    if let Some(replacement) = round.get_replacement() {
-        return replacement.to_string();
-    }
-    let mut parts = vec![
-        format_phase(round.phase, round.remaining_ms),
-        match round.phase {
-            Phase::Aborted if round.accepted_count > 0 => {
-                format!("{} accepted and void", round.accepted_count)
-            }
-            _ => format!("{} accepted", round.accepted_count),
-        },
-    ];
-    parts.extend((round.pending_count > 0).then(|| format!("{} pending", round.pending_count)));
-    parts.extend(
-        round
-            .refusals
-            .iter()
-            .map(|(reason, count)| format!("{count} {reason}")),
-    );
-    parts
-        .extend((round.extension_ms > 0).then(|| format!("extended by {} ms", round.extension_ms)));
-    parts.extend((round.times.closing_ms).map(|closing_ms| format!("closed in {closing_ms} ms")));
-    parts.extend(
-        round
-            .abort_reason
-            .as_ref()
-            .map(|reason| format!("because {reason}")),
-    );
-    parts.join(", ")
 }
 
 fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {

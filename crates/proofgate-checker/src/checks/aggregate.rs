@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
-use crate::history::{Attempt, History, Round};
-use crate::{Check, Model, Report, RoundOutcome, RoundParameters, hash_aggregate};
+use crate::{
+    Check, Model, Report, RoundOutcome, RoundParameters,
+    attempt::Attempt,
+    hash_aggregate,
+    history::{History, Round},
+};
 
 pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
     let mut model: Option<Model> = None;

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::{Attempt, History, Round};
-use crate::{Behavior, Check, Report, RoundOutcome};
+use crate::{
+    Behavior, Check, Report, RoundOutcome,
+    attempt::Attempt,
+    history::{History, Round},
+};
 
 /// The number of different headers that a bank may send in a round.
 const MAX_HEADER_COUNT: usize = 3;

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::{Attempt, History, Round};
-use crate::{AbortReason, Check, Report, RoundOutcome};
+use crate::{
+    AbortReason, Check, Report, RoundOutcome,
+    attempt::Attempt,
+    history::{History, Round},
+};
 
 pub(super) fn check_every_submission_answered(
     history: &History,

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::{Attempt, History, Round};
-use crate::{Behavior, EventKind, Report};
+use crate::{
+    Behavior, EventKind, Report,
+    attempt::Attempt,
+    history::{History, Round},
+};
 
 pub(super) fn check_validity(history: &History, report: &mut Report) {
     let run = history.run;

@@ -18,9 +18,9 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::Principal;
 use proofgate_proto::{
+    advice::list_advice,
     health::Health,
     status::{Alarm, ClusterStatus},
-    weights::list_advice,
 };
 use proofgate_transport::Identity;
 use serde::Serialize;

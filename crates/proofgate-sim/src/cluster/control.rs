@@ -7,7 +7,7 @@ use proofgate_core::Principal;
 use rustix::process::Signal;
 
 use super::{LocalCluster, node::NodeProcess, sync_delay::SyncDelay};
-use crate::network::ServiceNetwork;
+use crate::{bootstrap::register_nodes, network::ServiceNetwork};
 
 impl LocalCluster {
     fn lock_node(&self, node: Principal) -> MappedMutexGuard<'_, NodeProcess> {
@@ -117,5 +117,12 @@ impl LocalCluster {
     /// Returns the process id of `node`, if it runs.
     pub fn get_pid(&self, node: Principal) -> Option<u32> {
         self.lock_node(node).get_pid()
+    }
+}
+
+impl LocalCluster {
+    /// Registers the ingest nodes and the verifiers that were added since the start.
+    pub async fn register_nodes(&self) -> anyhow::Result<()> {
+        register_nodes(&self.open_operator()?, self.get_directory()).await
     }
 }

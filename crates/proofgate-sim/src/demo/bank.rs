@@ -7,7 +7,11 @@ use proofgate_model::{ModelUpdate, encode_update};
 use proofgate_proof::prepare_prover;
 use serde::{Deserialize, Serialize};
 
-use super::{METRIC_NAME, classifier, create_training_settings, transactions};
+use super::{
+    classifier,
+    classifier::{METRIC_NAME, create_training_settings},
+    transactions,
+};
 use crate::load::forgery::{forge_proof, sign_proof};
 
 const TRANSACTION_COUNT: usize = 1_000;

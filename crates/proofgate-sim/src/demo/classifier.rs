@@ -1,5 +1,6 @@
 //! A perceptron with one hidden layer of rectified units, and 4,096 parameters.
 
+use proofgate_model::TrainingSettings;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 
 use super::transactions::{FEATURE_COUNT, Transaction};
@@ -86,4 +87,15 @@ pub fn compute_pr_auc(parameters: &[f32], transactions: &[Transaction]) -> f64 {
         .zip(&fraud_ranks)
         .map(|(found_count, &rank)| f64::from(found_count) / f64::from(rank));
     precisions.sum::<f64>() / fraud_ranks.len() as f64
+}
+
+/// The PR-AUC of a round's model on a bank's own transactions, before it trains on them.
+pub(super) const METRIC_NAME: &str = "pr_auc";
+
+pub(super) fn create_training_settings() -> TrainingSettings {
+    TrainingSettings {
+        metrics: [(METRIC_NAME.into(), [0.0, 1.0])].into(),
+        momentum: Some(0.5),
+        ..TrainingSettings::default()
+    }
 }

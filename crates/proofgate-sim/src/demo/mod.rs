@@ -12,18 +12,16 @@ use proofgate_client::Operator;
 use proofgate_core::{
     BankId, Certificate, Digest, Principal, Role, RoundResult, RoundSettings, state::Operation,
 };
-use proofgate_model::{Model, TrainingSettings};
+use proofgate_model::Model;
 
 pub use self::bank::{BankResult, DemoBank};
-use self::transactions::Transaction;
+use self::{classifier::create_training_settings, transactions::Transaction};
 use crate::{
     ClusterSpecification, LocalCluster,
     bank_process::{BankProcess, READY},
     workload::Topology,
 };
 
-/// The PR-AUC of a round's model on a bank's own transactions, before it trains on them.
-const METRIC_NAME: &str = "pr_auc";
 const HELD_OUT_COUNT: usize = 20_000;
 /// The time that banks get to report after a round has ended.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,14 +35,6 @@ pub struct DemoOptions {
     pub round_count: u32,
     /// The time from a round's opening to its deadline.
     pub round_duration: Duration,
-}
-
-fn create_training_settings() -> TrainingSettings {
-    TrainingSettings {
-        metrics: [(METRIC_NAME.into(), [0.0, 1.0])].into(),
-        momentum: Some(0.5),
-        ..TrainingSettings::default()
-    }
 }
 
 /// Runs the demo with `binary` as every node and bank, and passes each line of its output to `print_line`.

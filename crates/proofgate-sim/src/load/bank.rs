@@ -8,7 +8,8 @@ use std::{
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use proofgate_checker::{self as history, Behavior, EventKind, Update};
+use proofgate_checker as history;
+use proofgate_checker::{Behavior, EventKind, Update};
 use proofgate_client::{Bank, Error, Round, SendOptions};
 use proofgate_core::{Digest, Outcome, RoundSettings, Statement, state::Phase};
 use proofgate_model::Model;
@@ -20,9 +21,10 @@ use proofgate_proto::{
 use tokio::{task::JoinSet, time::sleep_until};
 
 use super::{
-    OpenedRound, ShardState,
+    OpenedRound,
     follower::record_round_reads,
-    preparation::{Outgoing, Payload},
+    outgoing::{Outgoing, Payload},
+    shard_state::ShardState,
 };
 use crate::workload::{
     link::compute_body_window_s,

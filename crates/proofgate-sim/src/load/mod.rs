@@ -9,115 +9,39 @@ pub(crate) mod forgery;
 mod links;
 mod operator;
 mod outage;
+mod outgoing;
 mod preparation;
 mod recorder;
 mod selection;
+mod shard_state;
 mod upload_faults;
 
-use std::{num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Context;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use proofgate_checker::EventKind;
-use proofgate_client::{Bank, ClientConfig, ModelDelivery, Session};
-use proofgate_core::{BankId, Body};
-use proofgate_proof::Parameters;
+use proofgate_client::Session;
 use tokio::{sync::Semaphore, task::JoinSet};
 
-use self::bank::SimulatedBank;
 pub(crate) use self::links::BankLinks;
+use self::{
+    bank::SimulatedBank,
+    shard_state::{ShardState, load_config},
+};
 pub use self::{
     follower::{OpenedRound, RoundFollower},
     operator::{RoundDriver, describe_run},
     recorder::Recorder,
     selection::{BankSelection, ShardId},
+    shard_state::ShardOptions,
 };
-use crate::{
-    ClusterDirectory,
-    workload::{
-        Workload,
-        schedule::{BankRole, BankSchedule},
-    },
-};
+use crate::{ClusterDirectory, workload::Workload};
 
-/// The caller decides when to stop waiting, so a client's own timeouts must not end a call.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 /// Limits the memory of the proofs that a process makes at once to about 7 GB.
 const MAX_PROVING_COORDINATES: usize = 2 * proofgate_model::MAX_DIMENSION;
 const CONCURRENT_READ_COUNT: usize = 4;
-
-/// How a [`Shard`] runs its banks.
-#[derive(Clone, Copy, Debug)]
-pub struct ShardOptions {
-    /// The banks to run.
-    pub selection: BankSelection,
-    /// How they obtain each new model.
-    pub model_delivery: ModelDelivery,
-    /// The number of proofs that are made at once.
-    pub proving_threads: NonZeroUsize,
-}
-
-/// What the banks of a process share.
-struct ShardState {
-    workload: Workload,
-    directory: ClusterDirectory,
-    options: ShardOptions,
-    roles: Vec<BankRole>,
-    links: BankLinks,
-    parameters: Parameters,
-    /// The index and the turns of the round that was scheduled last.
-    bank_schedules: Mutex<(u32, Vec<Option<BankSchedule>>)>,
-    proving_permits: Semaphore,
-    follower: RoundFollower,
-    recorder: Recorder,
-}
-
-impl ShardState {
-    fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
-        let config = load_config(&self.directory.get_bank_config_path(bank))?;
-        let local_address = self.options.selection.get_local_address(bank);
-        Ok(Bank::open(&ClientConfig {
-            model_delivery: self.options.model_delivery,
-            source_address: local_address.map(Into::into).or(config.source_address),
-            proxy: self
-                .links
-                .get_address(bank)
-                .map(Into::into)
-                .or(config.proxy),
-            ..config
-        })?)
-    }
-
-    fn get_body_length(&self) -> usize {
-        Body::get_length(&self.parameters)
-    }
-
-    fn get_role(&self, bank: BankId) -> BankRole {
-        self.roles[bank.0 as usize - 1]
-    }
-
-    fn get_bank_schedule(&self, round_index: u32, bank: BankId) -> Option<BankSchedule> {
-        let mut bank_schedules = self.bank_schedules.lock();
-        if bank_schedules.0 != round_index {
-            *bank_schedules = (
-                round_index,
-                self.workload.schedule_round(&self.roles, round_index),
-            );
-        }
-        bank_schedules.1[bank.0 as usize - 1]
-    }
-}
-
-fn load_config(path: &Path) -> anyhow::Result<ClientConfig> {
-    let mut config = ClientConfig::load(path)?;
-    (
-        config.timeouts.request,
-        config.timeouts.submission,
-        config.timeouts.round,
-    ) = (CLIENT_TIMEOUT, CLIENT_TIMEOUT, None);
-    Ok(config)
-}
 
 /// The simulated banks of one process.
 pub struct Shard {

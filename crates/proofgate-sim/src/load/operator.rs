@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use proofgate_checker as history;
 use proofgate_checker::{
-    self as history, EventKind, HISTORY_VERSION, InitialModel, ModelFileVersion, Run, Tolerances,
-    hash_aggregate,
+    EventKind, HISTORY_VERSION, InitialModel, ModelFileVersion, Run, Tolerances, hash_aggregate,
 };
 use proofgate_client::Operator;
 use proofgate_core::{BankSizes, Participants, RoundResult, state::Operation};
@@ -13,7 +13,7 @@ use proofgate_model::Model;
 use proofgate_proof::Aggregate;
 use proofgate_proto::load_consortium;
 
-use super::{Recorder, RoundFollower, load_config, recorder::describe_certificate};
+use super::{Recorder, RoundFollower, recorder::describe_certificate, shard_state::load_config};
 use crate::{ClusterDirectory, bootstrap::bootstrap_cluster, workload::Workload};
 
 /// Describes a run of `workload` in which the recorder injects every listed fault.

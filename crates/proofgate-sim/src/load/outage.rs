@@ -14,11 +14,11 @@ use tokio::{
 use super::{
     OpenedRound,
     bank::SimulatedBank,
-    preparation::{Outgoing, Payload},
+    outgoing::{Outgoing, Payload},
 };
 use crate::{
     network::Stop,
-    workload::outage::{BODY_SHARE_BEFORE_OUTAGE, OutageShare},
+    workload::{OutageShare, outage::BODY_SHARE_BEFORE_OUTAGE},
 };
 
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -6,7 +6,7 @@ use proofgate_core::Outcome;
 use super::{
     OpenedRound,
     bank::SimulatedBank,
-    preparation::{Outgoing, Payload},
+    outgoing::{Outgoing, Payload},
 };
 use crate::network::{AccessLink, Stop};
 

@@ -14,9 +14,10 @@ use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::Instant};
 use super::{
     limiter::RateLimiter,
     loss::{MIN_RETRANSMISSION_TIMEOUT, SYN_TIMEOUT, retransmit_until_delivered},
-    relay::{self, Route},
+    relay,
+    relay::Route,
 };
-use crate::workload::link::LinkShare;
+use crate::workload::LinkShare;
 
 const FIRST_BANK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
 /// A connection that the NAT has dropped is closed after this time, which frees its sockets.

@@ -13,7 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::{AccessLink, interface::Interface, relay};
-use crate::{child::ChildGroup, workload::link::LinkShare};
+use crate::{child::ChildGroup, workload::LinkShare};
 
 /// What a child runs. It reads this from stdin, and answers with the addresses on which it listens.
 #[derive(Serialize, Deserialize)]

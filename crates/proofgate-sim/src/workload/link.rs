@@ -4,52 +4,16 @@ use std::time::Duration;
 
 use proofgate_core::Committee;
 use proofgate_proof::{ParameterError, Parameters};
-use serde::{Deserialize, Serialize};
 
-use super::Workload;
+use super::{LinkShare, Workload};
 
 /// The documented body window is this time, plus the time of a body at [`BODY_WINDOW_RATE`].
 const BASE_BODY_WINDOW_S: f64 = 4.0;
 const BODY_WINDOW_RATE: f64 = 500e3;
 /// TLS and HTTP/2 add this share to a transfer at most.
-const PROTOCOL_OVERHEAD: f64 = 0.01;
+pub(super) const PROTOCOL_OVERHEAD: f64 = 0.01;
 /// The round trips of a header, of a new connection and of an upload.
-const UPLOAD_ROUND_TRIP_COUNT: f64 = 5.0;
-
-/// The banks that have one kind of link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkShare {
-    /// Their share of all banks.
-    pub fraction: f64,
-    /// The rate in each direction, which all connections of one bank share; unlimited by default.
-    pub mbit_s: Option<f64>,
-    /// The round-trip time to every node.
-    #[serde(default)]
-    pub round_trip_ms: f64,
-    /// A NAT silently drops a connection that has been idle for this long; never by default.
-    pub idle_timeout_s: Option<f64>,
-}
-
-impl LinkShare {
-    /// Returns the round-trip time.
-    pub fn get_round_trip(&self) -> Duration {
-        Duration::from_secs_f64(self.round_trip_ms / 1e3)
-    }
-
-    /// Returns the time that `byte_count` bytes and `round_trip_count` round trips take.
-    pub fn compute_transfer_s(&self, byte_count: usize, round_trip_count: f64) -> f64 {
-        let bit_count = byte_count as f64 * 8.0 * (1.0 + PROTOCOL_OVERHEAD);
-        round_trip_count * self.round_trip_ms / 1e3
-            + self.mbit_s.map_or(0.0, |mbit_s| bit_count / mbit_s / 1e6)
-    }
-
-    /// Returns whether a body whose sending starts `margin_s` before the deadline misses the body window.
-    pub fn is_too_slow(&self, body_length: usize, margin_s: f64) -> bool {
-        self.compute_transfer_s(body_length, UPLOAD_ROUND_TRIP_COUNT)
-            > margin_s + compute_body_window_s(body_length)
-    }
-}
+pub(super) const UPLOAD_ROUND_TRIP_COUNT: f64 = 5.0;
 
 /// Returns the time that the service promises a body after the deadline.
 pub fn compute_body_window_s(body_length: usize) -> f64 {
@@ -88,5 +52,25 @@ impl Workload {
             start = end;
         }
         link_indices
+    }
+}
+
+impl LinkShare {
+    /// Returns the round-trip time.
+    pub fn get_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.round_trip_ms / 1e3)
+    }
+
+    /// Returns the time that `byte_count` bytes and `round_trip_count` round trips take.
+    pub fn compute_transfer_s(&self, byte_count: usize, round_trip_count: f64) -> f64 {
+        let bit_count = byte_count as f64 * 8.0 * (1.0 + PROTOCOL_OVERHEAD);
+        round_trip_count * self.round_trip_ms / 1e3
+            + self.mbit_s.map_or(0.0, |mbit_s| bit_count / mbit_s / 1e6)
+    }
+
+    /// Returns whether a body whose sending starts `margin_s` before the deadline misses the body window.
+    pub fn is_too_slow(&self, body_length: usize, margin_s: f64) -> bool {
+        self.compute_transfer_s(body_length, UPLOAD_ROUND_TRIP_COUNT)
+            > margin_s + compute_body_window_s(body_length)
     }
 }

@@ -10,13 +10,11 @@ mod validation;
 
 use std::{path::Path, time::Duration};
 
-use proofgate_checker::{Behavior, FaultAction, UpdateKind};
+use proofgate_checker::{Behavior, FaultAction, OutageKind, UpdateKind};
 use proofgate_core::{Principal, Role, RoundSettings};
 use proofgate_model::{StepBits, TrainingSettings};
 use proofgate_proto::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
-
-use self::{link::LinkShare, outage::OutageShare};
 
 /// One workload file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -383,4 +381,33 @@ impl BehaviorShare {
     pub fn count_banks(&self, total_count: u32) -> usize {
         (self.fraction * f64::from(total_count)).round() as usize
     }
+}
+
+/// The banks that have one kind of link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkShare {
+    /// Their share of all banks.
+    pub fraction: f64,
+    /// The rate in each direction, which all connections of one bank share; unlimited by default.
+    pub mbit_s: Option<f64>,
+    /// The round-trip time to every node.
+    #[serde(default)]
+    pub round_trip_ms: f64,
+    /// A NAT silently drops a connection that has been idle for this long; never by default.
+    pub idle_timeout_s: Option<f64>,
+}
+
+/// The banks that have one kind of outage.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutageShare {
+    /// What fails.
+    pub kind: OutageKind,
+    /// Their share of the banks that have no behavior.
+    pub fraction: f64,
+    /// The length of the outage.
+    pub duration_s: f64,
+    /// Its end, relative to the scheduled deadline.
+    pub end_s: f64,
 }

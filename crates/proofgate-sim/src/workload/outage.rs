@@ -1,10 +1,9 @@
 //! The banks that follow the library's advice, and those that have an outage in every round.
 
-use proofgate_checker::{Behavior, OutageKind};
+use proofgate_checker::Behavior;
 use proofgate_core::Body;
-use serde::{Deserialize, Serialize};
 
-use super::{Workload, schedule::BankRole};
+use super::{OutageShare, Workload, schedule::BankRole};
 
 /// The share of its body that a bank on a schedule sends before its outage.
 pub const BODY_SHARE_BEFORE_OUTAGE: f64 = 1.0 / 3.0;
@@ -12,20 +11,6 @@ pub const BODY_SHARE_BEFORE_OUTAGE: f64 = 1.0 / 3.0;
 const HEADER_TIME_S: f64 = 0.05;
 /// The round trips of that header and of the upload's start.
 const ROUND_TRIP_COUNT: f64 = 2.0;
-
-/// The banks that have one kind of outage.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OutageShare {
-    /// What fails.
-    pub kind: OutageKind,
-    /// Their share of the banks that have no behavior.
-    pub fraction: f64,
-    /// The length of the outage.
-    pub duration_s: f64,
-    /// Its end, relative to the scheduled deadline.
-    pub end_s: f64,
-}
 
 impl Workload {
     /// Selects the advised banks and those with outages, independently, among the plainly honest `roles`.

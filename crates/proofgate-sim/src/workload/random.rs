@@ -5,8 +5,8 @@ use proofgate_core::Committee;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 
 use super::{
-    Arrival, Banks, BehaviorShare, BurstShape, Fault, FaultTarget, Retries, Round, Topology,
-    Workload, link::LinkShare, outage::OutageShare,
+    Arrival, Banks, BehaviorShare, BurstShape, Fault, FaultTarget, LinkShare, OutageShare, Retries,
+    Round, Topology, Workload,
 };
 
 const BEHAVIORS: [Behavior; 19] = {

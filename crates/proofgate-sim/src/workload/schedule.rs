@@ -8,7 +8,7 @@ use rand::{
     RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::ChaCha8Rng, seq::SliceRandom,
 };
 
-use super::{BurstShape, Workload, outage::OutageShare};
+use super::{BurstShape, OutageShare, Workload};
 use crate::CORE_COUNT;
 
 /// A negative share means that no byte of the body is sent.

@@ -3,9 +3,8 @@
 use std::{fs, io, path::Path};
 
 use rustls::pki_types::CertificateDer;
-use zeroize::Zeroizing;
 
-use super::{PkiError, files::access_file};
+use super::PkiError;
 
 /// What a PEM or DER file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +19,7 @@ pub enum PemKind {
 
 impl PemKind {
     /// The first label is the standard one.
-    fn list_labels(self) -> &'static [&'static str] {
+    pub(super) fn list_labels(self) -> &'static [&'static str] {
         match self {
             Self::Certificate => &["CERTIFICATE", "X509 CERTIFICATE"],
             Self::Request => &["CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST"],
@@ -43,29 +42,12 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     Ok(decode_text(&fs::read(path)?))
 }
 
-fn decode_text(bytes: &[u8]) -> String {
+pub(super) fn decode_text(bytes: &[u8]) -> String {
     encoding_rs::UTF_8.decode(bytes).0.into_owned()
 }
 
-/// Reads a PEM or DER file, and returns it as PEM.
-pub fn read_pem(path: &Path, kind: PemKind) -> Result<String, PkiError> {
-    let bytes = Zeroizing::new(access_file(path, || Ok(fs::read(path)?))?);
-    Ok(match (kind, &bytes[..]) {
-        // DER starts with a SEQUENCE, of which only that of a key has a length of one byte.
-        (PemKind::Certificate | PemKind::Request, [0x30, 0x81..=0x83, ..])
-        | (PemKind::Key, [0x30, _, 0x02, 0x01, ..]) => {
-            pem::encode(&pem::Pem::new(kind.list_labels()[0], bytes.to_vec()))
-        }
-        _ if has_mixed_encodings(&bytes) => {
-            let cause = "UTF-8 text is joined with UTF-16 or binary data; use one file for each";
-            return access_file(path, || Err(kind.describe_malformed(cause)));
-        }
-        _ => decode_text(&bytes),
-    })
-}
-
 /// PowerShell's `>>` appends UTF-16 to any file. The PEM parser would skip that part as a comment.
-fn has_mixed_encodings(bytes: &[u8]) -> bool {
+pub(super) fn has_mixed_encodings(bytes: &[u8]) -> bool {
     const MARKER: &[u8] = b"-----BEGIN";
     bytes.contains(&0) && bytes.windows(MARKER.len()).any(|window| window == MARKER)
 }

@@ -1,8 +1,10 @@
 //! The PEM files of keys and certificates.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    fs,
+    fs::File,
+    io,
+    io::Write,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
@@ -14,7 +16,10 @@ use ed25519_dalek::{
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use zeroize::Zeroizing;
 
-use super::{PemKind, PkiError, encoding::decode_pem, read_pem};
+use super::{
+    PemKind, PkiError,
+    encoding::{decode_pem, decode_text, has_mixed_encodings},
+};
 
 /// Whether a new key is synchronized to disk before it is used.
 #[derive(Clone, Copy, PartialEq)]
@@ -128,4 +133,21 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
         }
         result => result,
     }
+}
+
+/// Reads a PEM or DER file, and returns it as PEM.
+pub fn read_pem(path: &Path, kind: PemKind) -> Result<String, PkiError> {
+    let bytes = Zeroizing::new(access_file(path, || Ok(fs::read(path)?))?);
+    Ok(match (kind, &bytes[..]) {
+        // DER starts with a SEQUENCE, of which only that of a key has a length of one byte.
+        (PemKind::Certificate | PemKind::Request, [0x30, 0x81..=0x83, ..])
+        | (PemKind::Key, [0x30, _, 0x02, 0x01, ..]) => {
+            pem::encode(&pem::Pem::new(kind.list_labels()[0], bytes.to_vec()))
+        }
+        _ if has_mixed_encodings(&bytes) => {
+            let cause = "UTF-8 text is joined with UTF-16 or binary data; use one file for each";
+            return access_file(path, || Err(kind.describe_malformed(cause)));
+        }
+        _ => decode_text(&bytes),
+    })
 }

@@ -10,7 +10,7 @@ use proofgate_sim::{
     workload::{Topology, Workload},
 };
 
-use super::{find_binary, run_until_signal};
+use super::process::{find_binary, run_until_signal};
 use crate::{output::print_line, runtime::run_single_threaded};
 
 const SECRETS_NOTICE: &str = "This directory holds the secrets of every party. Use it for tests only: whoever reads it can unmask updates.";

@@ -6,7 +6,7 @@ use clap::{Args, value_parser};
 use proofgate_client::{Bank, BankConfig};
 use proofgate_sim::{bank_process::READY, demo};
 
-use super::{find_binary, run_interruptibly};
+use super::process::{find_binary, run_interruptibly};
 use crate::{output::print_line, runtime::run_single_threaded};
 
 #[derive(Args)]

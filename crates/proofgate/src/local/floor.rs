@@ -15,7 +15,7 @@ use proofgate_sim::{
 };
 use tokio::task::JoinSet;
 
-use super::{load::SelectionOptions, run_interruptibly};
+use super::{load::SelectionOptions, process::run_interruptibly};
 use crate::{output::print_line, runtime::run_multi_threaded};
 
 #[derive(Subcommand)]

@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::run_interruptibly;
+use super::process::run_interruptibly;
 use crate::{output::print_line, runtime::run_single_threaded};
 
 /// The threads for file access, in addition to those that prove.

@@ -4,11 +4,10 @@ mod cluster;
 mod demo;
 mod floor;
 mod load;
+mod process;
 mod simulate;
 
-use anyhow::Context;
 use clap::Subcommand;
-use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::floor::FloorCommand;
 use crate::runtime::run_multi_threaded;
@@ -53,30 +52,4 @@ impl LocalCommand {
             Self::Check(options) => options.run(),
         }
     }
-}
-
-/// Runs `work`, or drops it and returns `None` on SIGINT or SIGTERM.
-async fn run_until_signal<T>(
-    work: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<Option<T>> {
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
-    tokio::select! {
-        result = work => result.map(Some),
-        _ = interrupt.recv() => Ok(None),
-        _ = terminate.recv() => Ok(None),
-    }
-}
-
-/// Runs `work`. A signal is an error.
-async fn run_interruptibly<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    run_until_signal(work)
-        .await?
-        .context("interrupted by a signal")
-}
-
-fn find_binary() -> anyhow::Result<std::path::PathBuf> {
-    std::env::current_exe().context("cannot find the path of this program")
 }

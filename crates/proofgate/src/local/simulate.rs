@@ -14,7 +14,7 @@ use proofgate_sim::{
     workload::Workload,
 };
 
-use super::{find_binary, run_interruptibly};
+use super::process::{find_binary, run_interruptibly};
 use crate::{output::print_line, runtime::run_multi_threaded};
 
 #[derive(Args)]
