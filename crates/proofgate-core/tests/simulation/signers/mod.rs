@@ -20,14 +20,14 @@ const DEFAULT_SEED_COUNT: u64 = 2_000;
 
 /// The events that the default seeds must reach.
 const REQUIRED_EVENTS: &[&str] = &[
-    "NoLiar with 3 coordinators",
-    "NoLiar with 4 coordinators",
-    "NoLiar with 5 coordinators",
-    "NoLiar with 6 coordinators",
-    "LyingFollower with 4 coordinators",
-    "LyingFollower with 6 coordinators",
-    "LyingLeader with 4 coordinators",
-    "LyingLeader with 6 coordinators",
+    "NoAdversary with 3 coordinators",
+    "NoAdversary with 4 coordinators",
+    "NoAdversary with 5 coordinators",
+    "NoAdversary with 6 coordinators",
+    "ByzantineFollower with 4 coordinators",
+    "ByzantineFollower with 6 coordinators",
+    "ByzantineLeader with 4 coordinators",
+    "ByzantineLeader with 6 coordinators",
     "published",
     "aborted by the operator",
     "aborted by the service",
