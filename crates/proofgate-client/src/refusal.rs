@@ -103,7 +103,8 @@ impl Session {
         };
         let scope = get_header_scope(&header.statement);
         let result = self.obtain_signed_refusal(request, scope).await;
-        if let Err(cause) = &result {
+        if let Err(status) = &result {
+            let cause = status.message();
             self.record_cause(format!("the refusal ({claimed}) is not confirmed: {cause}"));
             self.skip_preferred_coordinator();
         }
@@ -127,12 +128,12 @@ impl Session {
         self.0.preferred_index.fetch_add(1, Relaxed);
     }
 
-    /// Saves the notices with which two coordinators answer `request`. The error is the cause of a failure.
+    /// Saves the notices with which two coordinators answer `request`.
     async fn obtain_signed_refusal(
         &self,
         request: impl Rpc<Response = Option<Signed<RefusalNotice>>> + Clone,
         scope: NoticeScope,
-    ) -> Result<Refusal, String> {
+    ) -> Result<Refusal, Status> {
         let coordinators = self.list_coordinators(None);
         // While a silent coordinator keeps this call open, those that have failed are asked again.
         let due = &Mutex::new(VecDeque::from_iter(
@@ -151,11 +152,10 @@ impl Session {
                 sleep(HEDGE_DELAY).await;
                 due.lock().extend(failed.lock().drain(..));
             });
-        let notices = (run_hedged(attempts, 2, triggers).await)
-            .map_err(|status| status.message().to_owned())?;
+        let notices = run_hedged(attempts, 2, triggers).await?;
         let notices = (<[_; 2]>::try_from(notices).ok())
             .filter(|[first, second]| first.statement == second.statement)
-            .ok_or("two coordinators name different reasons")?;
+            .ok_or_else(|| Status::unavailable("two coordinators name different reasons"))?;
         let (refusal, path) = (
             notices[0].statement.refusal.clone(),
             self.get_notice_path(scope),

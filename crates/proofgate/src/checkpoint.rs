@@ -127,8 +127,12 @@ mod tests {
         .unwrap();
     }
 
-    fn read(path: &Path) -> Result<Vec<u8>, String> {
-        read_checkpoint(path, crate::files::read_bytes).map_err(|error| format!("{error:#}"))
+    fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+        read_checkpoint(path, crate::files::read_bytes)
+    }
+
+    fn describe_error(path: &Path) -> String {
+        format!("{:#}", read(path).unwrap_err())
     }
 
     #[test]
@@ -146,15 +150,15 @@ mod tests {
         let contents: Vec<_> = tensors.iter().map(|one| (&*one.name, one.data)).collect();
         assert_eq!(contents, [("a", &[1][..]), ("b", &[2][..])]);
         let expected = format!("pass its index, {},", index.display());
-        assert!(read(&second).unwrap_err().contains(&expected));
+        assert!(describe_error(&second).contains(&expected));
         assert_eq!(read(&other).unwrap(), fs::read(&other).unwrap());
 
         for (name, expected) in [("a", "more than one shard"), ("c", r#"lacks tensor "b""#)] {
             write_shard(&second, name, 2);
-            assert!(read(&index).unwrap_err().contains(expected));
+            assert!(describe_error(&index).contains(expected));
         }
         fs::remove_file(&second).unwrap();
-        assert!(read(&index).unwrap_err().contains(r#"shard "second""#));
+        assert!(describe_error(&index).contains(r#"shard "second""#));
     }
 
     #[test]

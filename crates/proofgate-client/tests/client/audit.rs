@@ -1,6 +1,7 @@
 //! Each kind of tampering fails the audit with its own error: by whoever relays the bundle, and by
 //! a majority of coordinators that signs the altered round.
 
+mod fixture;
 mod participants;
 
 use std::sync::Arc;
@@ -8,128 +9,17 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use proofgate_client::{
     Error, SendOptions,
-    audit::{AuditBundle, AuditError, AuditReport, PublishedData, verify},
+    audit::{AuditBundle, AuditError, verify},
 };
 use proofgate_core::*;
 use proofgate_model::{RoundReport, TrainingSettings};
 use proofgate_proof::{VerifyError, dishonest::prove_unchecked};
 
+use self::fixture::{BANK, Fixture};
 use crate::{
     mock_cluster::{Cluster, flip_last_bit},
     mock_service::{COORDINATE_BOUND, L2_BOUND},
 };
-
-const BANK: BankId = BankId(1);
-
-/// Round 3 of a cluster with three banks, after a published and an aborted round.
-struct Fixture {
-    cluster: Cluster,
-    bundle: AuditBundle,
-    receipt: Receipt,
-}
-
-impl Fixture {
-    async fn create() -> Self {
-        Self::create_with(TrainingSettings::from_integer_bounds(
-            COORDINATE_BOUND,
-            L2_BOUND,
-        ))
-        .await
-    }
-
-    /// `training` applies from round 2 on.
-    async fn create_with(training: TrainingSettings) -> Self {
-        let cluster = Cluster::start(8).await;
-        cluster.lock_service().training = training;
-        let banks = [0, 1, 2].map(|id| cluster.open_bank(id));
-        for round_number in 1..=3 {
-            for bank in &banks {
-                let update = vec![(round_number + bank.get_id().0) as i16; 8];
-                bank.submit(&bank.await_next_round().await.unwrap(), update)
-                    .await
-                    .unwrap();
-            }
-            let mut service = cluster.lock_service();
-            if round_number == 2 {
-                service.abort_round();
-                service.replace_coordinator(0, cluster.members[3].clone());
-            } else {
-                service.publish_round();
-            }
-            service.open_round();
-        }
-        let receipt = banks[1].find_receipt(3).await.unwrap().receipt;
-        let fetch =
-            tokio::spawn(
-                async move { banks[1].get_session().fetch_audit_bundle(None, true).await },
-            );
-        Self {
-            bundle: fetch.await.unwrap().unwrap(),
-            cluster,
-            receipt,
-        }
-    }
-
-    fn verify(&self, bundle: &AuditBundle) -> Result<AuditReport, AuditError> {
-        verify(&self.cluster.consortium, bundle, Some(&self.receipt))
-    }
-
-    fn alter_bundle(&self, alter: impl FnOnce(&mut AuditBundle)) -> AuditError {
-        let mut bundle = self.bundle.clone();
-        alter(&mut bundle);
-        self.verify(&bundle).unwrap_err()
-    }
-
-    fn alter_data(&self, alter: impl FnOnce(&mut PublishedData)) -> AuditError {
-        self.alter_bundle(|bundle| alter(bundle.publication.as_mut().unwrap()))
-    }
-
-    /// Alters the last certificate, and signs it with a majority.
-    fn alter_certificate(
-        &self,
-        alter: impl FnOnce(&mut Certificate, &mut AuditBundle),
-    ) -> AuditError {
-        self.alter_bundle(|bundle| {
-            let mut certificate = bundle.certificates.pop().unwrap().statement.clone();
-            alter(&mut certificate, bundle);
-            bundle
-                .certificates
-                .push(Arc::new(self.cluster.lock_service().endorse(certificate)));
-        })
-    }
-
-    fn alter_announcement(&self, alter: impl FnOnce(&mut Announcement)) -> AuditError {
-        self.alter_certificate(|certificate, bundle| {
-            let mut announcement = bundle.announcement.statement.clone();
-            alter(&mut announcement);
-            certificate.announcement = announcement.compute_digest();
-            bundle.announcement = Arc::new(self.cluster.lock_service().endorse(announcement));
-        })
-    }
-
-    fn alter_publication(
-        &self,
-        alter: impl FnOnce(&mut Publication, &mut PublishedData),
-    ) -> AuditError {
-        self.alter_certificate(|certificate, bundle| {
-            let RoundResult::Published(publication) = &mut certificate.result else {
-                panic!("round 3 is published")
-            };
-            alter(publication, bundle.publication.as_mut().unwrap());
-        })
-    }
-
-    fn alter_participants(&self, alter: impl FnOnce(&mut Vec<Participant>)) -> AuditError {
-        self.alter_publication(|publication, data| {
-            let mut participants = Participants::decode(&data.participants).unwrap();
-            alter(&mut participants.0);
-            data.participants = participants.encode().into();
-            publication.participants = BlobRef::compute(&data.participants);
-            publication.participant_count = participants.0.len() as u32;
-            publication.accepted_root = participants.compute_root();
-        })
-    }
-}
 
 macro_rules! assert_error {
     ($error:expr, $pattern:pat) => {

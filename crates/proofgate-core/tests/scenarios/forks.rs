@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{state::*, *};
+use proofgate_core::{
+    state::{StateError, *},
+    *,
+};
 use proofgate_model::TrainingSettings;
 
 use crate::support::{cluster::*, *};
 
-fn check_snapshot(state: &ClusterState, own: &ClusterState) -> Result<(), String> {
-    let checked = state.check_snapshot(&create_consortium(3), own);
-    checked.map_err(|error| error.to_string())
+fn check_snapshot(state: &ClusterState, own: &ClusterState) -> Result<(), StateError> {
+    state.check_snapshot(&create_consortium(3), own)
 }
 
 fn assert_refused(state: &ClusterState, own: &ClusterState, expected: &str) {
-    let error = check_snapshot(state, own).expect_err(expected);
+    let error = check_snapshot(state, own).expect_err(expected).to_string();
     assert!(
         error.contains(expected),
         "expected {expected:?}, found {error}"

@@ -4,7 +4,7 @@ use ed25519_dalek::SigningKey;
 use proofgate_client::audit::AuditError;
 use proofgate_core::*;
 
-use super::Fixture;
+use super::fixture::Fixture;
 
 /// The last participant, which is not the bank of the fixture's receipt.
 const BANK: BankId = BankId(2);
