@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -40,19 +41,7 @@ impl Model {
     /// Decodes the output of [`Self::as_bytes`] without copying it. Refuses any other encoding,
     /// so that a model has exactly one hash.
     pub fn decode(canonical: Bytes) -> Result<Self, ModelError> {
-        let (header, tensors) = parse_safetensors(&canonical)?;
-        let mut annotations = Annotations::read(&header)?.ok_or_else(|| {
-            ModelError::NotCanonical("the header has no proofgate.version".into())
-        })?;
-        if annotations.version == Version::One {
-            find_version_1_statistics(&tensors, &mut annotations);
-        }
-        let layout = Layout::new(&tensors, annotations)?;
-        if !canonical.starts_with(&layout.header) {
-            return Err(ModelError::NotCanonical(
-                "the header differs from the canonical header of its tensors".into(),
-            ));
-        }
+        let (layout, tensors) = read_layout(&canonical)?;
         for (entry, tensor) in layout.entries.iter().zip(&tensors) {
             match entry.update_rule {
                 UpdateRule::Trained => tensor.visit_floats(|_, _| ())?,
@@ -67,6 +56,25 @@ impl Model {
             canonical: HashedBytes::new(canonical),
             layout: Arc::new(layout),
         })
+    }
+
+    /// Lists the byte ranges of `canonical` that no round changes, in order and not adjacent.
+    /// It checks the header, but not the values of the trained tensors.
+    pub fn list_excluded_ranges(canonical: &[u8]) -> Result<Vec<Range<usize>>, ModelError> {
+        let (layout, _) = read_layout(canonical)?;
+        let mut ranges: Vec<_> = (layout.entries.iter())
+            .filter(|entry| entry.update_rule == UpdateRule::Excluded)
+            .map(|entry| layout.get_file_range(entry))
+            .collect();
+        ranges.sort_unstable_by_key(|range| (range.start, range.end));
+        ranges.dedup_by(|next, previous| {
+            let is_adjacent = previous.end == next.start;
+            if is_adjacent {
+                previous.end = next.end;
+            }
+            is_adjacent
+        });
+        Ok(ranges)
     }
 
     /// Returns the canonical encoding, which is a valid safetensors file.
@@ -227,6 +235,23 @@ impl Model {
             layout: Arc::clone(&self.layout),
         }
     }
+}
+
+/// Parses and checks the header of a canonical file.
+fn read_layout(canonical: &[u8]) -> Result<(Layout, Vec<TensorView<'_>>), ModelError> {
+    let (header, tensors) = parse_safetensors(canonical)?;
+    let mut annotations = Annotations::read(&header)?
+        .ok_or_else(|| ModelError::NotCanonical("the header has no proofgate.version".into()))?;
+    if annotations.version == Version::One {
+        find_version_1_statistics(&tensors, &mut annotations);
+    }
+    let layout = Layout::new(&tensors, annotations)?;
+    if !canonical.starts_with(&layout.header) {
+        return Err(ModelError::NotCanonical(
+            "the header differs from the canonical header of its tensors".into(),
+        ));
+    }
+    Ok((layout, tensors))
 }
 
 /// Version 1 excluded the running statistics. Those that are stored as version 2 would store them

@@ -7,7 +7,6 @@
 //! early detection of a wrong chunk relies on the compression function's resistance to second preimages.
 
 use std::{
-    fs::File,
     io::{self, Read},
     ops::Range,
 };
@@ -109,13 +108,12 @@ impl ChunkedBlob {
     }
 }
 
-/// Returns the hash and the length of `file`, holding one chunk at a time.
-pub fn hash_file(mut file: File) -> io::Result<BlobRef> {
-    let length = file.metadata()?.len();
+/// Returns the reference of the first `length` bytes of `reader`, holding one chunk at a time.
+pub fn hash_stream(mut reader: impl Read, length: u64) -> io::Result<BlobRef> {
     let (mut value, mut buffer) = (encode_state(INITIAL_STATE), vec![0; BLOB_CHUNK_BYTES]);
     for index in 0..count_chunks(length) {
         let chunk = &mut buffer[..get_byte_range(length, index).len()];
-        file.read_exact(chunk)?;
+        reader.read_exact(chunk)?;
         value = hash_chunk(&value, chunk, length, index);
     }
     let hash = Digest(value);

@@ -2,7 +2,8 @@
 
 use std::{
     collections::HashSet,
-    fs, io,
+    fs::{self, File},
+    io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,12 +11,12 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest};
-use proofgate_dataplane::blob::{ChunkedBlob, hash_file};
+use proofgate_dataplane::blob::{ChunkedBlob, hash_stream};
 
+use super::model_parts::{FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile};
 use crate::{
     failpoint,
     files::{prepare_directory, write_durably},
-    monitor::Monitor,
     node::run_blocking,
 };
 
@@ -24,91 +25,315 @@ const DIRECTORY_NAME: &str = "blobs";
 pub(super) struct BlobFiles {
     pub directory: PathBuf,
     /// The files that the previous collection found unreferenced, and that were not written since.
-    garbage: Mutex<HashSet<Digest>>,
-    monitor: Arc<Monitor>,
+    garbage: Mutex<HashSet<PathBuf>>,
+    report_corruption: Box<dyn Fn(String) + Send + Sync>,
 }
 
 impl BlobFiles {
-    pub fn open(data_directory: &Path, monitor: Arc<Monitor>) -> anyhow::Result<Arc<Self>> {
+    pub fn open(
+        data_directory: &Path,
+        report_corruption: impl Fn(String) + Send + Sync + 'static,
+    ) -> anyhow::Result<Arc<Self>> {
         let directory = data_directory.join(DIRECTORY_NAME);
         prepare_directory(&directory)
             .with_context(|| format!("cannot open {}", directory.display()))?;
         Ok(Arc::new(Self {
             directory,
             garbage: Mutex::default(),
-            monitor,
+            report_corruption: Box::new(report_corruption),
         }))
     }
 
-    pub fn get_path(&self, hash: Digest) -> PathBuf {
-        self.directory.join(hash.to_string())
+    /// Returns the path of the whole blob, and that of its trained part if it is a model in two files.
+    fn get_paths(&self, hash: Digest) -> [PathBuf; 2] {
+        let path = self.directory.join(hash.to_string());
+        [path.clone(), path.with_extension(TRAINED_EXTENSION)]
+    }
+
+    /// Returns whether the files of the blob exist, without checking their contents.
+    pub fn has_blob(&self, hash: Digest) -> bool {
+        let [path, trained_path] = self.get_paths(hash);
+        path.exists() || TrainedFile::open(&trained_path).is_ok_and(|it| it.frozen_path.exists())
     }
 
     pub fn write_file(&self, blob: BlobRef, bytes: &[u8]) -> io::Result<()> {
         failpoint::check_disk_space("blob_write")?;
-        self.garbage.lock().remove(&blob.hash);
-        write_durably(&self.get_path(blob.hash), &[bytes])
+        let [path, trained_path] = self.get_paths(blob.hash);
+        let Some(parts) = ModelParts::split_model(bytes) else {
+            self.garbage.lock().remove(&path);
+            return write_durably(&path, &[bytes]);
+        };
+        for part_path in [&trained_path, &parts.get_frozen_path(&trained_path)] {
+            self.garbage.lock().remove(part_path);
+        }
+        parts.write_files(&trained_path)?;
+        // Release 0.2 stored every model whole.
+        _ = fs::remove_file(path);
+        Ok(())
     }
 
     pub async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<ChunkedBlob> {
-        run_blocking(move || {
-            let stored = ChunkedBlob::compute(fs::read(self.get_path(blob.hash)).ok()?.into());
-            self.check_contents(blob, stored.get_reference())
-                .then_some(stored)
-        })
-        .await
+        let read = |reader: &mut dyn Read, length| {
+            let mut bytes = Vec::with_capacity(length as usize);
+            reader.read_to_end(&mut bytes)?;
+            let stored = ChunkedBlob::compute(bytes.into());
+            Ok((stored.get_reference(), stored))
+        };
+        run_blocking(move || self.read_checked(blob, read)).await
     }
 
-    /// Returns whether the file of `blob` is intact, without holding it in memory.
+    /// Returns whether the files of `blob` are intact, without holding it in memory.
     pub async fn verify_file(self: Arc<Self>, blob: BlobRef) -> bool {
-        run_blocking(move || {
-            let found = fs::File::open(self.get_path(blob.hash)).and_then(hash_file);
-            found.is_ok_and(|found| self.check_contents(blob, found))
-        })
-        .await
+        let hash = |reader: &mut dyn Read, length| Ok((hash_stream(reader, length)?, ()));
+        run_blocking(move || self.read_checked(blob, hash).is_some()).await
     }
 
-    /// Returns whether `found`, the contents of the file of `blob`, are that blob.
-    fn check_contents(&self, blob: BlobRef, found: BlobRef) -> bool {
-        if found.hash != blob.hash {
-            let path = self.get_path(blob.hash);
-            self.monitor.raise_alarm(
-                "corrupt_blob",
-                format!("{} has the hash {}", path.display(), found.hash),
-            );
-            // Maintenance copies a blob whose file is missing.
-            _ = fs::rename(&path, path.with_extension("corrupt"));
+    /// Passes the stored bytes and their length to `read`, and returns its output if it has found `blob`.
+    fn read_checked<T>(
+        &self,
+        blob: BlobRef,
+        read: impl FnOnce(&mut dyn Read, u64) -> io::Result<(BlobRef, T)>,
+    ) -> Option<T> {
+        let [path, trained_path] = self.get_paths(blob.hash);
+        let whole_file = File::open(&path).ok();
+        let is_whole = whole_file.is_some();
+        let result = match whole_file {
+            Some(mut file) => (file.metadata()).and_then(|it| read(&mut file, it.len())),
+            None => (TrainedFile::open(&trained_path).and_then(TrainedFile::open_model))
+                .and_then(|(mut reader, length)| read(&mut reader, length)),
+        };
+        match result {
+            Ok((found, output)) if found.hash == blob.hash => {
+                return (found == blob).then_some(output);
+            }
+            Err(error) if !is_corruption(&error) => {}
+            _ if is_whole => self.set_aside_file(&path),
+            _ => match TrainedFile::open(&trained_path) {
+                // The trained parts of all versions are usable again once the frozen file is restored.
+                Ok(file) if !file.verify_frozen_file().ok()? => {
+                    self.set_aside_file(&file.frozen_path);
+                }
+                _ => self.set_aside_file(&trained_path),
+            },
         }
-        found == blob
+        None
+    }
+
+    /// Reports a corrupt file and renames it. Maintenance copies a blob whose file is missing.
+    fn set_aside_file(&self, path: &Path) {
+        (self.report_corruption)(format!("{} does not match its hash", path.display()));
+        _ = fs::rename(path, path.with_extension("corrupt"));
     }
 
     pub async fn remove_file(self: Arc<Self>, blob: BlobRef) {
         run_blocking(move || {
-            self.garbage.lock().remove(&blob.hash);
-            _ = fs::remove_file(self.get_path(blob.hash));
+            for path in self.get_paths(blob.hash) {
+                self.garbage.lock().remove(&path);
+                _ = fs::remove_file(path);
+            }
         })
         .await
     }
 
-    /// Deletes the files of `stored` that this call and the previous one both find unreferenced.
+    /// Deletes the files among `file_names` that this call and the previous one both find unreferenced.
     /// A whole round lies between two calls, so a blob whose log entry is still on its way survives.
     pub fn collect_garbage(
         &self,
-        stored: Vec<Digest>,
+        file_names: &[String],
         referenced: &HashSet<Digest>,
     ) -> io::Result<()> {
+        let (mut unreferenced, mut frozen_paths) = (HashSet::new(), Vec::new());
+        for name in file_names {
+            let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
+            let (path, Ok(hash)) = (self.directory.join(name), stem.parse()) else {
+                continue;
+            };
+            // An unreferenced model keeps its frozen file too, since its log entry may be on its way.
+            if extension == TRAINED_EXTENSION {
+                match TrainedFile::open(&path) {
+                    Ok(file) => frozen_paths.push(file.frozen_path),
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    Err(error) if is_corruption(&error) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            if ["", TRAINED_EXTENSION, FROZEN_EXTENSION].contains(&extension)
+                && !referenced.contains(&hash)
+            {
+                unreferenced.insert(path);
+            }
+        }
+        unreferenced.retain(|path| !frozen_paths.contains(path));
         let mut garbage = self.garbage.lock();
-        let unreferenced = stored.into_iter().filter(|hash| !referenced.contains(hash));
         let (expired, candidates): (HashSet<_>, _) =
-            unreferenced.partition(|hash| garbage.contains(hash));
+            (unreferenced.into_iter()).partition(|path| garbage.contains(path));
         *garbage = candidates;
-        expired
-            .into_iter()
-            .try_for_each(|hash| fs::remove_file(self.get_path(hash)))
+        expired.into_iter().try_for_each(fs::remove_file)
     }
 }
 
-/// Returns the file of a blob, for a reader without [`BlobFiles`].
+/// Returns whether `error` comes from the contents of a file, and not from the access to it.
+fn is_corruption(error: &io::Error) -> bool {
+    [ErrorKind::InvalidData, ErrorKind::UnexpectedEof].contains(&error.kind())
+}
+
+/// Returns the file of a blob that is not a model, for a reader without [`BlobFiles`].
 pub(super) fn get_blob_path(data_directory: &Path, hash: Digest) -> PathBuf {
     data_directory.join(DIRECTORY_NAME).join(hash.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use proofgate_model::{Dtype, Model, TensorView};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::files::list_file_names;
+
+    const FROZEN_BYTES: usize = 2 << 20;
+
+    struct Fixture {
+        files: Arc<BlobFiles>,
+        alarms: Arc<Mutex<Vec<String>>>,
+        _directory: TempDir,
+    }
+
+    impl Fixture {
+        fn create() -> Self {
+            let (directory, alarms) = (TempDir::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
+            let recorded = alarms.clone();
+            let record_alarm = move |message| recorded.lock().push(message);
+            Self {
+                files: BlobFiles::open(directory.path(), record_alarm).unwrap(),
+                alarms,
+                _directory: directory,
+            }
+        }
+
+        fn write_model(&self, bytes: &Bytes) -> BlobRef {
+            let blob = BlobRef::compute(bytes);
+            self.files.write_file(blob, bytes).unwrap();
+            blob
+        }
+
+        /// Returns the stored bytes, and checks that verification agrees.
+        async fn read_model(&self, blob: BlobRef) -> Option<Bytes> {
+            let is_intact = self.files.clone().verify_file(blob).await;
+            let stored = self.files.clone().read_file(blob).await;
+            assert_eq!(
+                [is_intact, self.files.has_blob(blob.hash)],
+                [stored.is_some(); 2]
+            );
+            stored.map(|stored| stored.as_bytes().clone())
+        }
+
+        fn list_paths(&self, suffix: &str) -> Vec<PathBuf> {
+            let names = list_file_names(&self.files.directory).unwrap().into_iter();
+            let matches = names.filter(|name| name.ends_with(suffix));
+            matches.map(|it| self.files.directory.join(it)).collect()
+        }
+
+        fn collect_garbage(&self, referenced: &[BlobRef]) {
+            let names = list_file_names(&self.files.directory).unwrap();
+            let hashes = referenced.iter().map(|blob| blob.hash).collect();
+            self.files.collect_garbage(&names, &hashes).unwrap();
+        }
+    }
+
+    /// Returns a model with frozen tensors before and after the trained one.
+    fn create_model(weight: f32, frozen_seed: u8) -> Bytes {
+        let trained = weight.to_le_bytes().repeat(100);
+        let frozen = Vec::from_iter((0..FROZEN_BYTES).map(|it| (it % 251) as u8 ^ frozen_seed));
+        let (before, after) = frozen.split_at(800);
+        let tensors = [
+            TensorView::new("adapter", Dtype::F32, vec![100], &trained),
+            TensorView::new("base", Dtype::U8, vec![after.len()], after),
+            TensorView::new("positions", Dtype::I64, vec![100], before),
+        ];
+        let model = Model::from_tensors(&tensors, &[]).unwrap();
+        model.as_bytes().clone()
+    }
+
+    #[tokio::test]
+    async fn versions_of_a_model_share_their_frozen_tensors() {
+        let fixture = Fixture::create();
+        let models = [(1.0, 0), (2.0, 0), (3.0, 0), (1.0, 1)]
+            .map(|(weight, frozen_seed)| create_model(weight, frozen_seed));
+        let blobs = models.each_ref().map(|model| fixture.write_model(model));
+        for (blob, model) in blobs.into_iter().zip(models) {
+            assert!(fixture.read_model(blob).await == Some(model));
+        }
+        let paths = fixture.list_paths("").into_iter();
+        let stored_bytes: u64 = paths.map(|path| path.metadata().unwrap().len()).sum();
+        assert!(stored_bytes < 2 * FROZEN_BYTES as u64 + 8_000);
+        let mut wrong_length = blobs[0];
+        wrong_length.length += 1;
+        assert!(!fixture.files.clone().verify_file(wrong_length).await);
+        assert!(fixture.alarms.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn whole_model_of_an_earlier_release_is_readable() {
+        let (fixture, model) = (Fixture::create(), create_model(1.0, 0));
+        let blob = BlobRef::compute(&model);
+        fs::write(fixture.files.directory.join(blob.hash.to_string()), &model).unwrap();
+        assert!(fixture.read_model(blob).await == Some(model));
+    }
+
+    #[tokio::test]
+    async fn frozen_file_is_deleted_after_its_last_model() {
+        let fixture = Fixture::create();
+        let [first, second] = [1.0, 2.0].map(|it| fixture.write_model(&create_model(it, 0)));
+        // The second model survives one collection without a reference, and so must its frozen file.
+        fixture.collect_garbage(&[]);
+        (0..3).for_each(|_| fixture.collect_garbage(&[second]));
+        assert!(fixture.read_model(first).await.is_none());
+        assert!(fixture.read_model(second).await.is_some());
+        (0..3).for_each(|_| fixture.collect_garbage(&[]));
+        // The frozen file is now marked. A write that reuses it clears the mark, even for an earlier listing.
+        let names = list_file_names(&fixture.files.directory).unwrap();
+        let third = fixture.write_model(&create_model(3.0, 0));
+        (fixture.files.collect_garbage(&names, &HashSet::new())).unwrap();
+        assert!(fixture.read_model(third).await.is_some());
+        (0..4).for_each(|_| fixture.collect_garbage(&[]));
+        assert_eq!(fixture.list_paths(""), [] as [PathBuf; 0]);
+    }
+
+    #[tokio::test]
+    async fn one_write_repairs_the_frozen_file_of_all_versions() {
+        let corruptions: [fn(&mut Vec<u8>); 3] =
+            [|it| it[9] ^= 1, |it| it.truncate(9), |it| it.push(0)];
+        for (corrupt, is_read_first) in corruptions.iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let (fixture, models) = (Fixture::create(), [1.0, 2.0].map(|it| create_model(it, 0)));
+            let older = fixture.write_model(&models[0]);
+            let path = fixture.list_paths(FROZEN_EXTENSION).remove(0);
+            let mut bytes = fs::read(&path).unwrap();
+            corrupt(&mut bytes);
+            fs::write(&path, bytes).unwrap();
+            if is_read_first {
+                assert!(fixture.read_model(older).await.is_none());
+                assert!(fixture.alarms.lock()[0].contains(FROZEN_EXTENSION));
+            }
+            fixture.write_model(&models[1]);
+            assert!(fixture.read_model(older).await.as_ref() == Some(&models[0]));
+        }
+    }
+
+    #[tokio::test]
+    async fn corrupt_trained_file_affects_only_its_model() {
+        let (fixture, model) = (Fixture::create(), create_model(1.0, 0));
+        let other = fixture.write_model(&create_model(2.0, 0));
+        // The version, the frozen hash, the range count, the length of the first range, and the model's header.
+        for offset in [0, 1, 33, 34, 100] {
+            let blob = fixture.write_model(&model);
+            let [_, path] = fixture.files.get_paths(blob.hash);
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[offset] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            assert!(fixture.read_model(blob).await.is_none(), "{offset}");
+            assert!(fixture.read_model(other).await.is_some(), "{offset}");
+        }
+    }
 }

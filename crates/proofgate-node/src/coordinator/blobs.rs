@@ -42,8 +42,10 @@ impl BlobStore {
         replica: Arc<Replica>,
         leader_connection: Arc<LeaderConnection>,
     ) -> anyhow::Result<Arc<Self>> {
+        let monitor = node.monitor.clone();
+        let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
         Ok(Arc::new(Self {
-            files: BlobFiles::open(&node.config.data_directory, node.monitor.clone())?,
+            files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
             applied: replica.applied.clone(),
             node,
             replica,
@@ -220,7 +222,7 @@ impl BlobStore {
         }
         for blob in retained
             .into_iter()
-            .filter(|blob| !self.files.get_path(blob.hash).exists())
+            .filter(|blob| !self.files.has_blob(blob.hash))
         {
             if let Ok(bytes) = self.get_blob(blob).await {
                 self.write_blob(blob, bytes).await?;
@@ -275,9 +277,7 @@ impl BlobStore {
         };
         if certified > collected_at {
             let files = self.files.clone();
-            let hashes = file_names.iter().filter_map(|name| name.parse().ok());
-            let stored = hashes.collect();
-            run_blocking(move || files.collect_garbage(stored, &referenced))
+            run_blocking(move || files.collect_garbage(&file_names, &referenced))
                 .await
                 .map_err(to_retry)?;
         }

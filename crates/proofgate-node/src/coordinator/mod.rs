@@ -18,6 +18,7 @@ mod intake;
 mod keys;
 mod leader;
 mod mask_sums;
+mod model_parts;
 mod operator_api;
 mod rejoin;
 mod revocation;

@@ -57,7 +57,7 @@ async fn take_part(bank: &Bank) -> Vec<f32> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn frozen_tensors_cross_the_network_once() {
+async fn frozen_tensors_are_sent_once_and_stored_once() {
     let cluster = start_cluster().await;
     let mut received_bytes = 0;
     for round in 1..=2 {
@@ -72,6 +72,19 @@ async fn frozen_tensors_cross_the_network_once() {
     assert!(
         (FROZEN_BYTES..2 * FROZEN_BYTES).contains(&received_bytes),
         "{received_bytes}"
+    );
+    let mut stored_bytes = Vec::new();
+    for node in cluster.list_nodes(Role::Coordinator) {
+        let data_path = cluster.get_directory().get_node(node).get_data_path();
+        let files = fs::read_dir(data_path.join("blobs")).unwrap().flatten();
+        let complete = files.filter(|file| !file.file_name().to_string_lossy().starts_with('.'));
+        let lengths = complete.filter_map(|file| Some(file.metadata().ok()?.len() as usize));
+        stored_bytes.push(lengths.sum::<usize>());
+    }
+    let largest = stored_bytes.iter().max().unwrap();
+    assert!(
+        (FROZEN_BYTES..2 * FROZEN_BYTES).contains(largest),
+        "{stored_bytes:?}"
     );
 }
 

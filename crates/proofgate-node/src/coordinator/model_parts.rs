@@ -1,0 +1,166 @@
+//! Stores a model as two files, so that all of its versions share their frozen tensors.
+//!
+//! `BLAKE3.frozen` holds the frozen tensors. `SHA256.trained` holds a [`Manifest`] and all other bytes.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Seek},
+    path::{Path, PathBuf},
+};
+
+use proofgate_core::Digest;
+use proofgate_model::Model;
+use serde::{Deserialize, Serialize};
+
+use crate::files::write_durably;
+
+pub(super) const TRAINED_EXTENSION: &str = "trained";
+pub(super) const FROZEN_EXTENSION: &str = "frozen";
+/// A model with fewer frozen bytes is one file.
+const MIN_FROZEN_BYTES: usize = 1 << 20;
+const COMPARISON_BUFFER_BYTES: usize = 1 << 18;
+
+#[derive(Serialize, Deserialize)]
+enum Manifest {
+    Version1 {
+        frozen_hash: [u8; 32],
+        /// The lengths of the model's consecutive ranges. Those at odd indices are frozen.
+        range_lengths: Vec<u64>,
+    },
+}
+
+/// The bytes of a model, divided between its two files.
+pub(super) struct ModelParts<'a> {
+    /// Those at odd indices are frozen.
+    ranges: Vec<&'a [u8]>,
+    frozen_hash: Digest,
+}
+
+impl<'a> ModelParts<'a> {
+    /// Returns `None` unless `bytes` are a model with at least `MIN_FROZEN_BYTES` frozen bytes.
+    pub fn split_model(bytes: &'a [u8]) -> Option<Self> {
+        if bytes.len() < MIN_FROZEN_BYTES {
+            return None;
+        }
+        let (mut ranges, mut start, mut hasher) = (Vec::new(), 0, blake3::Hasher::new());
+        for frozen in Model::list_excluded_ranges(bytes).ok()? {
+            ranges.extend([&bytes[start..frozen.start], &bytes[frozen.clone()]]);
+            start = frozen.end;
+            hasher.update(&bytes[frozen]);
+        }
+        ranges.push(&bytes[start..]);
+        (hasher.count() >= MIN_FROZEN_BYTES as u64).then(|| Self {
+            ranges,
+            frozen_hash: Digest(hasher.finalize().into()),
+        })
+    }
+
+    pub fn get_frozen_path(&self, trained_path: &Path) -> PathBuf {
+        get_frozen_path(trained_path, self.frozen_hash)
+    }
+
+    /// Makes both files durable. The frozen one is written only if it is missing or differs.
+    pub fn write_files(&self, trained_path: &Path) -> io::Result<()> {
+        let frozen_path = self.get_frozen_path(trained_path);
+        let frozen_ranges = Vec::from_iter(self.ranges.iter().copied().skip(1).step_by(2));
+        if !has_contents(&frozen_path, &frozen_ranges).unwrap_or(false) {
+            write_durably(&frozen_path, &frozen_ranges)?;
+        }
+        let manifest = Manifest::Version1 {
+            frozen_hash: self.frozen_hash.0,
+            range_lengths: self.ranges.iter().map(|it| it.len() as u64).collect(),
+        };
+        let manifest = postcard::to_stdvec(&manifest).map_err(io::Error::other)?;
+        let mut parts = vec![&manifest[..]];
+        parts.extend(self.ranges.iter().step_by(2));
+        write_durably(trained_path, &parts)
+    }
+}
+
+/// An open `.trained` file, positioned after its manifest.
+pub(super) struct TrainedFile {
+    reader: BufReader<File>,
+    range_lengths: Vec<u64>,
+    frozen_hash: Digest,
+    pub frozen_path: PathBuf,
+}
+
+impl TrainedFile {
+    /// Fails with `InvalidData` if the manifest cannot be decoded.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let mut reader = BufReader::new(File::open(path)?);
+        // The decoder would report an error of the disk as one of the format.
+        reader.fill_buf()?;
+        let (manifest, _) = postcard::from_io((&mut reader, &mut []))
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let Manifest::Version1 {
+            frozen_hash,
+            range_lengths,
+        } = manifest;
+        Ok(Self {
+            reader,
+            range_lengths,
+            frozen_hash: Digest(frozen_hash),
+            frozen_path: get_frozen_path(path, Digest(frozen_hash)),
+        })
+    }
+
+    /// Returns whether the frozen file has the hash that the manifest states.
+    pub fn verify_frozen_file(&self) -> io::Result<bool> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(File::open(&self.frozen_path)?)?;
+        Ok(hasher.finalize() == self.frozen_hash.0)
+    }
+
+    /// Returns the whole model, and its length according to the two files.
+    pub fn open_model(mut self) -> io::Result<(ModelReader, u64)> {
+        let frozen = File::open(&self.frozen_path)?;
+        let end = self.reader.get_ref().metadata()?.len();
+        let length = end.saturating_sub(self.reader.stream_position()?) + frozen.metadata()?.len();
+        let reader = ModelReader {
+            files: [self.reader, BufReader::new(frozen)],
+            remaining_lengths: self.range_lengths,
+            range_index: 0,
+        };
+        Ok((reader, length))
+    }
+}
+
+/// Reads each range of a model from its file.
+pub(super) struct ModelReader {
+    files: [BufReader<File>; 2],
+    remaining_lengths: Vec<u64>,
+    range_index: usize,
+}
+
+impl Read for ModelReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.remaining_lengths.get(self.range_index) == Some(&0) {
+            self.range_index += 1;
+        }
+        let Some(remaining_length) = self.remaining_lengths.get_mut(self.range_index) else {
+            return Ok(0);
+        };
+        let file = &mut self.files[self.range_index % 2];
+        let byte_count = file.take(*remaining_length).read(buffer)?;
+        *remaining_length -= byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
+fn get_frozen_path(trained_path: &Path, frozen_hash: Digest) -> PathBuf {
+    trained_path.with_file_name(format!("{frozen_hash}.{FROZEN_EXTENSION}"))
+}
+
+/// Returns whether the file at `path` is the concatenation of `ranges`.
+fn has_contents(path: &Path, ranges: &[&[u8]]) -> io::Result<bool> {
+    let (mut file, mut buffer) = (File::open(path)?, vec![0; COMPARISON_BUFFER_BYTES]);
+    for expected in (ranges.iter()).flat_map(|range| range.chunks(COMPARISON_BUFFER_BYTES)) {
+        let actual = &mut buffer[..expected.len()];
+        file.read_exact(actual)?;
+        if actual != expected {
+            return Ok(false);
+        }
+    }
+    Ok(file.read(&mut buffer)? == 0)
+}
