@@ -15,6 +15,8 @@ pub struct BatchPacer {
 impl BatchPacer {
     /// Returns the start of a batch that is ready at `now`. Starts are `interval` apart on average.
     pub fn schedule_batch(&mut self, interval: Duration, now: Duration) -> Duration {
+        // Batches that started early, or under a longer interval, delay this one by `interval` at most.
+        self.idle_at = self.idle_at.min(now + interval * BURST_LENGTH);
         let start = now.max(self.idle_at.saturating_sub(interval * (BURST_LENGTH - 1)));
         self.idle_at = self.idle_at.max(start) + interval;
         start
@@ -33,5 +35,15 @@ mod tests {
             pacer.schedule_batch(interval, now).as_millis()
         });
         assert_eq!(starts, [100, 103, 110, 120, 130, 500, 500]);
+    }
+
+    #[test]
+    fn shorter_interval_applies_at_once() {
+        let mut pacer = BatchPacer::default();
+        let starts = [(200, 0), (200, 0), (4, 1), (4, 6)].map(|(interval_ms, now_ms)| {
+            let [interval, now] = [interval_ms, now_ms].map(Duration::from_millis);
+            pacer.schedule_batch(interval, now).as_millis()
+        });
+        assert_eq!(starts, [0, 0, 5, 9]);
     }
 }

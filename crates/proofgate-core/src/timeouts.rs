@@ -93,7 +93,7 @@ pub const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A signer seals rounds again if the eviction that asked it not to is silent for this long.
 pub const SEAL_LIMIT_TIMEOUT: Duration = EVICTION_ABSENCE_TIMEOUT.saturating_mul(2);
 
-const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(200);
 /// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
 const MIN_CHECK_RATE: f64 = 200e6;
 const BASE_FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -191,6 +191,28 @@ impl Timeouts {
         self.node_suspect
             + self.round_trip
             + Duration::from_secs_f64(QUEUED_BODY_COUNT * body_length as f64 / MIN_CHECK_RATE)
+    }
+
+    /// Returns the mean time between the batches of a verifier under load, `remaining` before the deadline.
+    /// A batch shares one multiplication of `generator_count` points, which costs several times as much as a proof.
+    pub fn compute_verification_interval(
+        &self,
+        generator_count: usize,
+        body_length: usize,
+        remaining: Duration,
+    ) -> Duration {
+        /// At this interval, the shared multiplication takes about 5% of a core.
+        const INTERVAL_PER_GENERATOR: Duration = Duration::from_micros(32);
+        /// Three times the rate of a bank with 100 Mbit/s, in bytes per second.
+        const UPLOAD_RATE: f64 = 37.5e6;
+        // The mean wait is half of this: a small part of a receipt, which takes the upload and seven round trips.
+        let latency_limit =
+            self.round_trip / 2 + Duration::from_secs_f64(body_length as f64 / UPLOAD_RATE);
+        (INTERVAL_PER_GENERATOR * generator_count as u32)
+            .min(latency_limit)
+            // From the deadline on, every bank waits for the last verdict. A view is a tick and a heartbeat old.
+            .min(remaining.saturating_sub(TICK_INTERVAL + HEARTBEAT_INTERVAL))
+            .clamp(BATCH_INTERVAL, MAX_VERIFICATION_INTERVAL)
     }
 
     /// Returns the time after which further key holders are asked for the claims of `byte_count` bytes of
@@ -356,14 +378,6 @@ pub fn compute_hang_timeout(dimension: usize) -> Duration {
     Duration::from_secs(10) + Duration::from_micros(50) * dimension as u32
 }
 
-/// Returns the mean time between the batches of a verifier under load, while a round is open. At 2,000,000
-/// coordinates, a lone proof costs several times as much as one in a batch.
-pub fn compute_verification_interval(dimension: usize) -> Duration {
-    const COORDINATES_PER_MILLISECOND: usize = 20_000;
-    let interval = Duration::from_millis((dimension / COORDINATES_PER_MILLISECOND) as u64);
-    interval.clamp(BATCH_INTERVAL, MAX_VERIFICATION_INTERVAL)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -373,6 +387,27 @@ mod tests {
         for round_trip_ms in (0..=1_000).chain([u32::MAX]) {
             let timeouts = Timeouts::from_round_trip_ms(round_trip_ms);
             assert!(timeouts.round_trip <= MAX_ROUND_TRIP);
+        }
+    }
+
+    #[test]
+    fn verification_interval_follows_the_latency_and_leaves_time_for_the_verdict() {
+        let hour = Duration::from_secs(3_600);
+        for (round_trip_ms, generator_count, body_length, remaining, expected_ms) in [
+            (0, 256, 55_000, hour, 4),
+            (200, 256, 55_000, hour, 8),
+            (0, 4_096, 750_000, hour, 20),
+            (200, 4_096, 750_000, hour, 120),
+            (0, 8_192, 6_000_000, hour, 160),
+            (500, 65_536, 200_000_000, hour, 200),
+            (0, 8_192, 6_000_000, Duration::from_millis(350), 50),
+            (0, 8_192, 6_000_000, Duration::ZERO, 4),
+        ] {
+            let timeouts = Timeouts::from_round_trip_ms(round_trip_ms);
+            let interval =
+                timeouts.compute_verification_interval(generator_count, body_length, remaining);
+            assert_eq!(interval.as_millis(), expected_ms);
+            assert!(interval * 4 < timeouts.compute_verdict_timeout(body_length));
         }
     }
 

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::timeouts::{compute_hang_timeout, compute_verification_interval};
+use proofgate_core::{
+    Body,
+    timeouts::{BATCH_INTERVAL, compute_hang_timeout},
+};
 use proofgate_transport::Status;
 use tokio::{
     sync::{Notify, RwLock, RwLockWriteGuard},
@@ -45,11 +48,13 @@ impl ProofPool {
         let leader_connection = leader_connection.clone();
         let get_interval = move || {
             let state = leader_connection.get_state();
-            let open = state
-                .context
-                .as_ref()
-                .filter(|_| state.view.remaining_ms > 0);
-            compute_verification_interval(open.map_or(0, |it| it.parameters.get_dimension()))
+            state.context.as_ref().map_or(BATCH_INTERVAL, |context| {
+                state.view.get_timeouts().compute_verification_interval(
+                    context.parameters.get_generator_count(),
+                    Body::get_length(&context.parameters),
+                    Duration::from_millis(state.view.remaining_ms),
+                )
+            })
         };
         let (node, running) = (node.clone(), Arc::new(RwLock::new(())));
         let lock = running.clone();

@@ -241,7 +241,7 @@ pub(crate) fn compute_residual(
     aggregate: &Aggregate,
 ) -> RistrettoPoint {
     let parameters = &aggregate.parameters;
-    let generators = Generators::get(parameters.get_widest_segment().column_count);
+    let generators = Generators::get(parameters.get_generator_count());
     let weights = draw_weights(parameters.get_end().row);
     let mut columns = vec![Scalar::default(); generators.columns.len()];
     for segment in parameters.get_segments() {

@@ -126,12 +126,10 @@ impl Parameters {
         self.segments[self.segment_count - 1].end
     }
 
-    /// The segment with the most columns. The generators of any other are a prefix of its own.
-    pub(crate) fn get_widest_segment(&self) -> &SegmentParameters {
-        let segments = self.get_segments().iter();
-        segments
-            .max_by_key(|segment| segment.column_count)
-            .expect("a round has a segment")
+    /// The number of column generators: that of the widest segment. Any other uses a prefix of them.
+    pub fn get_generator_count(&self) -> usize {
+        let column_counts = self.get_segments().iter().map(|it| it.column_count);
+        column_counts.max().expect("a round has a segment")
     }
 }
 

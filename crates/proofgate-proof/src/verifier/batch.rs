@@ -106,7 +106,7 @@ pub fn find_failures(parameters: &Parameters, equations: &[GroupEquation]) -> Ve
 
 /// Sums the terms of all `equations`.
 fn compute_residual(parameters: &Parameters, equations: &[GroupEquation]) -> RistrettoPoint {
-    let generators = Generators::get(parameters.get_widest_segment().column_count);
+    let generators = Generators::get(parameters.get_generator_count());
     let mut column_sums = vec![WideSum::default(); generators.columns.len()];
     for equation in equations {
         for (sum, value) in column_sums.iter_mut().zip(&equation.opening) {

@@ -48,7 +48,7 @@ impl VerifiedProof {
 
 /// Builds the generators now, so that the first verification does not.
 pub fn prepare_verifier(parameters: &Parameters) {
-    Generators::get(parameters.get_widest_segment().column_count);
+    Generators::get(parameters.get_generator_count());
 }
 
 /// Verifies proofs of one round on the calling thread, and returns one result per input.
