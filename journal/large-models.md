@@ -38,7 +38,21 @@ The goal holds if the model's state is the old model, the new one and the aggreg
 
 They cross the network once, as intended, also at 2^32 bytes. The run at that size showed that a coordinator holds two models (8.7 GB) and needs 20 to 30 s to copy, hash and write the next
 one, which raised `round_stalled` in a healthy round. That timeout now grows with the model. Sharing the frozen part between rounds would remove both costs, but the model hash is the
-SHA-256 of the whole file, whose trained tensors come first. It needs a new model format, and was not attempted.
+SHA-256 of the whole file, whose trained tensors come first. Hashing only the trained part needs a new model format, and was not attempted.
+
+Storing them once needs none. These options were weighed, and only the last was built:
+
+| Option | Verdict |
+|---|---|
+| Reflinks of the unchanged ranges | ext4 has none |
+| Content-addressed chunks of every blob | Thousands of files and a reference count for each, for one kind of blob that gains |
+| A difference from an earlier whole model | The base keeps its trained weights beyond their retention, and once it has expired no peer can restore it |
+| Hard links to one frozen file | They count references for free, but a repair replaces only one link, and a plain copy of the directory multiplies the bytes |
+| **One file of frozen tensors, named by its BLAKE3 hash, and one file per model that names it** | Chosen |
+
+A model is still checked against its SHA-256 hash in every read, so nothing rests on the new files being right. The price of sharing is that one corrupt file affects all retained models of a coordinator.
+Each write therefore compares the frozen file with the model in memory, and replaces it if they differ, which repairs every version at once. A write thus hashes and reads the frozen bytes, where it wrote and synced them.
+The budget of the checkpoints still counts whole models, since the replicated state knows only their lengths.
 
 ## The three interfaces
 
