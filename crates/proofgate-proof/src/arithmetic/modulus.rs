@@ -101,6 +101,14 @@ impl Modulus {
         }
     }
 
+    /// Returns the inner product without reduction. `right` is at least as long as `left`.
+    pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
+        match u64::from(self.value).pow(2).checked_mul(left.len() as u64) {
+            Some(_) => multiply_residues::<false>(left, right),
+            None => multiply_residues::<true>(left, right),
+        }
+    }
+
     pub fn subtract_vector(self, sums: &mut [u32], terms: &[u32]) {
         subtract_residues(sums, terms, self.value);
     }
@@ -197,11 +205,9 @@ fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
     }
 }
 
-/// Returns the inner product without reduction. `right` is at least as long as `left`.
-///
-/// Each 64-bit lane multiplies two residues. The sum of the high halves recovers the overflow.
+/// Each 64-bit lane multiplies two residues. If the sum may overflow, that of the high halves recovers it.
 #[multiversion(targets = "simd")]
-pub fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
+fn multiply_residues<const MAY_OVERFLOW: bool>(left: &[u32], right: &[u32]) -> u128 {
     let ((left_pairs, last), right_pairs) = (left.as_chunks::<2>(), right.as_chunks::<2>().0);
     let mut wrapped = last.first().map_or(0, |&last| {
         u64::from(last) * u64::from(right[left.len() - 1])
@@ -214,5 +220,8 @@ pub fn multiply_residues(left: &[u32], right: &[u32]) -> u128 {
         wrapped = wrapped.wrapping_add(products);
         high = high.wrapping_add(products >> 32);
     }
-    (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32))
+    match MAY_OVERFLOW {
+        true => (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32)),
+        false => wrapped.into(),
+    }
 }

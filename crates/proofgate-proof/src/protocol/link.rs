@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use crate::arithmetic::field::Scalar;
-use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, multiply_residues};
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk};
 use crate::arithmetic::multilinear::Evaluator;
 use crate::arithmetic::unreduced::compute_word_product;
 use crate::layout::segment::SegmentParameters;
@@ -110,9 +110,9 @@ impl LinkTests {
                     let chunk = &mut buffer[..end - start];
                     fill_chunk(start, chunk)?;
                     for (sum, test) in sums.iter_mut().zip(&self.tests) {
-                        *sum +=
-                            multiply_residues(chunk, &test.columns[start - row * column_count..])
-                                * u128::from(test.rows[row]);
+                        *sum += modulus
+                            .multiply_vectors(chunk, &test.columns[start - row * column_count..])
+                            * u128::from(test.rows[row]);
                     }
                 }
             }

@@ -5,7 +5,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 use super::support::create_stream_key;
 use crate::arithmetic::combine::combine_rows;
 use crate::arithmetic::field::*;
-use crate::arithmetic::modulus::{CHUNK_LEN, Modulus, multiply_residues};
+use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
 use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
@@ -202,12 +202,16 @@ fn branch_free_addition_matches_the_curve_library() {
 
 #[test]
 fn residue_inner_product_is_exact_at_the_largest_values() {
-    let largest = (1 << 31) - 2;
-    for len in [0, 1, 2, 33, CHUNK_LEN] {
-        assert_eq!(
-            multiply_residues(&vec![largest; len], &[largest; CHUNK_LEN]),
-            len as u128 * u128::from(largest).pow(2)
-        );
+    for bit_len in 16..=31 {
+        let modulus = Modulus::select(1 << (bit_len - 2)).unwrap();
+        assert_eq!(modulus.get_bit_len(), bit_len);
+        let largest = modulus.value - 1;
+        for len in [0, 1, 2, 4, 5, 33, 256, 257, CHUNK_LEN] {
+            assert_eq!(
+                modulus.multiply_vectors(&vec![largest; len], &[largest; CHUNK_LEN]),
+                len as u128 * u128::from(largest).pow(2)
+            );
+        }
     }
 }
 
