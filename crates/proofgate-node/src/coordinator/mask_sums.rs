@@ -25,8 +25,8 @@ use crate::{
     rpc::{EncryptMaskSum, ReleaseMaskSum},
 };
 
-/// While a round is open, acceptances are added this often.
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// While a round is open, acceptances are added this often. Each batch is one pass over the sums.
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// How long a holder waits for its own sums before it answers "retry".
 const SUMS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -266,7 +266,14 @@ impl MaskSums {
                 Err(_) => sleep(RETRY_DELAY).await,
             }
             if is_open {
-                sleep(BATCH_INTERVAL).await;
+                let find_close = |state: &ClusterState| {
+                    (state
+                        .round
+                        .as_ref()
+                        .is_none_or(|it| it.phase != Phase::Open))
+                    .then_some(())
+                };
+                _ = timeout(BATCH_INTERVAL, self.applied.wait_for(find_close)).await;
             }
         }
     }
