@@ -250,6 +250,7 @@ impl Finalizer {
             .sums
             .filter(|sums| sums.seal.head.participant_count == accepted_count);
         if self.computation.is_none() {
+            tasks.insert(Task::LoadBase);
             tasks.extend(self.list_fetches(round, FinalizerInputs { sums, ..inputs }, now));
         }
         if !round.is_complete() {
@@ -268,12 +269,10 @@ impl Finalizer {
         }
         if self.computation.is_none()
             && let Some(sums) = sums
+            && let Some(masked_sum) = masked_sum.filter(|&sum| !self.is_rejected(sum, now))
         {
-            tasks.extend([Task::LoadBase, Task::StoreParticipants(sums.seal)]);
-            if let Some(masked_sum) = masked_sum.filter(|&sum| !self.is_rejected(sum, now)) {
-                tasks.insert(Task::LoadMaskedSum(masked_sum));
-                self.computation = self.plan_computation(sums.seal, masked_sum);
-            }
+            tasks.insert(Task::LoadMaskedSum(masked_sum));
+            self.computation = self.plan_computation(sums.seal, masked_sum);
         }
         if let Some(computation) = &self.computation {
             // A failed computation has consumed its inputs, so they are loaded again.
@@ -351,11 +350,7 @@ impl Finalizer {
         self.get_seal()
             .filter(|endorsed| endorsed.statement == seal)?;
         let releases = self.prefetch.as_ref()?.plan.as_ref()?.find_cover()?;
-        let inputs = [
-            Task::LoadBase,
-            Task::StoreParticipants(seal),
-            Task::LoadMaskedSum(masked_sum),
-        ];
+        let inputs = [Task::LoadBase, Task::LoadMaskedSum(masked_sum)];
         inputs
             .iter()
             .all(|task| self.is_completed(task))

@@ -30,10 +30,8 @@ pub enum Task {
     LoadMaskedSum(BlobRef),
     /// Loads the round's model and optimizer state.
     LoadBase,
-    /// Stores the list of the participants of this seal.
-    StoreParticipants(Seal),
-    /// Unmasks, audits, takes the server step and stores the result. It consumes the outputs of the
-    /// five tasks above.
+    /// Unmasks, audits, takes the server step and stores the result with its participants. It consumes
+    /// the outputs of the four tasks above.
     ComputeResult {
         /// The seal, which a majority has signed.
         seal: Seal,
@@ -56,11 +54,7 @@ impl Task {
     pub(super) fn is_input_of_result(&self) -> bool {
         matches!(
             self,
-            Self::FetchCiphertext(_)
-                | Self::FetchKey(_)
-                | Self::LoadMaskedSum(_)
-                | Self::LoadBase
-                | Self::StoreParticipants(_)
+            Self::FetchCiphertext(_) | Self::FetchKey(_) | Self::LoadMaskedSum(_) | Self::LoadBase
         )
     }
 }

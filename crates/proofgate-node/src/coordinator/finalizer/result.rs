@@ -17,7 +17,7 @@ use proofgate_transport::Status;
 use crate::{
     coordinator::{blobs::BlobStore, distributor::ResultDistributor},
     failpoint,
-    node::run_blocking,
+    node::{run_blocking, to_retry},
 };
 
 /// Why a task has failed.
@@ -45,8 +45,6 @@ pub(super) struct ResultInputs {
     pub releases: Vec<(Vec<Bytes>, ReleaseKey)>,
     /// The round's model and optimizer state, or the error of their decoding.
     pub base: anyhow::Result<(Model, OptimizerState)>,
-    /// The stored participants, and the Merkle root of their acceptances.
-    pub participants: (BlobRef, Digest),
 }
 
 fn apply_and_evaluate(
@@ -67,11 +65,24 @@ fn apply_and_evaluate(
     Ok((next, evaluation))
 }
 
+/// Returns the stored list of the participants, and the Merkle root of their acceptances.
+async fn store_participants(
+    sums: SealedSums,
+    blobs: Arc<BlobStore>,
+) -> Result<(BlobRef, Digest), Status> {
+    let encode = move || {
+        let participants = sums.to_participants();
+        (participants.encode(), participants.compute_root())
+    };
+    let (bytes, accepted_root) = run_blocking(encode).await;
+    Ok((blobs.store_blob(bytes.into()).await?, accepted_root))
+}
+
 /// Returns the audited result, whose blobs are durable on this coordinator.
 pub(super) async fn compute_result(
     sums: SealedSums,
     inputs: ResultInputs,
-    blobs: &BlobStore,
+    blobs: &Arc<BlobStore>,
     distributor: &Arc<ResultDistributor>,
 ) -> Result<(Audit, Certificate), Failure> {
     let ResultInputs {
@@ -83,8 +94,9 @@ pub(super) async fn compute_result(
         masked_sum,
         releases,
         base,
-        participants: (participants, accepted_root),
     } = inputs;
+    // The list has 8 kB per bank, and takes as long to store as the rest takes to compute.
+    let participants = tokio::spawn(store_participants(sums.clone(), blobs.clone()));
     let round = announcement.statement.round;
     tracing::debug!(round, "unmasking");
     let read_releases = move |shard: usize| {
@@ -133,6 +145,7 @@ pub(super) async fn compute_result(
         blobs.store_blob(next.model.as_bytes().clone()),
         blobs.store_blob(next.optimizer_state.as_bytes().clone())
     )?;
+    let (participants, accepted_root) = participants.await.map_err(to_retry)??;
     let state = ModelState {
         model,
         optimizer_state,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Committee, CoordinatorId, Digest, Endorsed, Signed,
+    Announcement, BlobRef, Certificate, Committee, CoordinatorId, Endorsed, Signed,
     finalization::{Finalizer, Release, Task, TaskEvent},
     signer::{Audit, ReleaseKey, Seal},
     state::{ClusterState, Command, Round, RoundCommand, derive_model_round},
@@ -56,8 +56,6 @@ pub(super) enum Output {
     MaskedSum(Box<MaskedSum>),
     /// The error is that of the decoding.
     Base(anyhow::Result<(Model, OptimizerState)>),
-    /// The stored list, and the Merkle root of the acceptances.
-    Participants(BlobRef, Digest),
     Result(Audit, Box<Certificate>),
 }
 
@@ -91,9 +89,7 @@ impl Outputs {
             }
             Err(Failure::Audit(error)) => TaskEvent::AuditFailed(format!("{error:#}")),
             Err(Failure::Unavailable(status)) => {
-                if let Task::ComputeResult { .. } | Task::LoadBase | Task::StoreParticipants(_) =
-                    task
-                {
+                if let Task::ComputeResult { .. } | Task::LoadBase = task {
                     tracing::warn!(
                         round,
                         cause = status.message(),
@@ -177,7 +173,6 @@ impl<'a> TaskRunner<'a> {
             }
             Task::LoadMaskedSum(blob) => self.load_masked_sum(blob).boxed(),
             Task::LoadBase => self.load_base().boxed(),
-            Task::StoreParticipants(_) => self.store_participants().boxed(),
             Task::ComputeResult {
                 seal: statement,
                 masked_sum,
@@ -197,7 +192,6 @@ impl<'a> TaskRunner<'a> {
                     releases: releases.iter().map(take_release).collect(),
                     masked_sum: take_output!(outputs, Task::LoadMaskedSum(masked_sum), Output::MaskedSum(sum) => *sum),
                     base: take_output!(outputs, Task::LoadBase, Output::Base(base) => base),
-                    participants: take_output!(outputs, Task::StoreParticipants(statement), Output::Participants(blob, root) => (blob, root)),
                     announcement: self.announcement.clone(),
                     settings: self.settings.clone(),
                     model_round: self.model_round,
@@ -305,21 +299,6 @@ impl<'a> TaskRunner<'a> {
             ))
         };
         Ok(Output::Base(run_blocking(decode).await))
-    }
-
-    async fn store_participants(&self) -> Result<Output, Failure> {
-        let sums = self
-            .components
-            .mask_sums
-            .wait_for_complete(self.get_number())
-            .await;
-        let encode = move || {
-            let participants = sums.to_participants();
-            (participants.encode(), participants.compute_root())
-        };
-        let (bytes, accepted_root) = run_blocking(encode).await;
-        let blob = self.components.blobs.store_blob(bytes.into()).await?;
-        Ok(Output::Participants(blob, accepted_root))
     }
 
     async fn compute_result(
