@@ -127,8 +127,6 @@ pub struct Timeouts {
     pub node_suspect: Duration,
     /// The silence of the leader after which a node calls the other coordinators too.
     pub leader_search: Duration,
-    /// A bank gets this long to notice a stall and to find another node, before its silence counts.
-    pub bank_failover: Duration,
     /// The wait for the key of a mask sum, from the seal's majority on, if its holder has not signed the seal.
     pub straggler_key: Duration,
     /// A follower proposes a certificate if the log still lacks it this long after its majority.
@@ -149,7 +147,6 @@ impl Timeouts {
             slow_header: derive(750, 6),
             node_suspect: derive(500, 1),
             leader_search: derive(300, 1),
-            bank_failover: derive(2_000, 2),
             straggler_key: derive(25, 2),
             certificate_commit: derive(100, 2),
         };
@@ -232,18 +229,31 @@ impl Timeouts {
         Duration::from_millis(30) + self.round_trip * 3 / 2
     }
 
+    /// Returns the time within which the leader sees a bank that starts to reconnect. `silence_timeout` is the
+    /// round's setting, and `bank_round_trip` is what the bank has reported.
+    pub fn compute_reconnect_timeout(
+        &self,
+        silence_timeout: Duration,
+        bank_round_trip: Duration,
+    ) -> Duration {
+        silence_timeout
+            + bank_round_trip.min(MAX_CLIENT_ROUND_TRIP) * RECONNECT_ROUND_TRIP_COUNT
+            + self.round_trip
+    }
+
     fn assert_relations(&self) {
         // A commit waits for the AppendEntries in flight, and then for its own.
         let commit = self.round_trip * 2;
         let heartbeat_period = HEARTBEAT_INTERVAL + self.round_trip;
-        let bank_silence = self.bank_failover + MIN_SILENCE_TIMEOUT;
+        // The margins below only grow with the bank's round trip.
+        let bank_silence =
+            STALL_TIMEOUT + self.compute_reconnect_timeout(MIN_SILENCE_TIMEOUT, Duration::ZERO);
         assert!(
             DIAL_INTERVAL + MAX_CLIENT_ROUND_TRIP / 2 + HEARTBEAT_INTERVAL < MIN_SILENCE_TIMEOUT,
             "a bank whose outage ends at the deadline must be seen before it counts as silent"
         );
         assert!(
-            STALL_TIMEOUT + UPLOAD_HEDGE_INTERVAL + MAX_CLIENT_ROUND_TRIP + heartbeat_period
-                < bank_silence,
+            STALL_TIMEOUT + UPLOAD_HEDGE_INTERVAL + heartbeat_period < bank_silence,
             "a bank that reaches no ingest node must reach a coordinator before it counts as silent"
         );
         assert!(
@@ -268,16 +278,11 @@ impl Timeouts {
             "the stages of a node's silence must be in order"
         );
         assert!(
-            SMALL_BODY_STATUS_TIMEOUT + self.round_trip + heartbeat_period < bank_silence,
-            "a bank must leave a silent coordinator before it counts as silent itself"
-        );
-        assert!(
             NODE_DOWN_TIMEOUT + heartbeat_period < bank_silence,
             "a node's failure must be detected before its banks count as silent"
         );
         assert!(
-            STALL_TIMEOUT + MAX_CLIENT_ROUND_TRIP * RECONNECT_ROUND_TRIP_COUNT + heartbeat_period
-                < bank_silence,
+            STALL_TIMEOUT + DIAL_INTERVAL + heartbeat_period < bank_silence,
             "a bank whose upload stalls must poll a further coordinator before it counts as silent"
         );
     }

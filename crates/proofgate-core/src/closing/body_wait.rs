@@ -19,9 +19,9 @@ use crate::{
     Body, Principal, SubmissionId,
     state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
     timeouts::{
-        MAX_BACKLOG_PAUSE, MAX_CLIENT_ROUND_TRIP, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT,
-        NODE_LOST_TIMEOUT, RECONNECT_ROUND_TRIP_COUNT, RESUMPTION_ALLOWANCE, Timeouts,
-        compute_lost_body_timeout, compute_storage_outage_timeout,
+        MAX_BACKLOG_PAUSE, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT,
+        RESUMPTION_ALLOWANCE, STALL_TIMEOUT, Timeouts, compute_lost_body_timeout,
+        compute_storage_outage_timeout,
     },
 };
 
@@ -84,17 +84,15 @@ struct MissingBody {
 }
 
 impl MissingBody {
-    /// Returns how much longer the bank may be silent.
+    /// Returns how much longer the bank may be silent. It must notice the stall, and reconnect.
     fn get_remaining_silence(&self, round: &Round, timeouts: &Timeouts) -> Duration {
-        (timeouts.bank_failover + round.settings.get_silence_timeout()).saturating_sub(self.silence)
+        (STALL_TIMEOUT + self.get_reconnect_timeout(round, timeouts)).saturating_sub(self.silence)
     }
 
     /// Returns the time after the deadline by which the bank is seen, if its outage ends at the deadline.
     fn get_reconnect_timeout(&self, round: &Round, timeouts: &Timeouts) -> Duration {
         let round_trip = self.round_trip.unwrap_or(Duration::MAX);
-        round.settings.get_silence_timeout()
-            + round_trip.min(MAX_CLIENT_ROUND_TRIP) * RECONNECT_ROUND_TRIP_COUNT
-            + timeouts.round_trip
+        timeouts.compute_reconnect_timeout(round.settings.get_silence_timeout(), round_trip)
     }
 }
 
@@ -126,7 +124,9 @@ impl BodyWait {
     ) {
         // An earlier failure of the service is over by the deadline, and must not use up its limits.
         let remaining = Duration::from_millis(round.clock.get_remaining_ms());
-        let is_near_deadline = remaining <= health.timeouts.bank_failover + MIN_SILENCE_TIMEOUT;
+        let longest_reconnection =
+            (health.timeouts).compute_reconnect_timeout(MIN_SILENCE_TIMEOUT, Duration::MAX);
+        let is_near_deadline = remaining <= STALL_TIMEOUT + longest_reconnection;
         let elapsed = interval.elapsed;
         let window_elapsed = if self.is_closed {
             elapsed
@@ -239,11 +239,12 @@ impl BodyWait {
         round: &Round,
         timeouts: &Timeouts,
     ) -> Option<Duration> {
-        let times = self.bodies.values();
-        let longest = times
-            .map(|body| body.get_reconnect_timeout(round, timeouts))
-            .max()?;
-        Some(longest.saturating_sub(self.reconnect_time)).filter(|time| !time.is_zero())
+        let get_remaining = |body: &MissingBody| {
+            (body.get_reconnect_timeout(round, timeouts))
+                .saturating_sub(self.reconnect_time)
+                .max(body.get_remaining_silence(round, timeouts))
+        };
+        (self.bodies.values().map(get_remaining).max()).filter(|time| !time.is_zero())
     }
 
     /// Makes `bodies` the set of bodies that the round needs and that no reachable node holds.

@@ -129,9 +129,16 @@ fn silence_timeout_lengthens_the_wait_up_to_the_body_window() {
 }
 
 #[test]
-fn bank_gets_two_seconds_to_fail_over_before_its_silence_counts() {
-    for (last_byte_at_ms, expected_ms) in [(17_800, 1_000), (19_000, 2_000), (20_600, 3_600)] {
+fn bank_gets_time_to_notice_a_stall_and_to_reconnect() {
+    for (last_byte_at_ms, round_trip_ms, expected_ms) in [
+        (18_800, 0, 1_000),
+        (20_000, 0, 2_000),
+        (20_600, 0, 2_600),
+        (20_600, 80, 2_920),
+        (20_600, 400, 4_200),
+    ] {
         let mut scenario = Scenario::start(1_000);
+        report_round_trip(&mut scenario.leader, &scenario.submission, round_trip_ms);
         let approach_end = scenario.approach_end();
         let waited_ms =
             scenario.wait_for_refusal(|_, now_ms| approach_end(now_ms.min(last_byte_at_ms)));
@@ -215,7 +222,7 @@ fn shared_outage_ends_when_most_banks_are_back_or_others_reach_the_node() {
         1_000
     );
     // The remaining bank's silence counts from then on.
-    assert_eq!(run_shared_outage(0, 19_400, |_| 0).0, 2_400);
+    assert_eq!(run_shared_outage(0, 19_400, |_| 0).0, 1_400);
 }
 
 #[test]
@@ -329,7 +336,7 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 2_600), (1_000, 1_000)] {
+    for (header_at_ms, expected_ms) in [(17_600, 1_600), (1_000, 1_000)] {
         let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
             let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
@@ -362,7 +369,7 @@ fn bank_that_polls_is_awaited_while_it_calls_failed_nodes_and_a_dead_one_is_not(
         };
         let waited_ms = wait_with_polls_until(17_000);
         assert!((1_000..1_500).contains(&waited_ms), "waited {waited_ms} ms");
-        assert_eq!(wait_with_polls_until(DEADLINE_MS), 3_000);
+        assert_eq!(wait_with_polls_until(DEADLINE_MS), 2_000);
         Scenario::start(0).assert_whole_window(wait_with_polls_until(u64::MAX));
     }
 }
@@ -375,7 +382,7 @@ fn poll_after_the_deadline_ends_a_long_silence() {
         }
         None
     });
-    assert_eq!(waited_ms, 3_600);
+    assert_eq!(waited_ms, 2_600);
 }
 
 #[test]
@@ -404,16 +411,16 @@ fn overloaded_minority_pauses_the_silence_for_one_recovery_window() {
         leader.get_node(get_ingest(2)).is_overloaded = true;
         None
     });
-    assert_eq!(waited_ms, 2_800);
+    assert_eq!(waited_ms, 1_800);
 }
 
 #[test]
 fn new_leader_restarts_the_wait() {
     let mut scenario = Scenario::start(19_000);
-    scenario.leader.run_for(&mut scenario.cluster, 3_000);
+    scenario.leader.run_for(&mut scenario.cluster, 1_800);
     scenario.cluster.state.begin_term();
     scenario.leader.driver = RoundDriver::take_over(scenario.leader.now);
-    assert_eq!(scenario.wait_for_refusal(|_, _| None), 2_000 + 3_000);
+    assert_eq!(scenario.wait_for_refusal(|_, _| None), 800 + 2_000);
 }
 
 #[test]
@@ -433,7 +440,7 @@ fn failure_of_the_service_restarts_the_window_of_an_upload_in_progress() {
     for inject_failure in failures {
         let mut scenario = Scenario::start(19_000);
         let approach_end = scenario.approach_end();
-        scenario.leader.run_for(&mut scenario.cluster, 2_500);
+        scenario.leader.run_for(&mut scenario.cluster, 1_500);
         inject_failure(&mut scenario.cluster, &mut scenario.leader);
         // The window restarts at the last tick of the failure.
         let restarted_ms = (scenario.leader.now - TICK_INTERVAL).as_millis() as u64 - DEADLINE_MS;
