@@ -6,9 +6,10 @@
 //!                          '------block--> RecordReader --> send_body --Upload--> the next holder
 //! ```
 //!
-//! A transfer holds one block in memory. The blocks on disk are its only other state, so any later
+//! A transfer holds one block and its window in memory. The blocks on disk are its only other state, so any later
 //! transfer of the same body continues after them, whoever sends it.
 
+mod blocks;
 mod budget;
 mod digester;
 mod layout;

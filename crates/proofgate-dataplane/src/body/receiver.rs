@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
+use futures::FutureExt;
 use proofgate_core::{Body, Header};
 use proofgate_proto::upload::{Credit, EAGER_BYTES};
 use proofgate_transport::{ChunkReader, Status};
@@ -12,8 +13,11 @@ use tokio::{
 };
 
 use super::{
-    BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer, budget::Reservation,
-    layout::PREFIX_BYTES, round::CheckedBody,
+    BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer,
+    blocks::{Block, BlockAssembler},
+    budget::Reservation,
+    layout::PREFIX_BYTES,
+    round::CheckedBody,
 };
 use crate::{pages::PAGE_BYTES, run_blocking};
 
@@ -23,6 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A bank's upload gives way to a copy of the same body after this long without a byte.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most blocks in one write.
+const MAX_WRITE_BLOCKS: usize = 8;
 const UNPACED_RESUMPTION_COUNT: u32 = 4;
 const MAX_REHASH_BYTES_PER_SECOND: f64 = 20e6;
 
@@ -90,8 +96,8 @@ pub struct Receiver {
     writer: Option<Box<Writer>>,
 }
 
-/// The state that moves to a blocking thread with each block. It keeps the lock until that block is
-/// written, even if the transfer is cancelled.
+/// The state that moves to a blocking thread with each write. It keeps the lock until that write has
+/// ended, even if the transfer is cancelled.
 struct Writer {
     bodies: Arc<RoundBodies>,
     record: Arc<Record>,
@@ -204,14 +210,11 @@ impl Receiver {
         };
         let bodies = writer.bodies.clone();
         let (layout, length) = (bodies.segment.layout, bodies.segment.layout.payload_length);
-        // The sender has sent its eager bytes without knowing that they are on disk.
-        let mut duplicate_count = EAGER_BYTES.min(start_offset as usize);
-        let mut unread = Bytes::new();
-        for index in self.record.count_written_blocks()..layout.count_blocks() {
-            let (range, window) = (
-                layout.get_payload_range(index),
-                writer.reservation.get_window(),
-            );
+        let mut assembler =
+            BlockAssembler::new(bodies.segment.clone(), self.record.count_written_blocks());
+        while !assembler.is_complete() {
+            let range = layout.get_payload_range(self.record.count_written_blocks());
+            let window = writer.reservation.get_window();
             let limit = length.min(range.end + window) as u64;
             let is_due = credit.limit < length.min(range.end + window / 2) as u64;
             credit.written_bytes = range.start as u64;
@@ -220,37 +223,37 @@ impl Receiver {
             if is_due && length > EAGER_BYTES {
                 transfer.send_status();
             }
-            let payload_offset = if index == 0 { PREFIX_BYTES } else { 0 };
-            let payload_end = payload_offset + range.len();
-            let mut pages = bodies.segment.pool.take_pages(payload_end);
-            pages[..payload_offset].fill(0);
-            pages[payload_end..].fill(0);
-            let mut unfilled = &mut pages[payload_offset..payload_end];
-            while !unfilled.is_empty() {
-                if unread.is_empty() {
-                    transfer.begin_read();
-                    unread = self.read_piece(&bodies, chunks).await?;
-                    let skipped_count = duplicate_count.min(unread.len());
-                    unread.advance(skipped_count);
-                    duplicate_count -= skipped_count;
-                    transfer.end_read(unread.len());
+            // Group commit: the blocks that have arrived during one write share the next.
+            let max_block_count = MAX_WRITE_BLOCKS.min(1 + window / BLOCK_BYTES);
+            let mut blocks = Vec::new();
+            while blocks.len() < max_block_count && !assembler.is_complete() {
+                if let Some(block) = assembler.take_block() {
+                    self.record.offer_block(&block, window);
+                    blocks.push(block);
+                    continue;
                 }
-                unfilled.put((&mut unread).take(unfilled.len()));
+                let piece = if blocks.is_empty() {
+                    transfer.begin_read();
+                    self.read_piece(&bodies, chunks).await?
+                } else if let Some(Ok(Some(piece))) = chunks.read_piece().now_or_never() {
+                    piece
+                } else {
+                    // The next read repeats any error, after these blocks are written.
+                    break;
+                };
+                transfer.end_read(assembler.add_piece(piece));
             }
-            let pages = Bytes::from_owner(pages);
-            let payload = pages.slice(payload_offset..payload_end);
-            self.record.offer_block(&payload, window);
             let result = if layout.count_blocks() == 1 {
                 // Hashing one block costs less than two thread switches, and the commit writes it.
-                writer.payload_start = payload.clone();
-                writer.digest_block(&payload).map(|()| writer)
+                writer.payload_start = blocks[0].payload.clone();
+                writer.digest_block(&blocks[0].payload).map(|()| writer)
             } else {
-                let write = move || writer.write_block(&pages, &payload).map(|()| writer);
+                let write = move || writer.write_blocks(&blocks).map(|()| writer);
                 bodies.resources.disk.run_write(write).await
             };
             writer = result.map_err(|error| map_resumed_error(error, start_offset))?;
         }
-        if !unread.is_empty() {
+        if assembler.has_unread() {
             let message = format!("the body is longer than the announced {length} bytes");
             return Err(Status::out_of_range(message).into());
         }
@@ -319,17 +322,21 @@ impl Writer {
         })
     }
 
-    fn write_block(&mut self, pages: &[u8], payload: &[u8]) -> Result<(), ReceiveError> {
-        self.digest_block(payload)?;
-        let (segment, record) = (&self.bodies.segment, &self.record);
-        let index = record.count_written_blocks();
-        if index == 0 {
-            self.payload_start = copy_payload_start(payload);
+    /// Hashes and writes `blocks`, which are consecutive and not empty.
+    fn write_blocks(&mut self, blocks: &[Block]) -> Result<(), ReceiveError> {
+        (blocks.iter()).try_for_each(|block| self.digest_block(&block.payload))?;
+        let (segment, record, first) = (&self.bodies.segment, &self.record, &blocks[0]);
+        if first.index == 0 {
+            self.payload_start = copy_payload_start(&first.payload);
             segment.preallocate_slot(record.slot);
         }
-        (segment.write_pages(record.slot, index * BLOCK_BYTES, pages))
+        let parts = blocks.iter().map(|block| &block.pages[..]);
+        (segment.write_pages(record.slot, first.index * BLOCK_BYTES, parts))
             .map_err(|error| self.bodies.resources.report_disk_error(&error))?;
-        record.add_written_block(payload);
+        for block in blocks {
+            record.add_written_block(&block.payload);
+            self.bodies.resources.add_written_bytes(block.payload.len());
+        }
         Ok(())
     }
 

@@ -12,7 +12,9 @@ use tokio::{
     time::Instant,
 };
 
-use super::{BLOCK_BYTES, BodyReader, RoundBodies, budget::MAX_WINDOW_BYTES, segment::Segment};
+use super::{
+    BLOCK_BYTES, BodyReader, RoundBodies, blocks::Block, budget::MAX_WINDOW_BYTES, segment::Segment,
+};
 use crate::run_blocking;
 
 /// A whole or partial body on disk.
@@ -64,9 +66,9 @@ impl Record {
     }
 
     /// Hands the next block to the readers, unless they are `window` bytes behind. They then read it from disk.
-    pub(super) fn offer_block(&self, payload: &Bytes, window: usize) {
+    pub(super) fn offer_block(&self, block: &Block, window: usize) {
         if self.arrivals.len() * BLOCK_BYTES < window {
-            _ = (self.arrivals).send((self.count_written_blocks(), payload.clone()));
+            _ = (self.arrivals).send((block.index, block.payload.clone()));
         }
     }
 

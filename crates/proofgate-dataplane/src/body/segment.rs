@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io,
+    io::{self, IoSlice},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -123,11 +123,26 @@ impl Segment {
         self.failed_sync_count.load(SeqCst)
     }
 
-    /// Writes `pages`, which are aligned, at `offset` of the record in `slot`.
-    pub fn write_pages(&self, slot: u64, offset: usize, pages: &[u8]) -> io::Result<()> {
+    /// Writes `parts`, each of which is whole aligned pages, from `offset` of the record in `slot` on.
+    pub fn write_pages<'a>(
+        &self,
+        slot: u64,
+        offset: usize,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+    ) -> io::Result<()> {
         self.observer.inject_fault("body_write")?;
-        self.file
-            .write_all_at(pages, self.get_position(slot, offset))
+        let mut slices = Vec::from_iter(parts.into_iter().map(IoSlice::new));
+        let (mut unwritten, mut position) = (&mut slices[..], self.get_position(slot, offset));
+        while !unwritten.is_empty() {
+            let write = || rustix::io::pwritev(&self.file, unwritten, position);
+            let byte_count = rustix::io::retry_on_intr(write)?;
+            if byte_count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut unwritten, byte_count);
+            position += byte_count as u64;
+        }
+        Ok(())
     }
 
     /// Allocates the record in `slot`, because direct writes into a hole lock the whole file.
@@ -141,7 +156,7 @@ impl Segment {
     /// Completes the records of `commits` with one sync, and returns whether each is durable and readable.
     pub fn commit_records(&self, commits: &[Commit]) -> io::Result<Vec<bool>> {
         for commit in commits {
-            self.write_pages(commit.slot, 0, &encode_start(&self.pool, commit))?;
+            self.write_pages(commit.slot, 0, [&*encode_start(&self.pool, commit)])?;
         }
         let failed_sync_count = self.sync_file()?;
         let index_if_durable = |commit: &Commit| {

@@ -29,6 +29,8 @@ const MAX_CONCURRENT_WRITES: usize = 32;
 const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
 /// A disk that has work and completes none for this long is stalled.
 const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
+/// The write rate is averaged over this time.
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
 const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
 
 /// What the store needs of the node that runs it.
@@ -56,6 +58,8 @@ pub(super) struct Resources {
     pub disk: DiskQueue,
     pub observer: Arc<dyn StoreObserver>,
     failed_at: Mutex<Option<Instant>>,
+    /// The written bytes, which decay with [`RATE_TIME_CONSTANT`], as of a time.
+    recent_bytes: Mutex<(f64, Instant)>,
 }
 
 /// The writes and commits that are in progress.
@@ -100,6 +104,7 @@ impl BodyStore {
                 },
                 observer,
                 failed_at: Mutex::default(),
+                recent_bytes: Mutex::new((0.0, Instant::now())),
             }),
             pool: Arc::default(),
             _lock: lock,
@@ -197,6 +202,11 @@ impl BodyStore {
         operation_count > 0 && advanced_at.elapsed() > DISK_STALL_TIMEOUT
     }
 
+    /// Returns the bytes of bodies that are currently written per second.
+    pub fn get_write_rate(&self) -> u32 {
+        (self.resources.add_written_bytes(0) / RATE_TIME_CONSTANT.as_secs_f64()) as u32
+    }
+
     /// Returns whether transfers wait for memory.
     pub fn is_memory_exhausted(&self) -> bool {
         self.resources.budget.is_exhausted()
@@ -245,6 +255,15 @@ impl BodyStore {
 }
 
 impl Resources {
+    /// Returns the recent bytes, with `byte_count`.
+    pub fn add_written_bytes(&self, byte_count: usize) -> f64 {
+        let (recent_bytes, counted_at) = &mut *self.recent_bytes.lock();
+        let now = Instant::now();
+        let age = (now - std::mem::replace(counted_at, now)).div_duration_f64(RATE_TIME_CONSTANT);
+        *recent_bytes = *recent_bytes * (-age).exp() + byte_count as f64;
+        *recent_bytes
+    }
+
     pub fn report_disk_error(&self, error: &io::Error) -> Status {
         *self.failed_at.lock() = Some(Instant::now());
         let message = format!("cannot write to the body store: {error}");
