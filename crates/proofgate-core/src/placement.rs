@@ -10,6 +10,9 @@ use crate::{BankId, Principal, Role, SiteId, timeouts::SLOW_COPY_DELAY};
 
 /// A node is slow if copies reach it this many times later than the median, and at least by [`SLOW_COPY_DELAY`].
 pub const SLOW_FACTOR: u32 = 4;
+/// A node that stores this many bytes per second, and half of the median, is busy. Its copies may be late, but
+/// the other nodes would be later if they had to do its work.
+const MIN_BUSY_RATE: u32 = 30_000_000;
 
 /// An ingest role that is up and not drained.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +25,8 @@ pub struct Candidate<'a> {
     pub is_slow: bool,
     /// For each node that it has recently copied to, by how many milliseconds that node was behind it.
     pub copy_delays: &'a [(Principal, u32)],
+    /// The bytes of bodies that it currently stores per second.
+    pub write_rate: u32,
 }
 
 /// The nodes that take new bodies.
@@ -29,13 +34,15 @@ pub struct Candidate<'a> {
 pub struct Placement {
     ring: Vec<(Principal, SiteId)>,
     slow_nodes: BTreeSet<Principal>,
+    busy_nodes: BTreeSet<Principal>,
 }
 
 impl Placement {
     /// Places bodies of `copy_count` copies on `candidates`. Slow nodes are left out if the others can store
     /// those at different sites, and coordinators if the others also have a node to spare.
     pub fn new(mut candidates: Vec<Candidate>, copy_count: usize) -> Self {
-        let mut slow_nodes = find_slow_nodes(&candidates);
+        let busy_nodes = find_busy_nodes(&candidates);
+        let mut slow_nodes = &find_slow_nodes(&candidates) - &busy_nodes;
         slow_nodes.extend((candidates.iter().filter(|it| it.is_slow)).map(|it| it.node));
         let site_count = count_sites(&candidates).min(copy_count);
         let mut retain_if_enough = |min_count, is_preferred: &dyn Fn(&Candidate) -> bool| {
@@ -59,7 +66,11 @@ impl Placement {
             (*rank, site)
         });
         slow_nodes.retain(|slow_node| ring.iter().all(|(node, _)| node != slow_node));
-        Self { ring, slow_nodes }
+        Self {
+            ring,
+            slow_nodes,
+            busy_nodes,
+        }
     }
 
     /// Lists the nodes that take new bodies.
@@ -70,6 +81,11 @@ impl Placement {
     /// Returns whether `node` is left out for being slow. It hands its unfinished uploads to other nodes.
     pub fn is_slow(&self, node: Principal) -> bool {
         self.slow_nodes.contains(&node)
+    }
+
+    /// Returns whether `node` stores so much that its late copies are not moved to other nodes.
+    pub fn is_busy(&self, node: Principal) -> bool {
+        self.busy_nodes.contains(&node)
     }
 
     /// Lists the nodes in the order in which `bank` tries them, with different sites first. The banks of one
@@ -135,6 +151,14 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     slow_nodes
 }
 
+fn find_busy_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
+    let mut rates = Vec::from_iter(candidates.iter().map(|it| it.write_rate));
+    rates.retain(|&rate| rate >= MIN_BUSY_RATE);
+    let threshold = MIN_BUSY_RATE.max(find_median(&mut rates) / 2);
+    let busy = candidates.iter().filter(|it| it.write_rate >= threshold);
+    busy.map(|candidate| candidate.node).collect()
+}
+
 /// Returns the lower median, or 0.
 pub fn find_median(values: &mut [u32]) -> u32 {
     values.sort_unstable();
@@ -163,6 +187,7 @@ mod tests {
             site: SiteId(site),
             is_slow: false,
             copy_delays: &[],
+            write_rate: 0,
         };
         (coordinators.chain(ingest_nodes).map(create_candidate)).collect()
     }
@@ -199,6 +224,27 @@ mod tests {
         for (ingest_count, site_count, expected_count) in [(3, 3, 3), (2, 2, 6), (6, 1, 10)] {
             let placement = Placement::new(list_candidates(ingest_count, site_count), 2);
             assert_eq!(placement.list_nodes().count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn late_node_is_left_out_only_if_it_stores_little() {
+        let late = [(get_ingest(1), 3_000)];
+        for (own_mb_s, other_mb_s, expected) in [
+            (100, 110, false),
+            (40, 60, false),
+            (40, 110, true),
+            (5, 5, true),
+        ] {
+            let mut candidates = list_candidates(8, 4);
+            for candidate in &mut candidates[4..] {
+                candidate.write_rate = other_mb_s * 1_000_000;
+            }
+            candidates[5].write_rate = own_mb_s * 1_000_000;
+            (candidates[4].copy_delays, candidates[6].copy_delays) = (&late, &late);
+            let placement = Placement::new(candidates, 2);
+            assert_eq!(placement.is_slow(get_ingest(1)), expected);
+            assert_eq!(placement.is_busy(get_ingest(1)), !expected);
         }
     }
 

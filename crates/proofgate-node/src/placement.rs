@@ -24,6 +24,7 @@ impl View {
                 site: self.registry.get_site(ingest.endpoint.principal)?,
                 is_slow: ingest.is_slow,
                 copy_delays: &ingest.copy_delays,
+                write_rate: ingest.write_rate,
             })
         });
         Placement::new(candidates.collect(), self.get_copy_count())

@@ -127,6 +127,8 @@ pub struct IngestLoad {
     pub is_disk_slow: bool,
     /// The milliseconds by which each node that it copies to has recently been behind it.
     pub copy_delays: Vec<(Principal, u32)>,
+    /// The bytes of bodies that it currently stores per second.
+    pub write_rate: u32,
 }
 
 /// The leader's answer to a [`Heartbeat`].

@@ -59,6 +59,8 @@ pub struct IngestView {
     pub upload_count: u32,
     /// The milliseconds by which each node that it copies to has recently been behind it.
     pub copy_delays: Vec<(Principal, u32)>,
+    /// The bytes of bodies that it currently stores per second.
+    pub write_rate: u32,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// Whether it gets no new bodies, because it is drained or its disk is failing.

@@ -265,8 +265,10 @@ impl CopyPlan {
         let mut delays_ms: Vec<_> = (partners.list_delays().into_iter())
             .filter_map(|(node, delay_ms)| is_alternative(&node).then_some(delay_ms))
             .collect();
+        let placement = view.to_placement();
         self.credited_at.lock().len() < view.get_copy_count()
-            && (view.to_placement().list_nodes()).any(|node| is_alternative(&node))
+            && !placement.is_busy(target)
+            && (placement.list_nodes()).any(|node| is_alternative(&node))
             && Duration::from_millis(find_median(&mut delays_ms).into()) * SLOW_FACTOR < delay
     }
 }

@@ -49,6 +49,7 @@ impl Pool {
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
                 copy_delays: ingest.copy_delays.clone(),
+                write_rate: ingest.write_rate,
                 ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {
@@ -182,6 +183,7 @@ impl Leader {
                         incarnation: heartbeat.incarnation,
                         upload_count: load.upload_count,
                         copy_delays: load.copy_delays.clone(),
+                        write_rate: load.write_rate,
                         silent_ms,
                         is_drained,
                         is_slow: load.is_disk_slow
