@@ -308,12 +308,26 @@ impl ClusterState {
         let min_participants = self.resolve_min_participants(settings, roster);
         let sizes = sizes.map(|sizes| sizes.clone().scale_floor(min_participants));
         let total_weight = roster.compute_max_total_weight(sizes.as_ref()).max(1);
-        derive_parameters(
-            &plan,
-            total_weight,
-            self.committees.get_latest().count_subsets(),
-        )?;
-        Ok(())
+        let subset_count = self.committees.get_latest().count_subsets();
+        match derive_parameters(&plan, total_weight, subset_count) {
+            Ok(_) => Ok(()),
+            Err(_) if derive_parameters(&plan, bank_count, subset_count).is_ok() => {
+                Err(OperationError::TotalWeightOverflow(total_weight))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Checks that a round could open without `bank`. The others' classes are derived again, so their
+    /// total weight can grow, and a smaller roster can have a larger coordinate bound.
+    fn check_capacity_without(&self, bank: BankId) -> Result<(), OperationError> {
+        let Some(mut sizes) = self.operator_chain.find_sizes() else {
+            return Ok(());
+        };
+        let mut roster = Roster::clone(&self.roster);
+        roster.banks.remove(&bank);
+        sizes.sizes.remove(&bank);
+        self.check_capacity(&self.settings, self.model, &roster, Some(&sizes))
     }
 
     fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), OperationError> {
@@ -364,6 +378,9 @@ impl ClusterState {
             && !self.has_majority_without(principal)
         {
             return Err(OperationError::NoMajorityLeft(principal));
+        }
+        if principal.role == Role::Bank {
+            self.check_capacity_without(BankId(principal.id))?;
         }
         let roster = Arc::make_mut(&mut self.roster);
         if principal.role == Role::Bank {

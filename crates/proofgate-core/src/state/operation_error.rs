@@ -35,6 +35,10 @@ pub enum OperationError {
         "every enrolled bank needs a size; {count} have none, the first of which is bank {first}"
     )]
     MissingSizes { first: BankId, count: usize },
+    #[error(
+        "the sizes would give the roster a total weight of {0}, whose sum can overflow the masking modulus; lower training.bits, or run `proofgate operator remove-sizes` first"
+    )]
+    TotalWeightOverflow(u32),
     #[error("bank {0} is enrolled with another key; rotate its key instead")]
     AlreadyEnrolled(BankId),
     #[error("key {key} of {owner} is not a valid Ed25519 key")]

@@ -263,3 +263,32 @@ fn bank_that_is_enrolled_again_has_no_size() {
     let get_weight = |bank| classes.get_class(BankId(bank)).get_nominal_weight();
     assert_eq!([0, 1, 2, 3, 4].map(get_weight), [1, 5, 5, 5, 1]);
 }
+
+/// Three banks are so large that all others have weight 1. Without one of them, the cap falls to 100.
+#[test]
+fn revocation_that_would_overflow_the_modulus_is_refused_until_the_sizes_are_removed() {
+    let sizes = [&[1 << 40; 3][..], &[100; 3_500], &[1; 3_500]].concat();
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    let settings = RoundSettings {
+        training: proofgate_model::TrainingSettings::from_integer_bounds(32_767, 32_767),
+        ..create_settings()
+    };
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    enroll_banks(&mut cluster, BANK_COUNT..sizes.len() as u32);
+    set_sizes(&mut cluster, &sizes, 3).unwrap();
+    let revoke_bank = |cluster: &mut Cluster, bank| {
+        let result = cluster.operate(Operation::Revoke(BankId(bank).into()));
+        let is_enrolled = cluster.state.roster.banks.contains_key(&BankId(bank));
+        assert_eq!(is_enrolled, result.is_err());
+        result
+    };
+    revoke_bank(&mut cluster, 10).unwrap();
+    let result = revoke_bank(&mut cluster, 0);
+    cluster.advance();
+    assert_eq!(cluster.get_round().get_number(), 1);
+    let error = result.unwrap_err();
+    assert!(error.contains("a total weight of 35025"), "{error}");
+    assert!(error.contains("operator remove-sizes"), "{error}");
+    cluster.operate(Operation::SetSizes(None)).unwrap();
+    revoke_bank(&mut cluster, 0).unwrap();
+}
