@@ -164,6 +164,7 @@ impl RoundSettings {
         &self,
         model_round: u64,
         bank_count: u32,
+        step_gain: f64,
         (base, dimension): (ModelState, u64),
     ) -> Result<TrainingPlan, SettingsError> {
         self.training.resolve_round(&PlanInputs {
@@ -172,6 +173,7 @@ impl RoundSettings {
             dimension: dimension as usize,
             model_length: base.model.length,
             profile: base.profile,
+            step_gain,
         })
     }
 

@@ -6,7 +6,9 @@ use proofgate_model::{
     Evaluation, Model, ModelError, OptimizerState, RoundReport, TrainingPlan, TrainingSettings,
     UpdateProfile, evaluate_aggregate,
 };
-use proofgate_proof::{LayoutVersion, ParameterError, Parameters, RoundContext, SegmentBounds};
+use proofgate_proof::{
+    Aggregate, LayoutVersion, ParameterError, Parameters, RoundContext, SegmentBounds,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
@@ -159,23 +161,25 @@ impl Announcement {
         self.plan.get_required_version() == 1
     }
 
-    /// Returns the report and the next profile for `sum`. `settings` and `model` are the round's, and
+    /// Returns the report and the next profile for `aggregate`. `settings` and `model` are the round's, and
     /// `model_round` is the result of [`derive_model_round`](crate::state::derive_model_round).
     pub fn evaluate_sum(
         &self,
         settings: &TrainingSettings,
         model_round: u64,
         model: &Model,
-        sum: &[i32],
+        aggregate: &Aggregate,
         participant_count: u32,
     ) -> Result<Evaluation, ModelError> {
-        let rise_limit = settings.resolve_rise_limit(model_round, self.min_participants);
+        let has_weights = aggregate.get_total_weight().is_some();
+        let rise_limit =
+            settings.resolve_rise_limit(model_round, self.min_participants, has_weights);
         let (profile, statistic_count) = (&self.base.profile, model.get_statistic_count());
         evaluate_aggregate(
             &self.plan,
             profile,
             statistic_count,
-            sum,
+            aggregate.get_values(),
             participant_count,
             rise_limit,
         )

@@ -49,7 +49,7 @@ pub use optimizer_state::OptimizerState;
 pub use plan::{
     MAX_COORDINATE_BOUND, MAX_DIMENSION, Optimizer, STEP_BITS, SegmentPlan, TrainingPlan,
 };
-pub use profile::{NormSummary, RiseLimit, UpdateProfile};
+pub use profile::{NormSummary, RiseLimit, UpdateProfile, compute_step_gain};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, ReportPlan, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;

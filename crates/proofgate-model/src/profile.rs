@@ -19,6 +19,25 @@ pub(crate) const WARM_UP_ROUND_COUNT: u64 = 3;
 /// The multiple of the median of the banks' largest codes that the bound on the statistics follows.
 pub(crate) const STATISTICS_MULTIPLE: f64 = 3.0;
 
+/// The largest step gain. With momentum 0.5, a learning rate of 3 does not damp an overshoot.
+const MAX_STEP_GAIN: f64 = 2.5;
+
+/// The fewest banks whose norms must justify a step gain.
+const MIN_UPPER_BANK_COUNT: u32 = 3;
+
+/// Returns the factor on the default L2 bound and learning rate of a round with weights.
+///
+/// Heavy banks have most of the weight, but the median bank sets the bound. The gain is 1 if the norm
+/// that a quarter of the banks in `bins` reach is the median, and grows linearly until it is twice
+/// the median. `journal/step-gain.md` has the measurements.
+pub fn compute_step_gain(bins: &[NormBin]) -> f64 {
+    let bank_count: u32 = bins.iter().map(|bin| bin.count).sum();
+    let upper_count = bank_count.div_ceil(4).max(MIN_UPPER_BANK_COUNT);
+    let upper_norm = estimate_norm(bins, bank_count.saturating_sub(upper_count));
+    let excess = upper_norm / estimate_norm(bins, bank_count / 2) - 1.0;
+    clamp_bound(1.0 + (MAX_STEP_GAIN - 1.0) * excess, 1.0..=MAX_STEP_GAIN)
+}
+
 /// What a round's plan depends on besides the settings and the dimension.
 ///
 /// It is certified with the model, so every plan is a function of signed data.
@@ -55,7 +74,8 @@ impl UpdateProfile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NormSummary {
-    /// The median before clipping, interpolated within its bin, and reduced by a [`RiseLimit`].
+    /// The median before clipping, interpolated within its bin. A [`RiseLimit`] multiplies it by the
+    /// step gain, if that applies, and reduces it.
     pub median: f64,
     /// The value from which the next bound falls: the bound of the round, or less if no median set it.
     pub bound: f64,
@@ -73,20 +93,24 @@ pub struct RiseLimit {
     pub(crate) is_after_warm_up: bool,
     /// The multiple of the median that the L2 bound follows.
     pub(crate) l2_multiple: f64,
+    /// Whether that multiple grows with [`compute_step_gain`].
+    pub(crate) has_step_gain: bool,
 }
 
 impl RiseLimit {
     /// Returns the largest median from which the next bound may follow. `steady_median` is the one
     /// that leaves it unchanged. A bound that no median has set is a guess, and may more than double.
+    /// `gain` is the factor by which the median has been multiplied.
     pub(crate) fn compute_max_median(
         &self,
         bins: &[NormBin],
         participant_count: u32,
+        gain: f64,
         steady_median: f64,
         is_guess: bool,
     ) -> f64 {
         let rank = participant_count.saturating_sub(self.report_count);
-        let supported = estimate_norm(bins, rank).max(steady_median);
+        let supported = (gain * estimate_norm(bins, rank)).max(steady_median);
         if self.is_after_warm_up && !is_guess {
             return supported.min(2.0 * steady_median);
         }

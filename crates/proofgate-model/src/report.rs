@@ -11,7 +11,7 @@ use crate::histogram::{
     NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
 };
 use crate::plan::check_coordinate_steps;
-use crate::profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE};
+use crate::profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, compute_step_gain};
 use crate::{
     ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary, RiseLimit,
     SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
@@ -83,14 +83,18 @@ pub fn evaluate_aggregate(
     let norm_histogram =
         WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
     let estimate_median = |bins: &[NormBin]| estimate_norm(bins, participant_count / 2);
-    let limit_median = |bins: &[NormBin], steady_median, previous: Option<NormSummary>| {
-        estimate_median(bins).min(rise_limit.map_or(f64::INFINITY, |limit| {
-            limit.compute_max_median(bins, participant_count, steady_median, previous.is_none())
-        }))
+    let limit_median = |bins: &[NormBin], gain, steady_median, previous: Option<NormSummary>| {
+        let max_median = rise_limit.map_or(f64::INFINITY, |limit| {
+            let is_guess = previous.is_none();
+            limit.compute_max_median(bins, participant_count, gain, steady_median, is_guess)
+        });
+        (gain * estimate_median(bins)).min(max_median)
     };
+    let gain = (rise_limit.filter(|limit| limit.has_step_gain))
+        .map_or(1.0, |_| compute_step_gain(&norm_histogram));
     let steady_median = plan.get_l2_bound() / rise_limit.map_or(1.0, |limit| limit.l2_multiple);
     let weights = NormSummary {
-        median: limit_median(&norm_histogram, steady_median, base.weights),
+        median: limit_median(&norm_histogram, gain, steady_median, base.weights),
         bound: plan.get_l2_bound() * base.weights.map_or(INITIAL_BOUND_FRACTION, |_| 1.0),
     };
     let statistics = plan.statistics.map(|segment| {
@@ -101,7 +105,7 @@ pub fn evaluate_aggregate(
             _ => segment.get_coordinate_bound(),
         };
         NormSummary {
-            median: limit_median(&bins, bound / STATISTICS_MULTIPLE, base.statistics),
+            median: limit_median(&bins, 1.0, bound / STATISTICS_MULTIPLE, base.statistics),
             bound,
         }
     });

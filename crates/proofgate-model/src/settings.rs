@@ -51,7 +51,8 @@ const MIN_REPORT_BOUND: u16 = 4095;
 pub struct TrainingSettings {
     /// A fixed bound on the L2 norm. By default, the bound follows the median norm.
     pub l2_bound: Option<f64>,
-    /// The multiple of the median norm that the bound follows, 1 to 1000. Default: 1.5.
+    /// The multiple of the median norm that the bound follows, 1 to 1000. Default: 1.5, times
+    /// the step gain in a round with weights.
     pub l2_multiple: Option<f64>,
     /// The floor of that bound. Default: 0.0001.
     pub min_l2_bound: Option<f64>,
@@ -67,7 +68,7 @@ pub struct TrainingSettings {
     pub scale: Option<f64>,
     /// The server step. Default: FedAvgM.
     pub optimizer: OptimizerKind,
-    /// Server learning rate. Default: 1, or 0.01 for FedAdam.
+    /// Server learning rate. Default: 1, or the step gain in a round with weights; 0.01 for FedAdam.
     pub learning_rate: Option<f64>,
     /// FedAvgM only. Default: 0.5 from round 4 on, and 0 before.
     pub momentum: Option<f64>,
@@ -117,6 +118,8 @@ pub struct PlanInputs {
     pub model_length: u64,
     /// The norms in the latest published round.
     pub profile: UpdateProfile,
+    /// In a round with weights, the [gain](crate::compute_step_gain) of those norms. Otherwise 1.
+    pub step_gain: f64,
 }
 
 impl PlanInputs {
@@ -128,6 +131,7 @@ impl PlanInputs {
             dimension,
             model_length: dimension.saturating_mul(size_of::<f32>()) as u64,
             profile: UpdateProfile::EMPTY,
+            step_gain: 1.0,
         }
     }
 }
@@ -211,7 +215,7 @@ impl TrainingSettings {
             coordinate_bound,
             squared_norm_bound: compute_squared_norm_bound(l2_bound, scale)?,
             scale,
-            optimizer: self.resolve_optimizer(inputs.round)?,
+            optimizer: self.resolve_optimizer(inputs)?,
             statistics: self.resolve_statistics(profile)?,
             report: self.resolve_report(coordinate_bound, profile)?,
             step_bits: self.resolve_step_bits(inputs.model_length),
@@ -222,12 +226,32 @@ impl TrainingSettings {
     }
 
     /// Returns the limit on the reports of a model's `round`, whose announcement has `min_participants`.
-    pub fn resolve_rise_limit(&self, round: u64, min_participants: u32) -> Option<RiseLimit> {
+    pub fn resolve_rise_limit(
+        &self,
+        round: u64,
+        min_participants: u32,
+        has_weights: bool,
+    ) -> Option<RiseLimit> {
         (self.get_version() > 1).then(|| RiseLimit {
             report_count: min_participants - min_participants / 3,
             is_after_warm_up: round >= WARM_UP_ROUND_COUNT,
             l2_multiple: self.get_l2_multiple(),
+            has_step_gain: has_weights && self.has_default_step(),
         })
+    }
+
+    /// Returns whether the operator has left the length of a step to the defaults. Only then does it
+    /// follow the step gain, which would otherwise multiply a value that was tuned without it.
+    fn has_default_step(&self) -> bool {
+        let values = [
+            self.l2_bound,
+            self.l2_multiple,
+            self.learning_rate,
+            self.momentum,
+        ];
+        self.get_version() > 1
+            && self.optimizer == OptimizerKind::FedAvgM
+            && values.iter().all(Option::is_none)
     }
 
     fn get_version(&self) -> u32 {
@@ -409,7 +433,7 @@ impl TrainingSettings {
         Ok((step_count as u16, scale))
     }
 
-    fn resolve_optimizer(&self, round: u64) -> Result<Optimizer, SettingsError> {
+    fn resolve_optimizer(&self, inputs: &PlanInputs) -> Result<Optimizer, SettingsError> {
         use OptimizerKind::{FedAdam, FedAvg, FedAvgM};
         for (parameter, value, kind, optimizer) in [
             ("momentum", self.momentum, FedAvgM, "fedavgm"),
@@ -427,15 +451,20 @@ impl TrainingSettings {
         let default_momentum = match self.get_version() {
             1 => 0.9,
             // The first steps can be many times the later ones, and repeating half of one overshoots.
-            _ if round <= WARM_UP_ROUND_COUNT => 0.0,
+            _ if inputs.round <= WARM_UP_ROUND_COUNT => 0.0,
             _ => 0.5,
+        };
+        let default_rate = if self.has_default_step() {
+            inputs.step_gain
+        } else {
+            1.0
         };
         Ok(match self.optimizer {
             FedAvg => Optimizer::FedAvg {
                 learning_rate: self.learning_rate.unwrap_or(1.0),
             },
             FedAvgM => Optimizer::FedAvgM {
-                learning_rate: self.learning_rate.unwrap_or(1.0),
+                learning_rate: self.learning_rate.unwrap_or(default_rate),
                 momentum: self.momentum.unwrap_or(default_momentum),
             },
             FedAdam => Optimizer::FedAdam {

@@ -348,7 +348,7 @@ fn verify_result(
             settings,
             model_round,
             &model,
-            aggregate.get_values(),
+            &aggregate,
             publication.participant_count,
         )
         .map_err(|error| AuditError::from_malformed("aggregate", error))?;

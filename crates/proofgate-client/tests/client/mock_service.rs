@@ -232,7 +232,7 @@ impl Service {
             aggregate.get_values(),
             participant_count,
             self.training
-                .resolve_rise_limit(self.announcements.len() as u64, 1),
+                .resolve_rise_limit(self.announcements.len() as u64, 1, false),
         )
         .unwrap();
         self.profile = evaluation.profile;

@@ -61,6 +61,7 @@ pub use retained::CheckpointPolicy;
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
+use sizes::derive_step_gain;
 pub use state_check::StateError;
 pub use succession::Readiness;
 pub use transcript::{ReceiptBatch, Transcript};
@@ -68,6 +69,7 @@ pub use transcript::{ReceiptBatch, Transcript};
 use crate::{
     Announcement, BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId,
     Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement, Violation,
+    WeightClasses,
     protobuf::{DecodeError, Message},
     schema,
     signer::SubsetKey,
@@ -229,9 +231,11 @@ impl ClusterState {
             self.derive_next_model_round(),
             self.roster.banks.len() as u32,
         );
+        let classes = WeightClasses::from_sizes(self.resolve_next_sizes().as_ref());
+        let gain = derive_step_gain(&self.certificates, self.get_next_round_number(), &classes);
         (self
             .settings
-            .resolve_plan(model_round, bank_count, self.model?))
+            .resolve_plan(model_round, bank_count, gain, self.model?))
         .ok()
     }
 

@@ -304,7 +304,8 @@ impl ClusterState {
             return Ok(settings.training.resolve(1).map(drop)?);
         };
         let bank_count = roster.banks.len() as u32;
-        let plan = settings.resolve_plan(self.derive_next_model_round(), bank_count, model)?;
+        // The step gain changes no integer bound.
+        let plan = settings.resolve_plan(self.derive_next_model_round(), bank_count, 1.0, model)?;
         let min_participants = self.resolve_min_participants(settings, roster);
         let sizes = sizes.map(|sizes| sizes.clone().scale_floor(min_participants));
         let total_weight = roster.compute_max_total_weight(sizes.as_ref()).max(1);

@@ -1,10 +1,32 @@
 //! The banks' sizes in the operators' chain. The replicated state holds no copy of them: the head that
 //! an announcement names determines its weight classes, so no log or snapshot can alter those.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
+
+use proofgate_model::compute_step_gain;
 
 use super::{ClusterState, Operation, OperationError, OperatorChain, Roster};
-use crate::{Announcement, BankId, BankSizes, MAX_BANK_COUNT, Role, RoundSettings, WeightClasses};
+use crate::{
+    Announcement, BankId, BankSizes, Certificate, Endorsed, MAX_BANK_COUNT, Role, RoundSettings,
+    WeightClasses,
+};
+
+/// Returns the step gain for the plan of `round`: that of the latest published round before it. It is
+/// 1 if `classes` give equal weights, or if the model has since been replaced.
+pub(super) fn derive_step_gain(
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+    classes: &WeightClasses,
+) -> f64 {
+    if classes.get_class_floor().is_none() {
+        return 1.0;
+    }
+    (certificates.iter().rev().map(|signed| &signed.statement))
+        .filter(|certificate| certificate.round < round)
+        .find(|it| it.get_publication().is_some() || it.get_replacement().is_some())
+        .and_then(Certificate::get_report)
+        .map_or(1.0, |report| compute_step_gain(&report.norm_histogram))
+}
 
 impl OperatorChain {
     /// Returns the latest signed sizes, except for those of banks that have since been revoked.

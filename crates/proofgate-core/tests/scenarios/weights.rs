@@ -1,9 +1,10 @@
 //! From sizes to weights, and what the operator's order, a snapshot and the signer do with them.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
 use itertools::Itertools;
 use proofgate_core::{closing::FoldWeights, signer::*, state::*, *};
+use proofgate_model::{NormBin, Optimizer, RoundReport, TrainingSettings};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::support::{cluster::*, *};
@@ -270,7 +271,7 @@ fn revocation_that_would_overflow_the_modulus_is_refused_until_the_sizes_are_rem
     let sizes = [&[1 << 40; 3][..], &[100; 3_500], &[1; 3_500]].concat();
     let mut cluster = Cluster::configure(&create_consortium(3));
     let settings = RoundSettings {
-        training: proofgate_model::TrainingSettings::from_integer_bounds(32_767, 32_767),
+        training: TrainingSettings::from_integer_bounds(32_767, 32_767),
         ..create_settings()
     };
     cluster.operate(Operation::Configure(settings)).unwrap();
@@ -291,4 +292,76 @@ fn revocation_that_would_overflow_the_modulus_is_refused_until_the_sizes_are_rem
     assert!(error.contains("operator remove-sizes"), "{error}");
     cluster.operate(Operation::SetSizes(None)).unwrap();
     revoke_bank(&mut cluster, 0).unwrap();
+}
+
+/// Makes `round` a published one whose report gives the largest step gain.
+fn insert_report(cluster: &mut Cluster, round: usize) {
+    let create_bin = |minimum, count| NormBin {
+        minimum,
+        maximum: Some(1.25 * minimum),
+        count,
+    };
+    let report = RoundReport {
+        l2_bound: 1.5,
+        median_l2_norm: 1.0,
+        clipped_count: 3,
+        norm_histogram: vec![create_bin(1.0, 7), create_bin(8.0, 3)],
+        metrics: Vec::new(),
+    };
+    let certificate = Arc::make_mut(&mut cluster.state.certificates[round - 1]);
+    certificate.statement.result = RoundResult::Published(Publication {
+        participant_count: 10,
+        accepted_root: Digest::default(),
+        participants: create_blob(&0),
+        aggregate: create_blob(&0),
+        report: Some(Box::new(report)),
+        compact_step: None,
+    });
+}
+
+#[test]
+fn step_gain_is_that_of_the_latest_publication_of_the_model() {
+    let consortium = create_consortium(3);
+    let mut cluster = Cluster::configure(&consortium);
+    let settings = RoundSettings {
+        training: TrainingSettings::default(),
+        ..create_settings()
+    };
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    set_sizes(&mut cluster, &[90, 90, 90, 10], 3).unwrap();
+    cluster.advance();
+    // Returns the learning rate of the next round, which an auditor derives too.
+    let open_next_round = |cluster: &mut Cluster| {
+        cluster.request_abort();
+        cluster.advance();
+        let (state, announcement) = (&cluster.state, &cluster.get_round().announcement.statement);
+        let (orders, certificates) = (state.operator_chain.get_orders(), &state.certificates);
+        RoundOrders::verify(
+            &consortium,
+            &state.committees,
+            orders,
+            certificates,
+            announcement,
+        )
+        .unwrap();
+        match announcement.plan.optimizer {
+            Optimizer::FedAvgM { learning_rate, .. } => learning_rate,
+            other => panic!("expected fedavgm, found {other:?}"),
+        }
+    };
+    assert_eq!(open_next_round(&mut cluster), 1.0);
+    insert_report(&mut cluster, 1);
+    assert_eq!([3, 4].map(|_| open_next_round(&mut cluster)), [2.5, 2.5]);
+    set_sizes(&mut cluster, &[90; 4], 3).unwrap();
+    assert_eq!(open_next_round(&mut cluster), 1.0);
+    set_sizes(&mut cluster, &[90, 90, 90, 10], 3).unwrap();
+    assert_eq!(open_next_round(&mut cluster), 2.5);
+    let rollback = ModelChange {
+        state: create_model_state(0, &1),
+        dimension: DIMENSION as u64,
+        source_round: Some(4),
+        ended_round: 5,
+    };
+    cluster.operate(Operation::ReplaceModel(rollback)).unwrap();
+    assert_eq!(open_next_round(&mut cluster), 1.0);
 }

@@ -1,8 +1,8 @@
 //! The report segment: the histogram of norms, the adaptive bound and the metrics.
 
 use proofgate_model::{
-    MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, PlanInputs,
-    TrainingSettings, UpdateProfile, encode_integer_update, encode_update,
+    MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, Optimizer,
+    PlanInputs, TrainingSettings, UpdateProfile, encode_integer_update, encode_update,
 };
 use proptest::prelude::*;
 
@@ -270,4 +270,75 @@ proptest! {
         });
         prop_assert_eq!(first, later);
     }
+}
+
+/// Returns the bound and the learning rate of `round`, if every round has `norms`.
+fn find_step_length(settings: &str, has_weights: bool, norms: &[f32], round: u64) -> [f64; 2] {
+    let mut training = create_training(settings);
+    training.has_weights = has_weights;
+    let updates = Vec::from_iter(norms.iter().map(|&norm| create_update(norm, &[])));
+    while training.round < round {
+        training.run_round(&updates);
+    }
+    let plan = training.resolve_plan();
+    let (Optimizer::FedAvg { learning_rate }
+    | Optimizer::FedAvgM { learning_rate, .. }
+    | Optimizer::FedAdam { learning_rate, .. }) = plan.optimizer;
+    [plan.get_l2_bound(), learning_rate]
+}
+
+/// The median is 9. It and 15 are the middles of their bins.
+fn list_norms(upper_norms: &[f32]) -> Vec<f32> {
+    [&vec![1.0; upper_norms.len()], &[9.0][..], upper_norms].concat()
+}
+
+#[test]
+fn step_gain_follows_the_norm_that_a_quarter_of_the_banks_reach() {
+    for (upper_norms, expected_gain) in [
+        (&[1e9, 1e9][..], 1.0),
+        (&[15.0, 1e9, 1e9], 2.0),
+        (&[18.0, 1e9, 1e9], 2.5),
+        (&[1e9; 3], 2.5),
+        // Of 17 banks, a quarter is 5.
+        (&[11.0, 11.0, 11.0, 15.0, 1e9, 1e9, 1e9, 1e9], 2.0),
+    ] {
+        let norms = list_norms(upper_norms);
+        for round in [2, 5] {
+            let [bound, learning_rate] = find_step_length("", true, &norms, round);
+            assert_near(bound, 13.5 * expected_gain, 1e-6);
+            assert_near(learning_rate, expected_gain, 1e-9);
+        }
+    }
+}
+
+#[test]
+fn step_gain_needs_weights_and_the_default_step() {
+    let norms = list_norms(&[1e9; 3]);
+    for (settings, has_weights) in [
+        ("", false),
+        ("l2_bound = 13.5", true),
+        ("l2_multiple = 1.5", true),
+        ("learning_rate = 1", true),
+        ("momentum = 0.5", true),
+        ("optimizer = 'fedavg'", true),
+        ("version = 1", true),
+    ] {
+        let [bound, learning_rate] = find_step_length(settings, has_weights, &norms, 4);
+        assert_near(bound, 13.5, 1e-6);
+        assert_eq!(learning_rate, 1.0, "{settings}");
+    }
+}
+
+#[test]
+fn false_norms_do_not_compound_the_step_gain() {
+    // They set the median and the gain, but are fewer than two thirds of `min_participants`.
+    let mut training = create_training("");
+    (training.has_weights, training.min_participants) = (true, 50);
+    let mut updates = vec![create_update(1.0, &[]); 50];
+    training.run_round(&updates);
+    updates[..13].fill(create_update(1e4, &[]));
+    updates[13..33].fill(create_update(1e3, &[]));
+    let bounds = Vec::from_iter((0..8).map(|_| training.run_round(&updates).l2_bound));
+    // The honest norms are in the bin from 1 to 1.25.
+    assert!((3.75..4.7).contains(&bounds[7]), "{bounds:?}");
 }

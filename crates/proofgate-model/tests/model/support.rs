@@ -122,6 +122,9 @@ pub struct Training {
     /// The number of the next round.
     pub round: u64,
     pub min_participants: u32,
+    /// Whether the rules are those of a round with weights. The sums are unweighted either way.
+    pub has_weights: bool,
+    step_gain: f64,
     optimizer_state: OptimizerState,
     rng: StdRng,
 }
@@ -134,6 +137,8 @@ impl Training {
             model,
             round: 1,
             min_participants: 1,
+            has_weights: false,
+            step_gain: 1.0,
             optimizer_state: OptimizerState::default(),
             rng: create_rng(0),
         }
@@ -143,6 +148,7 @@ impl Training {
         let inputs = PlanInputs {
             round: self.round,
             profile: self.profile,
+            step_gain: self.step_gain,
             ..PlanInputs::new(self.model.get_dimension())
         };
         self.settings.resolve_round(&inputs).unwrap()
@@ -192,12 +198,16 @@ impl Training {
             &sum,
             count,
             self.settings
-                .resolve_rise_limit(self.round, self.min_participants),
+                .resolve_rise_limit(self.round, self.min_participants, self.has_weights),
         )
         .unwrap();
         self.round += 1;
         self.profile = evaluation.profile;
-        evaluation.report.unwrap()
+        let report = evaluation.report.unwrap();
+        if self.has_weights {
+            self.step_gain = proofgate_model::compute_step_gain(&report.norm_histogram);
+        }
+        report
     }
 }
 

@@ -61,7 +61,7 @@ fn apply_and_evaluate(
     let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
         .context("cannot apply the aggregate")?;
     let evaluation =
-        announcement.evaluate_sum(settings, model_round, &model, values, participant_count)?;
+        announcement.evaluate_sum(settings, model_round, &model, aggregate, participant_count)?;
     Ok((next, evaluation))
 }
 
