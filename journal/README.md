@@ -22,6 +22,7 @@ their time; [docs/](../docs) has the current ones.
 | [training-experiment.md](training-experiment.md) | Which bound to train with, and how Python passes tensors |
 | [adaptive-bound.md](adaptive-bound.md) | How the L2 bound follows the norms that banks report |
 | [weight-classes.md](weight-classes.md) | How to weight banks by size when the weights depend on who is accepted |
+| [step-gain.md](step-gain.md) | How to train fast with weights, without a lower class floor |
 | [statistics-encoding.md](statistics-encoding.md) | How to average running statistics under a bound |
 | [training-rules.md](training-rules.md) | How to protect the statistics and the bounds, when momentum helps, and how rules get a version |
 | [upload-bits.md](upload-bits.md) | How few bits the updates of a large roster need |
