@@ -122,6 +122,26 @@ async fn a_small_body_does_not_return_to_a_silent_coordinator() {
     assert!(upload_count <= 1, "{calls:?}");
 }
 
+/// An extended hedge delay is never early, so one early hedge suffices. A slow machine may need several attempts.
+#[tokio::test]
+async fn a_poll_that_ends_early_undoes_the_delay_of_a_slow_response() {
+    const MAX_ATTEMPT_COUNT: usize = 10;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let cluster = Cluster::start(1).await;
+        let bank = cluster.open_bank(0);
+        receive_slow_response(&cluster, &bank).await;
+        cluster.set_fault(0, Fault::None);
+        bank.get_session().await_round(1).await.unwrap();
+        cluster.set_fault(0, Fault::Paused);
+        let start = Instant::now();
+        bank.get_session().get_round().await.unwrap();
+        if start.elapsed() < 2 * SLOW_RESPONSE {
+            return;
+        }
+    }
+    panic!("the hedge was delayed in all {MAX_ATTEMPT_COUNT} attempts");
+}
+
 #[tokio::test]
 async fn a_slow_response_delays_the_next_hedge() {
     let cluster = Cluster::start(1).await;

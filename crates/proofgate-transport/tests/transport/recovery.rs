@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, timeouts::STALL_TIMEOUT};
 use proofgate_transport::*;
 
 use crate::{fixture::*, proxy::Proxy};
@@ -127,6 +127,20 @@ async fn monitored_call_replaces_a_dropped_connection_and_keeps_a_working_one() 
     };
     let ((), status) = tokio::join!(drop_connection, call_with_monitor(Duration::from_secs(10)));
     assert!(is_connection_failure(&status), "{status}");
+    server.call(&client, GetPeer()).await.unwrap();
+}
+
+#[tokio::test]
+async fn dropped_connection_is_not_replaced_by_an_idle_one_that_was_dropped_too() {
+    let (_consortium, server, proxy, client) = connect_through_proxy(BANK).await;
+    let first = client.get_connection(&server.endpoint).await.unwrap();
+    tokio::time::sleep(SHORT_TIMEOUT).await;
+    client.renew_connection(&server.endpoint, Duration::ZERO);
+    server.call(&client, GetPeer()).await.unwrap();
+    proxy.is_partitioned.send_replace(true);
+    tokio::time::sleep(STALL_TIMEOUT + SHORT_TIMEOUT).await;
+    proxy.is_partitioned.send_replace(false);
+    assert!(first.replace_if_silent().await);
     server.call(&client, GetPeer()).await.unwrap();
 }
 
