@@ -28,8 +28,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which the next address of a host name is tried too, as in RFC 8305.
 const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
-/// A handshake that an outage has interrupted gets one successor after this time. An overloaded server
-/// would only be slowed by an earlier one.
+/// A handshake that an outage has interrupted gets a successor after this time. An overloaded server would only
+/// be slowed by an earlier one. A successor that stalls too is replaced, after twice as long each time.
 const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the time until the next dial. The kernel retransmits a SYN with exponential backoff, so a new
@@ -85,8 +85,15 @@ impl Route<'_> {
         let attempt = async |address| {
             let socket = self.dial_repeatedly(address).await?;
             let successor = async {
-                sleep(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip).await;
-                Ok::<_, Status>(handshake(self.dial_repeatedly(address).await?).await)
+                let mut stall_timeout = HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip;
+                sleep(stall_timeout).await;
+                loop {
+                    let socket = self.dial_repeatedly(address).await?;
+                    match timeout(stall_timeout, handshake(socket)).await {
+                        Ok(result) => return Ok::<_, Status>(result),
+                        Err(_) => stall_timeout *= 2,
+                    }
+                }
             };
             let result = tokio::select! {
                 biased;
@@ -161,6 +168,30 @@ mod tests {
 
     use super::*;
 
+    fn create_options() -> DialOptions {
+        DialOptions {
+            proxy_rule: Arc::new(ProxyRule::Configured(None)),
+            source_address: None,
+            round_trip: Arc::default(),
+        }
+    }
+
+    #[tokio::test]
+    async fn stalled_successor_of_a_stalled_handshake_is_replaced() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (options, address) = (create_options(), listener.local_addr().unwrap().to_string());
+        let route = options.resolve_route(&address).await.unwrap();
+        let handshake_count = Mutex::new(0);
+        let connect = route.connect(async |_| {
+            *handshake_count.lock() += 1;
+            if *handshake_count.lock() < 3 {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        });
+        timeout(3 * DIAL_TIMEOUT, connect).await.unwrap().unwrap();
+    }
+
     #[tokio::test]
     async fn silent_and_closed_addresses_fail_over_to_the_next() {
         let bind_socket = || {
@@ -177,11 +208,7 @@ mod tests {
         let (closed_address, _socket) = bind_socket();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
 
-        let options = DialOptions {
-            proxy_rule: Arc::new(ProxyRule::Configured(None)),
-            source_address: None,
-            round_trip: Arc::default(),
-        };
+        let options = create_options();
         let address = listener.local_addr().unwrap().to_string();
         let mut route = options.resolve_route(&address).await.unwrap();
         let faulty_addresses = [dropping_address, hung_address, closed_address];

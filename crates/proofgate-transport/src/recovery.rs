@@ -7,13 +7,15 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use proofgate_core::timeouts::STALL_TIMEOUT;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 
 use crate::{Client, Endpoint, Rpc, connector::Connection, dial::compute_dial_interval};
 
 /// A connection that has received nothing for this long may have been dropped by a NAT or a firewall.
 const MAX_TRUSTED_IDLE_TIME: Duration = Duration::from_secs(3);
+/// A call on such a connection gets this long to end before the connection is checked.
+const IDLE_CHECK_DELAY: Duration = Duration::from_millis(200);
 /// The time that a ping gets, beside two round trips.
 const PING_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -78,14 +80,7 @@ impl Client {
 
     async fn monitor_call(&self, endpoint: &Endpoint, expected_duration: Duration) -> Infallible {
         if let Ok(handle) = self.get_connection(endpoint).await {
-            let may_be_dropped = handle.may_be_dropped();
-            sleep(expected_duration).await;
-            if !may_be_dropped {
-                handle.wait_for_stall().await;
-            }
-            while !handle.replace_if_silent().await {
-                handle.wait_for_stall().await;
-            }
+            handle.replace_when_overdue(expected_duration).await;
         }
         std::future::pending().await
     }
@@ -128,9 +123,23 @@ impl ConnectionHandle<'_> {
         false
     }
 
-    async fn wait_for_stall(&self) {
-        while self.get_silence() < STALL_TIMEOUT {
-            sleep(STALL_TIMEOUT.saturating_sub(self.get_silence())).await;
+    /// Returns once the connection is replaced, because it is silent after `expected_duration`. One that has been
+    /// idle is also checked at the start, so that a long poll does not wait on it in vain.
+    async fn replace_when_overdue(&self, expected_duration: Duration) {
+        let expected_at = Instant::now() + expected_duration;
+        if self.may_be_dropped() {
+            sleep(IDLE_CHECK_DELAY).await;
+            if self.replace_if_silent().await {
+                return;
+            }
+        }
+        sleep_until(expected_at).await;
+        loop {
+            match STALL_TIMEOUT.checked_sub(self.get_silence()) {
+                Some(remainder) => sleep(remainder).await,
+                None if self.replace_if_silent().await => return,
+                None => {}
+            }
         }
     }
 

@@ -145,6 +145,19 @@ async fn dropped_connection_is_not_replaced_by_an_idle_one_that_was_dropped_too(
 }
 
 #[tokio::test]
+async fn long_poll_does_not_wait_on_an_idle_connection_that_was_dropped() {
+    let (_consortium, server, proxy, client) = connect_through_proxy(BANK).await;
+    proxy.is_partitioned.send_replace(true);
+    tokio::time::sleep(4 * STALL_TIMEOUT).await;
+    proxy.is_partitioned.send_replace(false);
+    // Keepalives would close the connection only after this timeout.
+    let timeout = Duration::from_secs(9);
+    let poll = client.call_monitored(&server.endpoint, GetPeer(), timeout, timeout);
+    let status = poll.await.unwrap_err();
+    assert!(is_connection_failure(&status), "{status}");
+}
+
+#[tokio::test]
 async fn invalid_addresses_are_named() {
     let (consortium, mut server) = start_default_server();
     server.endpoint.address = "127.0.0.1".to_owned();
