@@ -41,7 +41,9 @@ use crate::{ClusterDirectory, workload::Workload};
 
 /// Limits the memory of the proofs that a process makes at once to about 7 GB.
 const MAX_PROVING_COORDINATES: usize = 2 * proofgate_model::MAX_DIMENSION;
-const CONCURRENT_READ_COUNT: usize = 4;
+const MIN_CONCURRENT_READ_COUNT: usize = 4;
+/// The banks of a process read in at most this many waves, each of which takes several round trips.
+const MAX_READ_WAVE_COUNT: usize = 20;
 
 /// The simulated banks of one process.
 pub struct Shard {
@@ -97,7 +99,7 @@ impl Shard {
         let reads = futures::stream::iter(&self.banks)
             .map(|bank| bank.bank.get_session().get_round().map_ok(drop));
         Ok(reads
-            .buffer_unordered(CONCURRENT_READ_COUNT)
+            .buffer_unordered(self.count_concurrent_reads())
             .try_collect()
             .await?)
     }
@@ -127,9 +129,13 @@ impl Shard {
         let rechecks =
             futures::stream::iter(&self.banks).map(|bank| bank.recheck_outcomes(u64::MAX));
         rechecks
-            .buffer_unordered(CONCURRENT_READ_COUNT)
+            .buffer_unordered(self.count_concurrent_reads())
             .try_collect()
             .await
+    }
+
+    fn count_concurrent_reads(&self) -> usize {
+        (self.banks.len().div_ceil(MAX_READ_WAVE_COUNT)).max(MIN_CONCURRENT_READ_COUNT)
     }
 
     /// Ends the history.
