@@ -8,7 +8,9 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Principal};
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
-use proofgate_transport::{Client, Download, Endpoint, Status, call_hedged, run_hedged};
+use proofgate_transport::{
+    Client, Download, Endpoint, Status, call_hedged, is_connection_failure, run_hedged,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -189,8 +191,14 @@ impl<'a> BlobDownload<'a> {
     ) -> Result<(), Status> {
         let source = candidate.source;
         let start = Instant::now();
-        let transfer = Box::pin(self.use_source(schedule, source, opening));
-        let result = self.run_monitored(source, transfer).await;
+        let run_transfer = |opening| {
+            self.run_monitored(source, Box::pin(self.use_source(schedule, source, opening)))
+        };
+        let mut result = run_transfer(opening).await;
+        // A connection that was replaced has a successor, whereas that of the next source may be dropped too.
+        if result.as_ref().is_err_and(is_connection_failure) {
+            result = run_transfer(None).await;
+        }
         tracing::debug!(
             source = %source.principal,
             duration = ?start.elapsed(),
