@@ -286,6 +286,27 @@ async fn coordinators_take_the_bodies_of_banks_that_reach_no_ingest_node() {
     cluster.assert_no_exits();
 }
 
+/// In the second round, the bank's connection to that node is one that the first round left stalled.
+#[tokio::test]
+async fn bank_passes_an_ingest_node_that_is_unreachable_in_consecutive_rounds() {
+    let cluster = Cluster::start(create_setup(60_000, 1)).await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    for value in [1_i16, 2] {
+        cluster.open_round().await;
+        let round = bank.await_next_round().await.unwrap();
+        let prepared = (bank.prepare(&round, vec![value; 60_000]).await).unwrap();
+        let targets = bank.get_session().get_round().await.unwrap().upload_targets;
+        (link.state.lock().blocked_addresses).insert(targets[0].address.clone());
+        let send = run_with_timeout("a receipt", bank.send(&prepared));
+        send.await.unwrap();
+        cluster.release_clock();
+        bank.await_round_result(&round).await.unwrap();
+        cluster.hold_clock();
+    }
+    cluster.assert_no_exits();
+}
+
 /// Of seven banks, at least three share a node.
 #[tokio::test]
 async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout() {
