@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::stream;
-use openraft::{RaftLogReader, storage::RaftStateMachine};
+use openraft::{
+    RaftLogReader,
+    storage::{RaftLogStorage, RaftStateMachine},
+};
 use proofgate_core::{
     CoordinatorId,
     state::{ClusterState, Restart},
@@ -69,13 +72,15 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
     create_storage(node, principal.id.into(), None)
 }
 
-/// Returns the state after every stored entry, without starting Raft. It may include entries that were
-/// never committed, which is no more than a lying leader can cause.
+/// Returns the state after the entries that this coordinator is known to have applied, without starting Raft.
+/// They include every order that it has confirmed, and every certificate that its signer has moved past.
 pub(crate) async fn replay_stored_log(node: &Node) -> anyhow::Result<ClusterState> {
     let mut disk = Disk::open(node)?;
     let applied = disk.state_machine.get_meta().last_log_id;
     let first_index = applied.map_or(0, |log_id| log_id.index + 1);
-    let entries = disk.log.try_get_log_entries(first_index..).await?;
+    let last = disk.log.read_committed().await?;
+    let end_index = last.map_or(0, |log_id| log_id.index + 1).max(first_index);
+    let entries = disk.log.try_get_log_entries(first_index..end_index).await?;
     let entries = entries.into_iter().map(|entry| Ok((entry, None)));
     disk.state_machine.apply(stream::iter(entries)).await?;
     Ok(disk.state_machine.applied.read().clone())
@@ -89,7 +94,7 @@ impl Disk {
             prepare_directory(&disk.directory)?;
             let counter = Arc::new(disk.counter);
             anyhow::Ok(Self {
-                log: disk.log.open(counter.clone())?,
+                log: (disk.log).open(counter.clone(), disk.state_machine.applied.clone())?,
                 counter,
                 state_machine: disk.state_machine,
             })

@@ -20,7 +20,8 @@ use proofgate_core::{Digest, protobuf::Message};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{
-    DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, estimate_entry_bytes, log_v2,
+    AppliedState, DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, estimate_entry_bytes,
+    log_v2,
     record_file::RecordFile,
     write_counter::{DiskPosition, WriteCounter},
 };
@@ -37,7 +38,7 @@ pub(super) struct Metadata {
     pub cluster_id: Digest,
     pub position: DiskPosition,
     pub vote: Option<Vote>,
-    /// A hint that is stored with the next commit.
+    /// A hint that is stored with the next commit. In the file, it is an entry that has also been applied.
     pub committed: Option<LogId>,
     pub last_purged: Option<LogId>,
 }
@@ -75,6 +76,9 @@ pub(crate) struct LogStore {
     log: Arc<RwLock<Log>>,
     writes: mpsc::Sender<Write>,
     appended: Arc<Notify>,
+    applied: Arc<AppliedState>,
+    /// The hint of the file at the start. The state is behind it until Raft has replayed the log.
+    initial_hint: Option<LogId>,
 }
 
 /// The intact records of a log file that is not open for writing.
@@ -120,7 +124,11 @@ impl StoredLog {
     }
 
     /// Opens the log for writing. It must hold every write that `counter` has counted.
-    pub fn open(self, counter: Arc<WriteCounter>) -> io::Result<LogStore> {
+    pub fn open(
+        self,
+        counter: Arc<WriteCounter>,
+        applied: Arc<AppliedState>,
+    ) -> io::Result<LogStore> {
         let file = RecordFile::create(&self.path, &self.payloads)?;
         let metadata = self.log.metadata.clone();
         // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
@@ -130,6 +138,8 @@ impl StoredLog {
             .name("raft-log".into())
             .spawn(move || run_writer(file, metadata, &counter, receiver))?;
         Ok(LogStore {
+            initial_hint: self.log.metadata.committed,
+            applied,
             log: Arc::new(RwLock::new(self.log)),
             writes,
             appended: Arc::default(),
@@ -177,9 +187,23 @@ impl LogStore {
         }
     }
 
-    /// Makes the latest commit index durable, which otherwise waits for the next change.
-    pub(super) async fn sync_committed(&self) -> io::Result<()> {
+    /// Makes the latest applied index durable, which otherwise waits for the next change.
+    pub(super) async fn sync_applied(&self) -> io::Result<()> {
         self.write_change(Change::Append(Vec::new())).await
+    }
+
+    /// Returns the last entry that is committed and applied. A start replays the log up to the stored one, so it
+    /// never reaches an entry with which a lying leader has crashed or blocked this coordinator.
+    fn find_hint(&self) -> Option<LogId> {
+        let log = self.log.read();
+        let committed = log.metadata.committed?;
+        match self.applied.get_index() {
+            index if index >= committed.index => Some(committed),
+            index => {
+                let entry = log.entries.get(&index);
+                entry.map(|entry| entry.log_id).max(self.initial_hint)
+            }
+        }
     }
 
     async fn queue_change(
@@ -187,10 +211,9 @@ impl LogStore {
         change: Change,
         on_durable: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
-        let committed = self.log.read().metadata.committed;
         let write = Write {
             change,
-            committed,
+            committed: self.find_hint(),
             on_durable: Box::new(on_durable),
         };
         self.writes

@@ -209,7 +209,7 @@ impl Replica {
     /// Waits until everything that is applied here stays applied after a crash. Before that, a restart
     /// forgets which of the last entries were committed, and a lying leader can replace those.
     pub async fn sync_applied(&self) -> Result<(), Status> {
-        self.log.sync_committed().await.map_err(to_retry)
+        self.log.sync_applied().await.map_err(to_retry)
     }
 
     pub fn get_raft_id(&self) -> u64 {

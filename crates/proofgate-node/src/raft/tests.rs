@@ -8,12 +8,14 @@ use openraft::{
     testing::log_id,
 };
 use proofgate_core::{
-    BankId, Consortium, Digest, SubmissionId, decision::SubmissionBatch, state::Command,
+    BankId, Consortium, Digest, SubmissionId,
+    decision::SubmissionBatch,
+    state::{ClusterState, Command},
 };
 use tempfile::TempDir;
 
 use super::{
-    CommandBatch, Entry, OpenError, RaftTypes, Vote,
+    AppliedState, CommandBatch, Entry, OpenError, RaftTypes, Vote,
     entry_queue::split_commands,
     log_store::{LogStore, StoredLog},
     record_file::RecordFile,
@@ -23,9 +25,15 @@ use super::{
 };
 
 fn open_log(directory: &TempDir) -> LogStore {
+    open_log_at(directory, 0)
+}
+
+fn open_log_at(directory: &TempDir, applied_index: u64) -> LogStore {
     let counter = Arc::new(WriteCounter::open(directory.path(), 1).unwrap());
     let log = StoredLog::read(directory.path(), Digest::default()).unwrap();
-    log.open(counter).unwrap()
+    let consortium = Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1);
+    let applied = AppliedState::new(ClusterState::new(&consortium), applied_index);
+    log.open(counter, Arc::new(applied)).unwrap()
 }
 
 struct TemporaryStores;
@@ -75,6 +83,25 @@ async fn reopened_log_has_every_change() {
     assert_eq!(log.read_vote().await.unwrap(), Some(vote));
     let last_purged = log.get_log_state().await.unwrap().last_purged_log_id;
     assert_eq!(last_purged, Some(create_entry(1, 3).log_id));
+}
+
+/// A lying leader can commit an entry that crashes or blocks whoever applies it.
+#[tokio::test]
+async fn stored_commit_index_is_at_most_the_applied_one_and_never_falls() {
+    let create_entry = |index| Entry::new_blank(log_id::<RaftTypes>(1, 1, index));
+    let (directory, mut log, _) = TemporaryStores.build().await.unwrap();
+    log.blocking_append((0..10).map(create_entry))
+        .await
+        .unwrap();
+    drop(log);
+    for (applied_index, expected_index) in [(4, 4), (2, 4), (8, 8), (20, 8)] {
+        let mut log = open_log_at(&directory, applied_index);
+        (log.save_committed(Some(create_entry(8).log_id)).await).unwrap();
+        log.sync_applied().await.unwrap();
+        drop(log);
+        let stored = open_log(&directory).read_committed().await.unwrap();
+        assert_eq!(stored, Some(create_entry(expected_index).log_id));
+    }
 }
 
 /// After a failed sync, a record can be read from the page cache although the disk never got it.

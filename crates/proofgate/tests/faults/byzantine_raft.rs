@@ -100,6 +100,29 @@ impl<'a> Adversary<'a> {
 
     /// Gives each target a committed log of another length, in which only the adversary votes.
     pub async fn make_itself_the_only_voter(&self) {
+        for response in self.commit_membership(self.create_membership()).await {
+            assert!(
+                matches!(response, Ok(AppendResponse::Matched(_))),
+                "{response:?}"
+            );
+        }
+    }
+
+    /// Gives each target an entry that triggers the failpoint `apply_joint_voters`.
+    pub async fn commit_joint_membership(&self) {
+        let single = self.create_membership();
+        let voters = vec![single.voter_ids().collect(); 2];
+        let disks = single.nodes().map(|(&id, disk)| (id, disk.clone()));
+        let disks: std::collections::BTreeMap<_, _> = disks.collect();
+        self.commit_membership(Membership::new(voters, disks).unwrap())
+            .await;
+    }
+
+    async fn commit_membership(
+        &self,
+        membership: Membership<u64, DiskOwner>,
+    ) -> Vec<Result<AppendResponse, Status>> {
+        let mut responses = Vec::new();
         let leader = self
             .cluster
             .nodes
@@ -120,7 +143,7 @@ impl<'a> Adversary<'a> {
                 .applied_index;
             let previous = log_id::<RaftTypes>(leader.term, leader.leader.unwrap().0.into(), index);
             let payloads = std::iter::repeat_n(EntryPayload::Blank, blank_count)
-                .chain([EntryPayload::Membership(self.create_membership())]);
+                .chain([EntryPayload::Membership(membership.clone())]);
             let entries = payloads
                 .zip(index + 1..)
                 .map(|(payload, index)| EntryOf::<RaftTypes> {
@@ -130,11 +153,9 @@ impl<'a> Adversary<'a> {
             let response = self
                 .send_entries(target, Some(previous), entries.collect())
                 .await;
-            assert!(
-                matches!(response, Ok(AppendResponse::Matched(_))),
-                "{response:?}"
-            );
+            responses.push(response);
         }
+        responses
     }
 
     pub async fn read_state(&self, target: Principal) -> ClusterState {

@@ -267,6 +267,38 @@ async fn evict_without_a_member(is_frozen: bool) {
     cluster.run_round().await;
 }
 
+/// Runs `coordinator --suspend` with the failpoints of [`ANY_NODE`].
+fn run_suspend(cluster: &Cluster, node: Principal) -> std::process::Output {
+    let directory = cluster.nodes.get_directory();
+    let failpoints = directory.get_path().join("failpoints").join(ANY_NODE);
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_proofgate"));
+    command.args(["coordinator", "--suspend", "--config"]);
+    command.arg(directory.get_node(node).get_config_path());
+    (command.env("PROOFGATE_FAILPOINTS", failpoints).output()).unwrap()
+}
+
+#[tokio::test]
+async fn suspension_does_not_replay_the_entry_that_crashes_coordinators() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    cluster.arm_failpoint(ANY_NODE, "apply_joint_voters", "crash");
+    adversary.commit_joint_membership().await;
+    (cluster.wait_for_failpoint(ANY_NODE, "apply_joint_voters")).await;
+    cluster.kill_nodes(&adversary.targets);
+    for &node in &adversary.targets {
+        let output = run_suspend(&cluster, node);
+        assert!(output.status.success(), "{output:?}");
+    }
+    cluster.disarm_failpoint(ANY_NODE, "apply_joint_voters");
+    cluster.start_nodes(&adversary.targets);
+    evict(&cluster, adversary.principal).await.unwrap();
+    expect_eviction_abort(&round).await;
+    cluster.run_round().await;
+}
+
 /// An adversary's entry may crash a coordinator at every start, before it can be frozen.
 #[tokio::test]
 async fn coordinators_that_crash_in_raft_are_suspended_and_evict() {
@@ -275,16 +307,7 @@ async fn coordinators_that_crash_in_raft_are_suspended_and_evict() {
     let round = cluster.open_round().await;
     round.submit_all().await;
     let coordinators = cluster.list_leader_first().await;
-    let suspend = |node| {
-        let path = cluster
-            .nodes
-            .get_directory()
-            .get_node(node)
-            .get_config_path();
-        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_proofgate"));
-        let command = command.args(["coordinator", "--suspend", "--config"]);
-        command.arg(path).output().unwrap()
-    };
+    let suspend = |node| run_suspend(&cluster, node);
     let while_running = String::from_utf8(suspend(coordinators[1]).stderr).unwrap();
     assert!(
         while_running.contains("stop the coordinator first"),
