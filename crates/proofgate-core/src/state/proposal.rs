@@ -1,5 +1,7 @@
 //! Which commands another node may have the leader log, and how long a command may be.
 
+use itertools::Itertools;
+
 use super::{AttemptStatus, ClusterState, Command, RoundCommand};
 use crate::{
     Principal, Role, Violation,
@@ -41,7 +43,7 @@ impl ClusterState {
             let verified =
                 context.verify_evidence(&batch.evidence, |node| self.roster.is_revoked(node));
             let mut attempts =
-                (batch.submissions.iter()).filter_map(|&id| round.ledger.find_attempt(id));
+                (batch.submissions.iter().unique()).filter_map(|&id| round.ledger.find_attempt(id));
             verified.is_ok_and(|verified| {
                 attempts.any(|attempt| {
                     attempt.status == AttemptStatus::Pending

@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::{Changes, ClusterState, Round, evidence::verify_bank};
 use crate::{
     NodeRegistry, Refusal, Statement, SubmissionId, Violation,
@@ -30,7 +32,8 @@ impl ClusterState {
         let context = round.to_decision_context(&self.registry);
         let verified = context.verify_evidence(evidence, |_| false)?;
         let is_unsupported = |&id: &_| verified.decide(id, context.site_count).is_none();
-        let unsupported = submissions.iter().copied().find(is_unsupported);
+        // Each decision reads every finding on its submission, so repetitions would make the cost quadratic.
+        let unsupported = submissions.iter().copied().unique().find(is_unsupported);
         unsupported.map_or(Ok(()), |id| Err(Violation::UnsupportedDecision(id)))
     }
 
@@ -67,7 +70,7 @@ impl ClusterState {
         let verified = context
             .verify_evidence(&decisions.evidence, |node| self.roster.is_revoked(node))
             .expect("apply checks each command");
-        let decided = (decisions.submissions.iter())
+        let decided = (decisions.submissions.iter().unique())
             .filter_map(|&id| Some((id, verified.decide(id, context.site_count)?)));
         let unverifiable =
             (decisions.unverifiable.iter()).map(|&id| (id, Err(Refusal::Unverifiable)));

@@ -378,3 +378,25 @@ fn coordinator_cannot_have_a_header_refused_by_exchanging_its_commitment() {
     }
     assert_eq!(cluster.submit(&submission), None);
 }
+
+/// With a cost of findings times repetitions, the command would hold the lock on the state for minutes.
+#[test]
+fn repeated_submission_with_many_false_findings_is_decided_once() {
+    let (mut cluster, proof, submission) = start_with_submission(ProofKind::Valid(0));
+    let (id, round) = (get_id(&submission), cluster.get_round().clone());
+    let mut decisions = create_decisions(&cluster.state, &[(proof, id)]);
+    let create_verdict = |index: u32| Verdict {
+        submission: id,
+        source: SIBLING,
+        finding: Finding::Valid(compute_hash(&index)),
+    };
+    let statements = (0..100).map(|statement_index| {
+        let indexes = statement_index * 400..(statement_index + 1) * 400;
+        sign_verdicts(&round, SIBLING, indexes.map(create_verdict).collect())
+    });
+    (Arc::make_mut(&mut decisions.evidence).verdicts).extend(statements);
+    decisions.submissions = vec![id; 120_000];
+    let changes = cluster.apply_to_round(RoundCommand::Decide(decisions));
+    assert_eq!(changes.violations, []);
+    assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
+}
