@@ -50,7 +50,12 @@ pub enum EvictionError {
     AwaitsUpgrade,
     #[error(transparent)]
     Refused(#[from] OperationError),
-    #[error("{denial}{}", absent.iter().map(|id| format!("; coordinator-{id} did not answer")).join(""))]
+    #[error(
+        "the members hold two conflicting orders, and either may have succeeded{}",
+        describe_absence(absent)
+    )]
+    ForkedOrders { absent: Vec<CoordinatorId> },
+    #[error("{denial}{}", describe_absence(absent))]
     Unresolved {
         denial: Denial,
         absent: Vec<CoordinatorId>,
@@ -294,11 +299,15 @@ impl Driver {
         let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
         let announcements = announcements.filter(|signed| signed.statement.round == round);
         resolution.announcements = announcements.cloned().collect();
-        resolution.decide(&self.consortium).map_err(|denial| {
-            let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
-            let absent = absent.map(|member| member.id).collect();
-            EvictionError::Unresolved { denial, absent }
-        })?;
+        let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
+        let absent = Vec::from_iter(absent.map(|member| member.id));
+        // The evicted coordinator and each absent member may have confirmed any order.
+        let transcripts = Vec::from_iter(&self.transcripts);
+        if !absent.is_empty() && self.state.may_lack_order(&transcripts, absent.len() + 1) {
+            return Err(EvictionError::ForkedOrders { absent });
+        }
+        (resolution.decide(&self.consortium))
+            .map_err(|denial| EvictionError::Unresolved { denial, absent })?;
         Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
     }
 
@@ -444,6 +453,11 @@ impl Driver {
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
         Signed::sign(statement, self.keys.operator, &self.keys.signing_key)
     }
+}
+
+fn describe_absence(absent: &[CoordinatorId]) -> String {
+    let describe = |id| format!("; coordinator-{id} did not answer");
+    absent.iter().map(describe).join("")
 }
 
 fn select_state(response: &Response) -> Option<&MemberState> {

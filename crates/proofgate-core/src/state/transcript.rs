@@ -131,6 +131,26 @@ impl ClusterState {
         state
     }
 
+    /// Returns whether this state, which is restored from `transcripts`, may lack a confirmed order. That is one
+    /// on another fork of the chain, whose holders are a majority with `unknown_count` further members.
+    pub(crate) fn may_lack_order(&self, transcripts: &[&Transcript], unknown_count: usize) -> bool {
+        let orders = self.operator_chain.get_orders();
+        let is_built_on = create_support_check(&self.committees, transcripts);
+        // An earlier eviction has chosen among the forks before its order.
+        let is_final = |order: &Arc<Signed<Order>>| {
+            matches!(order.statement.operation, Operation::Evict(_)) || is_built_on(order)
+        };
+        let majority = self.committees.get_latest().get_majority();
+        transcripts.iter().any(|transcript| {
+            let mut pairs = transcript.orders.iter().zip(orders);
+            let fork_index = pairs.position(|(held, kept)| held.signature != kept.signature);
+            fork_index.is_some_and(|index| {
+                let holder_count = count_holders(transcripts, index, &transcript.orders[index]);
+                holder_count + unknown_count >= majority && !orders[index..].iter().any(is_final)
+            })
+        })
+    }
+
     fn list_announcements(&self) -> impl Iterator<Item = &Arc<Endorsed<Announcement>>> {
         let in_rounds = self.list_rounds().map(|round| &round.announcement);
         in_rounds.chain(&self.retained_announcements)
@@ -245,27 +265,15 @@ fn select_chain(
     committees: &CommitteeChain,
     transcripts: &[&Transcript],
 ) -> (OrderedState, SettingsByHead) {
-    let count_holders = |(index, order): (usize, &Arc<Signed<Order>>)| {
-        let held = transcripts.iter().filter_map(|it| it.orders.get(index));
-        held.filter(|held| held.signature == order.signature)
-            .count()
-    };
-    let announcements = transcripts.iter().flat_map(|it| &it.announcements);
-    let signed = announcements.filter(|signed| committees.verify_announcement(signed).is_ok());
-    let heads = BTreeSet::from_iter(signed.filter_map(|signed| signed.statement.operator_chain));
-    let is_built_on = |order: &&Arc<Signed<Order>>| match &order.statement.operation {
-        Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. }
-            if committees.has_member(new.id) =>
-        {
-            true
-        }
-        _ => heads.contains(&order.statement.compute_digest()),
-    };
+    let is_built_on = create_support_check(committees, transcripts);
     let mut chains = Vec::from_iter(transcripts.iter().map(|it| it.orders.as_slice()));
     chains.push(&[]);
     chains.sort_by_cached_key(|orders| {
-        let holder_counts = Vec::from_iter(orders.iter().enumerate().map(count_holders));
-        (orders.iter().filter(is_built_on).count(), holder_counts)
+        let orders_by_index = orders.iter().enumerate();
+        let holder_counts =
+            orders_by_index.map(|(index, it)| count_holders(transcripts, index, it));
+        let built_on_count = orders.iter().filter(|order| is_built_on(order)).count();
+        (built_on_count, Vec::from_iter(holder_counts))
     });
     let replay = |orders| {
         let mut settings = SettingsByHead::new();
@@ -284,6 +292,30 @@ fn select_chain(
         Some((ordered_state, settings))
     };
     (chains.into_iter().rev().find_map(replay)).expect("an empty chain is valid")
+}
+
+fn count_holders(transcripts: &[&Transcript], index: usize, order: &Signed<Order>) -> usize {
+    let held = transcripts.iter().filter_map(|it| it.orders.get(index));
+    held.filter(|held| held.signature == order.signature)
+        .count()
+}
+
+/// Returns a function that checks whether a majority-signed statement builds on an order.
+fn create_support_check(
+    committees: &CommitteeChain,
+    transcripts: &[&Transcript],
+) -> impl Fn(&Signed<Order>) -> bool {
+    let announcements = transcripts.iter().flat_map(|it| &it.announcements);
+    let signed = announcements.filter(|signed| committees.verify_announcement(signed).is_ok());
+    let heads = BTreeSet::from_iter(signed.filter_map(|signed| signed.statement.operator_chain));
+    move |order| match &order.statement.operation {
+        Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. }
+            if committees.has_member(new.id) =>
+        {
+            true
+        }
+        _ => heads.contains(&order.statement.compute_digest()),
+    }
 }
 
 /// Returns the longest hash chain that ends in a majority-signed certificate.

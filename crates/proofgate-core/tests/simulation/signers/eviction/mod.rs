@@ -57,7 +57,7 @@ struct Run {
     sent: Vec<(usize, Request)>,
 }
 
-fn run_seed(seed: u64) -> BTreeSet<String> {
+fn create_run(seed: u64) -> Run {
     let (mut world, cluster) = World::new(seed, Scenario::ByzantineLeader, None);
     let consortium = create_consortium(world.committee.members.len() as u32);
     let create_replica = |_| Replica::new(&consortium, cluster.state.clone());
@@ -68,14 +68,18 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
         consortium.into(),
         None,
     ));
-    let mut run = Run {
+    Run {
         evicted: world.adversary.unwrap(),
         unreliable_index: world.rng.random_range(0..replicas.len()),
         world,
         replicas,
         headers: BTreeMap::new(),
         sent: Vec::new(),
-    };
+    }
+}
+
+fn run_seed(seed: u64) -> BTreeSet<String> {
+    let mut run = create_run(seed);
     for _ in 0..run.world.rng.random_range(1..6) {
         let step_count = run.world.rng.random_range(1..12);
         run.run_episode(step_count);
@@ -83,10 +87,14 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
     let confirmed_orders = run.list_confirmed_orders();
     let fault_rate = *[0.0, 0.02, 0.1, 0.2].choose(&mut run.world.rng).unwrap();
     for _ in 0..run.world.rng.random_range(0..4) * usize::from(fault_rate > 0.0) {
-        run.run_attempt(fault_rate);
+        let has_spare_member = run.replicas[0].consortium.coordinators.len() > 4;
+        let rng = &mut run.world.rng;
+        let is_down = has_spare_member && rng.random_bool(fault_rate * 4.0);
+        let down_index = is_down.then(|| rng.random_range(0..run.replicas.len()));
+        run.run_attempt(fault_rate, down_index);
     }
     let finishable = run.find_finishable_round().filter(|_| run.sent.is_empty());
-    run.run_attempt(0.0).expect("eviction_completes");
+    run.run_attempt(0.0, None).expect("eviction_completes");
     let state = run.resume_cluster();
     if let Some(round) = finishable {
         let is_published = state.certificates[round as usize - 1]
@@ -164,7 +172,7 @@ impl Run {
     }
 
     /// Runs the operator's command once. Returns `None` if it fails or is ended.
-    fn run_attempt(&mut self, fault_rate: f64) -> Option<()> {
+    fn run_attempt(&mut self, fault_rate: f64, down_index: Option<usize>) -> Option<()> {
         let (consortium, rng) = (self.replicas[0].consortium.clone(), &mut self.world.rng);
         let keys = DriverKeys {
             operator: OPERATOR,
@@ -173,15 +181,13 @@ impl Run {
             nonce: rng.random(),
         };
         let committees = CommitteeChain::new(&consortium);
-        let has_spare_member =
-            consortium.coordinators.len() > 4 && rng.random_bool(fault_rate * 4.0);
-        let down_index = has_spare_member.then(|| rng.random_range(0..self.replicas.len()));
+        let may_fail = fault_rate > 0.0 || down_index.is_some();
         let mut driver = Driver::new(consortium, &committees, keys, self.evicted);
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);
             match step
-                .inspect_err(|error| assert!(fault_rate > 0.0, "eviction_completes: {error}"))
+                .inspect_err(|error| assert!(may_fail, "eviction_completes: {error}"))
                 .ok()?
             {
                 Step::Done(certificate) => {
@@ -398,4 +404,30 @@ fn every_eviction_ends_in_a_working_cluster() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
         run_seed(seed)
     });
+}
+
+/// Of 6 coordinators, the adversary and three others have confirmed one order, and two hold one whose command has failed.
+#[test]
+fn confirmed_order_survives_a_tie_while_one_of_its_holders_is_down() {
+    const DOWN_INDEX: usize = 4;
+    for confirming_indexes in [[0, 1, DOWN_INDEX], [2, 3, DOWN_INDEX]] {
+        let mut runs = (0..).map(create_run);
+        let mut run = (runs.find(|run| run.world.committee.members.len() == 6)).unwrap();
+        for (index, replica) in run.replicas[..=DOWN_INDEX].iter_mut().enumerate() {
+            let (id, operation) = match confirming_indexes.contains(&index) {
+                true => (1_001, Operation::Revoke(BankId(1).into())),
+                false => (1_000, Operation::Drain(get_ingest(6))),
+            };
+            let command = create_operate_command(&replica.state, id, operation);
+            replica.state.apply(command, &mut Changes::default());
+        }
+        let confirmed = run.replicas[DOWN_INDEX].state.operator_chain.clone();
+        run.run_attempt(0.0, Some(DOWN_INDEX));
+        run.run_attempt(0.0, None).expect("eviction_completes");
+        let chain = run.resume_cluster().operator_chain;
+        assert!(
+            chain.get_orders().starts_with(confirmed.get_orders()),
+            "orders_survive"
+        );
+    }
 }
