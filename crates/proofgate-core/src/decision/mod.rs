@@ -5,6 +5,7 @@
 //! body that this leaves undecided goes to the leader's [`LeaseQueue`], which handles every failure.
 
 mod batch;
+mod batch_budget;
 mod claims;
 mod evidence;
 mod job;
@@ -14,6 +15,7 @@ mod verifier_sites;
 use std::sync::Arc;
 
 pub use batch::{MAX_BATCH_BYTES, StoredBody, SubmissionBatch};
+pub use batch_budget::{BASE_BUDGET_BYTES, BUDGET_BYTES_PER_BANK, BatchBudget};
 pub use claims::{ClaimRequest, ClaimTally, MAX_CLAIM_SUBMISSIONS};
 pub use evidence::{
     DecisionContext, Decisions, Disagreement, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,

@@ -172,3 +172,30 @@ fn fast_clock_names_the_leader_that_logged_the_ticks() {
     let leaders = check_at(&cluster, [60_100, 2_800], 200).unwrap().leaders;
     assert_eq!(Vec::from_iter(leaders.keys().map(|id| id.0)), [2]);
 }
+
+#[test]
+fn pacer_delays_only_rounds_that_are_too_short_without_an_order() {
+    use proofgate_core::closing::{MAX_ROUND_BURST, RoundPacer};
+
+    let mut announcement = Cluster::start().get_round().announcement.statement.clone();
+    announcement.duration_ms = 1_000;
+    let (mut pacer, mut now) = (RoundPacer::default(), std::time::Duration::ZERO);
+    let mut count_admitted = |attempt_count: u32, interval_ms: u64, has_order: bool| {
+        if has_order {
+            announcement.operator_chain = Some(compute_hash(&announcement.round));
+        }
+        let admit_round = |_: &u32| {
+            now += std::time::Duration::from_millis(interval_ms);
+            let is_admitted = pacer.admit_round(&announcement, now);
+            // Every further statement of the round gets the same answer.
+            assert_eq!(pacer.admit_round(&announcement, now), is_admitted);
+            announcement.round += u64::from(is_admitted);
+            is_admitted
+        };
+        (0..attempt_count).filter(admit_round).count() as u32
+    };
+    assert_eq!(count_admitted(1_000, 900, false), 1_000);
+    assert_eq!(count_admitted(1_000, 0, false), MAX_ROUND_BURST - 1);
+    assert_eq!(count_admitted(800, 125, false), 200);
+    assert_eq!(count_admitted(1_000, 0, true), MAX_ROUND_BURST);
+}

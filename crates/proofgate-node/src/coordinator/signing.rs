@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use anyhow::{Context, ensure};
@@ -16,6 +17,7 @@ use ed25519_dalek::Signature;
 use parking_lot::Mutex;
 use proofgate_core::{
     Committee, CoordinatorId, Principal, PublicKey, Signed,
+    closing::RoundPacer,
     signer::{Denial, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{ClusterState, Subject},
 };
@@ -80,6 +82,9 @@ pub(super) struct StoredSigner {
     synced_revision: Mutex<Option<u64>>,
     /// The number of certificates and committee changes whose log entries no crash can undo.
     synced_history_length: AtomicUsize,
+    pacer: Mutex<RoundPacer>,
+    /// The origin of the pacer's time.
+    opened_at: Instant,
 }
 
 impl StoredSigner {
@@ -119,6 +124,8 @@ impl StoredSigner {
             file,
             synced_revision: Mutex::new(None),
             synced_history_length: AtomicUsize::new(0),
+            pacer: Mutex::default(),
+            opened_at: Instant::now(),
         })
     }
 
@@ -264,6 +271,7 @@ impl LocalSigner {
         self.applied.wait_for_index(min_log_index).await?;
         let output = self
             .commit_step(|signer, state| {
+                self.check_pace(state)?;
                 let mut unsigned = state.list_unsigned(CoordinatorId(self.node.principal.id));
                 unsigned.retain(|subject| subjects.contains(subject));
                 Ok(signer.sign_subjects(state, unsigned))
@@ -281,6 +289,26 @@ impl LocalSigner {
             }
         }
         Ok(output.signatures)
+    }
+
+    /// No round ends without a signature on its announcement or on its abort, and each passes this check.
+    fn check_pace(&self, state: &ClusterState) -> Result<(), Denial> {
+        let Some(round) = &state.round else {
+            return Ok(());
+        };
+        let (announcement, now) = (
+            &round.announcement.statement,
+            self.stored.opened_at.elapsed(),
+        );
+        if self.stored.pacer.lock().admit_round(announcement, now) {
+            return Ok(());
+        }
+        let message = format!(
+            "the rounds before round {} have ended in under half of their duration; its announcement is delayed",
+            announcement.round
+        );
+        self.node.monitor.raise_alarm("fast_rounds", message);
+        Err(Denial::NotReady)
     }
 
     fn report_denial(&self, denial: Denial) -> Status {

@@ -106,8 +106,16 @@ pub(crate) async fn log_batches(
         replica.catch_up().await?;
         commands.retain(|command| !is_void(command));
     }
-    match commands.is_empty() {
-        true => Ok(replica.applied.get_index()),
-        false => replica.propose(commands).await,
+    if commands.is_empty() {
+        return Ok(replica.applied.get_index());
     }
+    // A coordinator adds its banks' commitments, and can log commands in other ways.
+    if sender.role == proofgate_core::Role::Coordinator {
+        return replica.propose(commands).await;
+    }
+    replica.check_budget(sender)?;
+    let byte_count = count_bytes(&commands);
+    // The entry may commit although its sender has cancelled the call.
+    (replica.batch_budget.lock()).record_batches(sender, byte_count);
+    replica.propose(commands).await
 }

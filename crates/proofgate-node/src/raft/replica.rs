@@ -7,6 +7,7 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     CoordinatorId, Principal,
+    decision::BatchBudget,
     state::{ClusterState, Command},
     timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL, TICK_INTERVAL},
 };
@@ -53,6 +54,7 @@ pub(crate) struct Replica {
     pub(super) appends: tokio::sync::watch::Sender<()>,
     /// The bytes of each ingest role's batches that are on their way into the log.
     pub proposed_bytes: PeerLimiter,
+    pub batch_budget: parking_lot::Mutex<BatchBudget>,
     pub(super) network: Network,
     pub(super) resignation: parking_lot::Mutex<Option<Resignation>>,
     entries: Arc<EntryQueue>,
@@ -124,6 +126,7 @@ impl Replica {
             claims,
             appends: tokio::sync::watch::Sender::new(()),
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
+            batch_budget: parking_lot::Mutex::default(),
             network,
             resignation: parking_lot::Mutex::default(),
             entries,
@@ -173,6 +176,18 @@ impl Replica {
                 monitor.report_violation(sender, &violation);
             }
             to_rejection(&violation)
+        })
+    }
+
+    /// Fails, and raises an alarm that names it, if the ingest node `sender` has spent its budget for the round.
+    pub fn check_budget(&self, sender: Principal) -> Result<(), Status> {
+        let checked = (self.batch_budget.lock()).check_sender(&self.applied.read(), sender);
+        checked.map_err(|limit| {
+            let message = format!(
+                "{sender} has logged batches of over {limit} bytes in this round, and may log no more"
+            );
+            self.node.monitor.raise_alarm("batch_budget", message.clone());
+            Status::resource_exhausted(message)
         })
     }
 

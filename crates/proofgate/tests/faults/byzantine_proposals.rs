@@ -1,9 +1,9 @@
-//! A coordinator that proposes commands without evidence, or pads them.
+//! A node that proposes commands without evidence, or pads them.
 
 use std::time::Duration;
 
 use proofgate_core::{decision::*, state::*, *};
-use proofgate_node::rpc::Propose;
+use proofgate_node::rpc::{Propose, ProposeBatches};
 use proofgate_transport::Code;
 
 use crate::{
@@ -161,4 +161,69 @@ async fn padded_decisions_do_not_enter_the_state() {
     round.expect_receipts(&[target]).await;
     round.submit_all().await;
     round.finish().await;
+}
+
+/// Each certificate is kept for good, and an eviction reads all of them.
+#[tokio::test]
+async fn leader_ends_only_a_few_rounds_in_quick_succession() {
+    let cluster = start_long_rounds().await;
+    let adversary = cluster.list_leader_first().await[1];
+    let resume = Operation::Resume { round_limit: None };
+    cluster.operate(resume).await;
+    cluster.arm_failpoint(ANY_NODE, "check_proposal", "fail");
+    let abort_rounds = async {
+        // Each round needs 3 of the 4 signers.
+        for number in 1..=u64::from(closing::MAX_ROUND_BURST) * 4 / 3 + 1 {
+            cluster.get_session(1).await_round(number).await.unwrap();
+            let commands = list_closing_commands().into_iter();
+            let commands = commands.map(|command| Command::Round(number, command));
+            send_proposal(&cluster, adversary, Propose(commands.collect())).await;
+        }
+    };
+    let wait_for_delay = async {
+        cluster.wait_for_alarm("fast_rounds", None).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    };
+    tokio::select! {
+        () = abort_rounds => panic!("every round was announced and aborted"),
+        () = wait_for_delay => {}
+    }
+}
+
+/// Every batch changes the state, so none is void.
+#[tokio::test]
+async fn ingest_node_that_loses_and_stores_a_body_in_turn_spends_its_budget() {
+    let cluster = Cluster::start(create_sites(4, true)).await;
+    let (round, sender) = (cluster.open_round().await, Principal::new(Role::Ingest, 1));
+    let honest = round.submit_all().await;
+    let id = honest[0].submission.header.statement.compute_id();
+    let announcement = cluster.get_session(1).get_announcement(1).await.unwrap();
+    let requests = [BodyReport::Stored, BodyReport::Lost].map(|report| {
+        let reports = BodyReports {
+            announcement: announcement.statement.compute_digest(),
+            incarnation: 0,
+            reports: vec![(id, report); 900],
+        };
+        let reports = vec![sign_as(&cluster, sender, sender, reports); 8];
+        ProposeBatches(vec![Command::Batch(SubmissionBatch::from_reports(
+            1, reports,
+        ))])
+    });
+    let budget = BASE_BUDGET_BYTES + BUDGET_BYTES_PER_BANK * 10;
+    let batch_count = budget / encoding::count_bytes(&requests[0].0);
+    let client = cluster.open_node_client(sender);
+    let mut is_refused = false;
+    // Each new leader has a budget of its own.
+    for request in requests.iter().cycle().take(4 * (batch_count + 2)) {
+        let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+        let answer = client.call(&leader, request.clone(), CALL_TIMEOUT).await;
+        is_refused = answer.is_err_and(|status| status.code() == Code::ResourceExhausted);
+        if is_refused {
+            break;
+        }
+    }
+    assert!(is_refused, "the leader has logged every batch");
+    wait_for_accusation(&cluster, "batch_budget", &[sender]).await;
+    round.finish().await;
+    cluster.run_round().await;
 }
