@@ -128,8 +128,8 @@ impl ClusterState {
     }
 
     /// Adds the announcements that `other` holds and this state retains. A snapshot from the leader, or the
-    /// state of a restart, thus makes no coordinator delete a model or an audit record.
-    pub fn merge_announcements(&mut self, other: &Self) {
+    /// state of a restart, thus makes no coordinator delete a model or an audit record. Returns whether any was missing.
+    pub fn merge_announcements(&mut self, other: &Self) -> bool {
         let archived = other.archive.iter().map(|round| &round.announcement);
         let offered = other.retained_announcements.iter().chain(archived);
         let missing = offered.filter(|announcement| {
@@ -137,9 +137,11 @@ impl ClusterState {
                 && self.is_certified_announcement(announcement)
         });
         let missing = Vec::from_iter(missing.cloned());
-        if !missing.is_empty() {
+        let has_missing = !missing.is_empty();
+        if has_missing {
             self.retain_announcements(missing);
         }
+        has_missing
     }
 
     /// Moves the rounds that are older than `retained_rounds` ended ones out of the archive.

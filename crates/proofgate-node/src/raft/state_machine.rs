@@ -55,9 +55,8 @@ impl StateMachine {
     fn restore(&mut self, meta: SnapshotMeta, state: StoredState) {
         self.meta = meta;
         match state {
-            StoredState::Current(mut state) => {
+            StoredState::Current(state) => {
                 self.v1_state = None;
-                state.merge_announcements(&self.applied.read());
                 self.applied.replace(get_index(&self.meta), state);
             }
             StoredState::V1(state) => {
@@ -183,8 +182,18 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
         let (snapshots, stored_meta) = (self.snapshots.clone(), meta.clone());
+        let applied = self.applied.clone();
         let state = run_blocking(move || {
-            let (_, state) = decode_snapshot(&bytes).map_err(io::Error::other)?;
+            let (_, mut state) = decode_snapshot(&bytes).map_err(io::Error::other)?;
+            // The file must have the merged announcements too, or a restart would delete their blobs.
+            let has_merged = match &mut state {
+                StoredState::Current(state) => state.merge_announcements(&applied.read()),
+                StoredState::V1(_) => false,
+            };
+            let bytes = match has_merged {
+                true => encode_snapshot(&stored_meta, &state),
+                false => bytes,
+            };
             snapshots.write(&stored_meta, &bytes).map(|()| state)
         });
         self.restore(meta.clone(), state.await?);

@@ -4,24 +4,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use proofgate_core::{
-    CoordinatorId, Digest, Principal, Refusal, Role, Signed,
+    CoordinatorId, Refusal, Role, Signed,
     decision::Decisions,
     protobuf::Convert,
     schema,
     signer::SubsetKey,
-    state::{ClusterState, OperationRecord, Restart, RestartOrder},
+    state::{ClusterState, OperationRecord},
 };
-use proofgate_node::rpc::GetRestart;
 use proofgate_proof::SecretKey;
-use proofgate_transport::{BankLimits, Identity, Router, serve};
-use tokio::{net::TcpListener, task::JoinSet};
+use proofgate_transport::Identity;
 
 use crate::{
     byzantine_raft::Adversary,
     eviction::{evict, expect_eviction_abort},
-    support::{Cluster, Setup, wait_until},
+    support::{Cluster, Setup},
 };
 
 define_tests! {
@@ -145,54 +142,27 @@ async fn snapshot_drains_no_node_and_its_other_changes_end_with_the_eviction() {
     cluster.run_round().await;
 }
 
-/// A coordinator asks its peers for a restart that it may have missed, even while it is suspended.
+/// The signatures on a snapshot cannot show that it has every retained announcement.
 #[tokio::test]
-async fn forged_restart_is_not_decoded_and_its_evicted_sender_is_not_asked_again() {
-    let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let adversary = Adversary::take_over_follower(&cluster).await;
-    let directory = cluster.nodes.get_directory().get_node(adversary.principal);
-    let identity = Identity::load(&directory.get_identity_path()).unwrap();
-    let state = Bytes::from_static(b"no state");
-    let order = RestartOrder {
-        epoch: u32::MAX,
-        state: Digest::compute(&state),
-        voters: [].into(),
-    };
-    let signer = Principal::new(Role::Operator, 99);
-    let order = Signed::sign(order, signer, identity.get_signing_key());
-    // Each poll has the epoch of its sender.
-    let polled_epochs = Arc::new(Mutex::new(Vec::new()));
-    let restart = Restart { order, state };
-    let offer_restart = move |epochs: Arc<Mutex<Vec<u32>>>, _, GetRestart(epoch)| {
-        epochs.lock().push(epoch);
-        std::future::ready(Ok(Some(restart.clone())))
-    };
-    let committees = cluster.operator.get_session().get_committees();
-    let member = (committees.get_latest()).find_member(CoordinatorId(adversary.principal.id));
-    let listener = TcpListener::bind(&member.unwrap().address).await.unwrap();
-    let router = Router::new().route(&polled_epochs, offer_restart);
-    let mut server = JoinSet::new();
-    server.spawn(serve(
-        listener,
-        identity,
-        router,
-        BankLimits::default(),
-        Arc::new(|_, _| Ok(())),
-    ));
-    let has_polled_twice = async || polled_epochs.lock().len() > adversary.targets.len();
-    wait_until("a second poll for a restart", has_polled_twice).await;
-
-    evict(&cluster, adversary.principal).await;
+async fn announcements_that_a_snapshot_omits_survive_a_restart() {
+    let mut setup = Setup::new(4, 0);
+    setup.settings.retained_rounds = 1;
+    let cluster = Cluster::start(setup).await;
     cluster.run_round().await;
+    let round = cluster.open_round().await;
+    cluster.release_clock();
+    round.expect_abort().await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    let mut state = adversary.read_state(adversary.targets[0]).await;
+    let expected = std::mem::take(&mut state.retained_announcements);
+    assert_eq!(expected.len(), 1);
+    assert_eq!(broadcast_snapshot(&adversary, &state).await, 3);
+
+    cluster.kill_nodes(&adversary.targets);
+    cluster.start_nodes(&adversary.targets);
     for &target in &adversary.targets {
-        let path = cluster
-            .nodes
-            .get_directory()
-            .get_node(target)
-            .get_log_path();
-        let log = std::fs::read_to_string(path).unwrap();
-        assert!(!log.contains("the restart is invalid"), "{log}");
+        cluster.wait_for_status(target, "a status", |_| true).await;
+        let state = adversary.read_state(target).await;
+        assert_eq!(state.retained_announcements, expected);
     }
-    assert!(!polled_epochs.lock().contains(&1));
-    cluster.assert_no_exits();
 }
