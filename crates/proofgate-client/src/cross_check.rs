@@ -8,7 +8,7 @@ use std::{
 
 use proofgate_proto::bank::GetRound;
 
-use crate::{Session, refusal::CALL_TIMEOUT};
+use crate::{Error, Session, refusal::CALL_TIMEOUT};
 
 /// When to ask next, and whom.
 pub(crate) struct CrossCheck {
@@ -41,6 +41,19 @@ impl CrossCheck {
 }
 
 impl Session {
+    /// Learns and saves the committee changes that either of two coordinators knows.
+    pub async fn follow_committee(&self) -> Result<(), Error> {
+        self.get_round().await?;
+        let get_version = || self.get_committees().get_latest().version;
+        let (version, first_index) = (get_version(), self.0.preferred_index.load(Relaxed));
+        self.skip_preferred_coordinator();
+        self.get_round().await?;
+        if get_version() == version {
+            self.0.preferred_index.store(first_index, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Asks a coordinator other than the preferred one in the background, about once per `timeouts.request`.
     pub(crate) fn cross_check_committee(&self) {
         if let Some(index) = self.0.cross_check.lock().leading_index.take() {

@@ -124,10 +124,8 @@ impl Operator {
 
     /// Returns the head of the operators' chain; `None` if the cluster awaits [`Self::upgrade_cluster`].
     pub async fn get_chain_head(&self) -> Result<Option<Digest>, Error> {
-        self.follow_committee().await?;
-        self.0
-            .call_coordinators(GetChainHead, Schedule::IMMEDIATE, |_| Ok(()))
-            .await
+        self.0.follow_committee().await?;
+        (self.0.call_majority(GetChainHead, Schedule::IMMEDIATE)).await
     }
 
     /// Pins this operator's key, `participant_floor` and `nodes` in a cluster of version 1.
@@ -228,6 +226,7 @@ impl Operator {
     }
 
     /// Does the same as [`Self::send_order`], and calls `create_operation` after each read of the head.
+    /// No answer of one coordinator ends it, since an evicted one could then keep its seat from being filled.
     async fn send_derived_order<
         R: Request<Response = OrderOutcome>,
         F: Future<Output = Result<Operation, Error>>,
@@ -239,6 +238,7 @@ impl Operator {
     ) -> Result<(), Error> {
         let (id, identity) = (Digest(rand::random()), self.0.get_identity());
         let send = async {
+            let mut refusing_coordinator = None;
             loop {
                 let head = self.get_chain_head().await?;
                 let operation = create_operation().await?;
@@ -264,12 +264,20 @@ impl Operator {
                     .await?
                 {
                     OrderOutcome::Applied if self.confirm_order(id).await => return Ok(()),
-                    OrderOutcome::Applied => self.0.skip_preferred_coordinator(),
-                    OrderOutcome::Refused(cause) => return Err(Error::OperationRefused(cause)),
+                    OrderOutcome::Applied => {}
+                    OrderOutcome::Refused(cause) => {
+                        let sender = self.0.list_coordinators(None)[0].1.principal;
+                        if *refusing_coordinator.get_or_insert(sender) != sender {
+                            return Err(Error::OperationRefused(cause));
+                        }
+                        self.0
+                            .record_cause(format!("only {sender} has refused it: {cause}"))
+                    }
                     OrderOutcome::Superseded => {
                         self.0.record_cause("another order came first".into())
                     }
                 }
+                self.0.skip_preferred_coordinator();
             }
         };
         let timeout = self.0.0.timeouts.request.saturating_add(schedule.wait);
@@ -322,7 +330,7 @@ impl Operator {
             .iter()
             .any(|&voter| committees.get_latest().find_member(voter).is_none())
         {
-            self.follow_committee().await?;
+            self.0.follow_committee().await?;
         }
         Ok(status)
     }
@@ -367,12 +375,7 @@ impl Operator {
     /// Returns the settings, the roster and the record of operator actions. A majority must agree on
     /// them, because orders that change settings, and the upgrade, restate them.
     pub async fn get_administration(&self) -> Result<Administration, Error> {
-        self.follow_committee().await?;
+        self.0.follow_committee().await?;
         (self.0.call_majority(GetAdministration, Schedule::BULK)).await
-    }
-
-    /// Learns and saves committee changes, and finds a coordinator that answers.
-    async fn follow_committee(&self) -> Result<(), Error> {
-        self.0.get_round().await.map(drop)
     }
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    Announcement, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal, Role, Statement,
+    Announcement, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal, Statement,
     decision::{DecisionContext, VerifierSites},
     retention::Retention,
     state::Exclusions,
@@ -21,7 +21,7 @@ use proofgate_proof::RoundContext;
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, OnceCell, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -94,8 +94,8 @@ pub(crate) struct LeaderConnection {
     exclusions: RwLock<Option<(u64, Exclusions)>>,
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
-    /// The coordinators whose revocation others have confirmed.
-    ignored: RwLock<BTreeSet<Principal>>,
+    /// Set once a majority has been asked for revocations. No heartbeat is sent before that.
+    has_learned_revocations: OnceCell<()>,
     retention: watch::Sender<Retention>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
@@ -130,7 +130,7 @@ impl LeaderConnection {
             state,
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
-            ignored: RwLock::default(),
+            has_learned_revocations: OnceCell::new(),
             retention: watch::Sender::default(),
             refresh: Notify::new(),
             round_trip: Mutex::default(),
@@ -294,23 +294,20 @@ impl LeaderConnection {
         }
     }
 
-    /// Lists the coordinators of the latest verified committee, then any others of the view.
+    /// Lists the coordinators of the latest verified committee, then the former members that the view names.
+    /// No eviction would revoke any other node that a lying leader has put in the view.
     fn list_coordinators(&self) -> Vec<Endpoint> {
-        let committees = self.committees.read();
-        let mut coordinators: Vec<_> = committees
-            .get_latest()
-            .members
-            .iter()
-            .map(get_endpoint)
-            .collect();
-        for endpoint in &self.get_state().view.coordinators {
-            // The other nodes of an evicted leader's site must not take its part.
-            if endpoint.principal.role == Role::Coordinator && !coordinators.contains(endpoint) {
-                coordinators.push(endpoint.clone());
+        let (committees, state) = (self.committees.read(), self.get_state());
+        let members = committees.get_latest().members.iter();
+        let mut coordinators = Vec::from_iter(members.map(get_endpoint));
+        let all_members = committees.list_committees().flat_map(|it| &it.members);
+        for endpoint in all_members.map(get_endpoint) {
+            if !coordinators.contains(&endpoint) && state.view.coordinators.contains(&endpoint) {
+                coordinators.push(endpoint);
             }
         }
-        let ignored = self.ignored.read();
-        coordinators.retain(|endpoint| !ignored.contains(&endpoint.principal));
+        coordinators
+            .retain(|endpoint| !self.node.revoked_coordinators.contains(endpoint.principal));
         coordinators
     }
 
@@ -345,6 +342,8 @@ impl LeaderConnection {
         };
         let search = async {
             _ = timeout(self.get_search_delay(), has_leader_failed.notified()).await;
+            let learn = || self.learn_revocations(|status| *last_error.lock() = status);
+            self.has_learned_revocations.get_or_init(learn).await;
             let calls = self.list_coordinators().into_iter();
             select_all(calls.map(|endpoint| Box::pin(call_until_answered(endpoint))))
                 .await
@@ -394,7 +393,7 @@ impl LeaderConnection {
         let result = self.find_leader(&heartbeat).await;
         self.node.monitor.set_connected(result.is_ok());
         let (leader, response, duration) = result?;
-        if self.ignored.read().contains(&leader.principal) {
+        if self.node.revoked_coordinators.contains(leader.principal) {
             return Err(Status::unavailable(format!(
                 "{} is revoked",
                 leader.principal

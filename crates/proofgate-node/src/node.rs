@@ -10,7 +10,7 @@ use proofgate_proto::{
     bank::{GetRevocation, SignRefusal, SignRevocation},
     load_consortium,
 };
-use proofgate_transport::{Client, Code, Identity, Peer, Router, Rpc, Status};
+use proofgate_transport::{Blocklist, Client, Code, Identity, Peer, Router, Rpc, Status};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -29,6 +29,9 @@ pub(crate) struct Node {
     pub principal: Principal,
     /// Random for each start of the process.
     pub incarnation: u64,
+    /// The coordinators whose revocation others have confirmed. An evicted one keeps its seat, so it stays in
+    /// every list of members, but neither client calls it.
+    pub revoked_coordinators: Blocklist,
     pub client: Client,
     /// Fetches folds and mask sums on connections of its own, so that no heartbeat, signature or key waits behind them.
     pub sum_client: Client,
@@ -47,8 +50,11 @@ impl Node {
             config.identity_directory.display(),
             role.as_str()
         );
-        let client = Client::new(&identity, config.proxy.as_ref());
-        let sum_client = Client::new(&identity, config.proxy.as_ref());
+        let revoked_coordinators = Blocklist::default();
+        let [client, sum_client] = [(); 2].map(|()| {
+            Client::new(&identity, config.proxy.as_ref())
+                .with_blocklist(revoked_coordinators.clone())
+        });
         let monitor = Arc::new(Monitor::new(&identity));
         Ok(Arc::new(Self {
             config,
@@ -56,6 +62,7 @@ impl Node {
             identity,
             principal,
             incarnation: rand::random(),
+            revoked_coordinators,
             client,
             sum_client,
             monitor,

@@ -14,7 +14,7 @@ use proofgate_core::{
     closing::{BankPoll, FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     signer::{ReleaseKey, Seal},
-    state::{Command, Exclusions, Subject},
+    state::{Command, Exclusions, Restart, RestartOrder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
@@ -55,7 +55,8 @@ define_rpcs! {
     EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
     ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    GetRestart -> Option<proofgate_core::state::Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
+    GetRestartOrder -> Option<Signed<RestartOrder>>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    GetRestart -> Option<Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
     SyncHistory -> Vec<RecordUpdate>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
@@ -101,6 +102,10 @@ pub struct CommitteeNews {
     /// The certified rounds whose proofs are retained.
     pub proof_rounds: Vec<u64>,
 }
+
+/// Asks a coordinator for the order of the restart that [`GetRestart`] would return.
+#[derive(Clone, Debug)]
+pub struct GetRestartOrder(pub u32);
 
 /// Asks a coordinator for the restart of an eviction after this epoch.
 #[derive(Clone, Debug)]

@@ -1,6 +1,11 @@
 //! The connection pool and the calls of a client.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -9,8 +14,8 @@ use futures::{
 };
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
-use parking_lot::Mutex;
-use proofgate_core::Role;
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{Principal, Role};
 use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
@@ -56,6 +61,22 @@ fn mark_connection_failure(mut status: Status) -> Status {
     status
 }
 
+/// The peers that a [`Client`] does not call. Clones share the set.
+#[derive(Clone, Default)]
+pub struct Blocklist(Arc<RwLock<BTreeSet<Principal>>>);
+
+impl Blocklist {
+    /// Adds `peer` for good, and returns whether it is new.
+    pub fn insert(&self, peer: Principal) -> bool {
+        self.0.write().insert(peer)
+    }
+
+    /// Returns whether `peer` has been added.
+    pub fn contains(&self, peer: Principal) -> bool {
+        self.0.read().contains(&peer)
+    }
+}
+
 /// A client with one connection for each endpoint, opened on demand. Clones share connections.
 ///
 /// A call is never retried. After `Unavailable` or `DeadlineExceeded` it may have taken effect.
@@ -65,6 +86,7 @@ pub struct Client {
     dial_options: DialOptions,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
     traffic: Arc<Traffic>,
+    blocklist: Blocklist,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
     node_runtime: Option<Handle>,
 }
@@ -88,12 +110,19 @@ impl Client {
             },
             connections: Arc::default(),
             traffic: Arc::default(),
+            blocklist: Blocklist::default(),
         }
     }
 
     /// Opens connections from `source_address`, or from the address that the kernel selects.
     pub fn with_source_address(mut self, source_address: Option<IpAddr>) -> Self {
         self.dial_options.source_address = source_address;
+        self
+    }
+
+    /// Makes each call to a peer in `blocklist` fail as if the peer were down.
+    pub fn with_blocklist(mut self, blocklist: Blocklist) -> Self {
+        self.blocklist = blocklist;
         self
     }
 
@@ -248,6 +277,10 @@ impl Client {
         endpoint: &Endpoint,
         timeout: Duration,
     ) -> Result<Arc<Connection>, Status> {
+        if self.blocklist.contains(endpoint.principal) {
+            let status = Status::unavailable(format!("{} is revoked", endpoint.principal));
+            return Err(mark_connection_failure(status));
+        }
         tokio::time::timeout(timeout, self.get_or_open_connection(endpoint))
             .await
             .unwrap_or_else(|_| Err(ConnectError::Timeout(timeout)))

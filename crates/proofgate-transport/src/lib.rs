@@ -31,7 +31,7 @@ use proofgate_core::{
     protobuf::{Convert, Message},
 };
 
-pub use client::{Client, is_connection_failure};
+pub use client::{Blocklist, Client, is_connection_failure};
 pub use connection_failure::ConnectionFailure;
 pub use diagnosis::ConnectionDiagnosis;
 pub use download::Download;

@@ -116,7 +116,7 @@ async fn update_consortium(client: &ClientOptions) -> anyhow::Result<()> {
         load_consortium(&config.consortium)?,
         Session::open(&config)?,
     );
-    session.get_round().await?;
+    session.follow_committee().await?;
     let committees = session.get_committees();
     consortium.committee_changes = committees.get_changes_after(0).to_vec();
     if consortium.get_charter().is_none()

@@ -72,7 +72,6 @@ impl Operator {
     /// seat of a revoked member if there is one, so that the size of a majority stays the same.
     /// Returns the operation that it has ordered.
     pub async fn add_coordinator(&self, new: Member) -> Result<Operation, Error> {
-        self.follow_committee().await?;
         let (administration, committees) =
             (self.get_administration().await?, self.0.get_committees());
         let mut members = committees

@@ -89,7 +89,7 @@ impl Operator {
         model: &Model,
         optimizer_state: &OptimizerState,
     ) -> Result<ModelChange, Error> {
-        self.follow_committee().await?;
+        self.0.follow_committee().await?;
         let change = ModelChange {
             state,
             dimension: model.get_dimension() as u64,

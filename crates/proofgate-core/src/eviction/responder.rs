@@ -2,7 +2,7 @@
 
 use super::MemberState;
 use crate::{
-    BlobRef, Consortium, Digest, Participants, Signed, Statement, Violation,
+    BlobRef, Consortium, Participants, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
     state::{ClusterState, ReceiptBatch, Restart, RestartOrder, StateError, Transcript},
 };
@@ -80,24 +80,29 @@ impl Responder<'_> {
         Ok(eviction.statement.epoch > self.get_epoch())
     }
 
-    /// Returns whether `restart`, which a peer has sent, is worth [`Self::check_restart`]. That decodes the state
-    /// and verifies all of it, and the evicted coordinator must not cause such work. An operator whom this
-    /// coordinator does not know yet needs a second peer: `other_orders` are those that other peers have sent.
-    pub fn is_authentic(&self, restart: &Restart, other_orders: &[Signed<RestartOrder>]) -> bool {
-        let order = &restart.order;
+    /// Returns whether the restart of `order`, which a peer has sent, is worth downloading and verifying. The
+    /// evicted coordinator must not cause such work. An operator whom this coordinator does not know yet
+    /// needs a second peer: `other_orders` are those that other peers have sent.
+    pub fn needs_restart(
+        &self,
+        order: &Signed<RestartOrder>,
+        other_orders: &[Signed<RestartOrder>],
+    ) -> bool {
         let is_signed = self.state.operator_chain.verify(order).is_ok()
             && !self.state.roster.is_revoked(order.signer);
-        (is_signed || other_orders.contains(order))
-            && order.statement.state == Digest::compute(&restart.state)
+        self.is_due(order.statement.epoch) && (is_signed || other_orders.contains(order))
     }
 
     /// Verifies `restart`, and returns whether the coordinator must store it and restart its process.
-    /// One that has frozen for a later attempt awaits that attempt's restart.
     pub fn check_restart(&self, restart: &Restart) -> Result<bool, StateError> {
-        let epoch = restart.order.statement.epoch;
-        if epoch <= self.get_epoch() || epoch < self.record.frozen_epoch {
+        if !self.is_due(restart.order.statement.epoch) {
             return Ok(false);
         }
         restart.verify(self.consortium, self.state).map(|_| true)
+    }
+
+    /// A coordinator that has frozen for a later attempt awaits that attempt's restart.
+    fn is_due(&self, epoch: u32) -> bool {
+        epoch > self.get_epoch() && epoch >= self.record.frozen_epoch
     }
 }

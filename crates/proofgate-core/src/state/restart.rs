@@ -42,6 +42,9 @@ impl Restart {
         own: &ClusterState,
     ) -> Result<ClusterState, StateError> {
         let order = &self.order.statement;
+        if order.state != Digest::compute(&self.state) {
+            return Err(StateError::Unsupported("restart order"));
+        }
         let transcript = ClusterState::decode(self.state.clone())?.to_transcript(true);
         let mut state = ClusterState::restore(consortium, &[&transcript]);
         state.retire_leavers(&order.voters);
@@ -50,8 +53,7 @@ impl Restart {
         let is_voter = |&id: &CoordinatorId| {
             state.committees.has_member(id) && !state.roster.is_revoked(id.into())
         };
-        let is_valid = order.state == Digest::compute(&self.state)
-            && order.epoch == state.get_epoch()
+        let is_valid = order.epoch == state.get_epoch()
             && !own.roster.is_revoked(self.order.signer)
             && !state.roster.is_revoked(self.order.signer)
             && order.voters.len() >= 2

@@ -413,17 +413,23 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
         is_suspended: true,
     };
     let unknown = create_restart(&restored, Principal::new(Role::Operator, 99));
-    let mut replayed = restart.clone();
-    replayed.state = own.encode().into();
-    for (offered, other_order, expected) in [
-        (&restart, &unknown.order, true),
-        (&unknown, &restart.order, false),
-        (&unknown, &unknown.order, true),
-        (&replayed, &restart.order, false),
+    let mut outdated = restart.clone();
+    outdated.order.statement.epoch = 0;
+    for (offered, other, expected) in [
+        (&restart, &unknown, true),
+        (&unknown, &restart, false),
+        (&unknown, &unknown, true),
+        (&outdated, &outdated, false),
     ] {
-        let is_authentic = responder.is_authentic(offered, std::slice::from_ref(other_order));
-        assert_eq!(is_authentic, expected);
+        let other_orders = std::slice::from_ref(&other.order);
+        assert_eq!(
+            responder.needs_restart(&offered.order, other_orders),
+            expected
+        );
     }
+    // A state that the order does not name is not decoded.
+    let mut replayed = restart.clone();
+    replayed.state = vec![0xff].into();
 
     let older = create_restart(
         &evict_in_chain(&Cluster::start().state, CoordinatorId(1)),
@@ -444,6 +450,7 @@ fn eviction_takes_effect_only_through_a_restart_that_keeps_every_certificate() {
             },
             "restart order",
         ),
+        (replayed, "restart order"),
         (older, "lacks certificates"),
     ] {
         let error = forged.verify(&consortium, &own).unwrap_err();

@@ -6,7 +6,9 @@
 
 use std::{
     convert::Infallible,
-    env, fs, io,
+    env, fs,
+    future::ready,
+    io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -22,7 +24,7 @@ use proofgate_core::{
     eviction::{MemberState, Responder},
     protobuf::Message,
     signer::{Report, SealProgress, SignedSettlement},
-    state::{ClusterState, Exclusions, Restart},
+    state::{ClusterState, Exclusions, Restart, RestartOrder},
     timeouts::SEAL_LIMIT_TIMEOUT,
 };
 use proofgate_proto::{
@@ -31,7 +33,7 @@ use proofgate_proto::{
         Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SignReceipts,
     },
 };
-use proofgate_transport::{Peer, Router, Status};
+use proofgate_transport::{Endpoint, Peer, Router, Status};
 use tokio::{
     sync::{Mutex, Notify},
     time::{sleep, timeout},
@@ -46,7 +48,7 @@ use crate::{
     files::write_durably,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
     raft::{AppliedState, load_restart, replay_stored_log, store_restart},
-    rpc::GetRestart,
+    rpc::{GetRestart, GetRestartOrder},
     schema,
 };
 
@@ -54,6 +56,7 @@ const SUSPENSION_FILE_NAME: &str = "suspended-state";
 const FORMAT_VERSION: u8 = 1;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Evictor {
     node: Arc<Node>,
@@ -188,15 +191,16 @@ impl Evictor {
             .route(self, |evictor: Arc<Self>, _, InstallRestart(restart)| {
                 evictor.install_restart(restart)
             })
-            .route(
-                self,
-                |evictor: Arc<Self>, _, GetRestart(epoch)| async move {
-                    let restart = evictor.restart.as_ref();
-                    Ok(restart
-                        .filter(|restart| restart.order.statement.epoch > epoch)
-                        .cloned())
-                },
-            )
+            .route(self, |evictor: Arc<Self>, _, GetRestartOrder(epoch)| {
+                ready(Ok(evictor.find_restart(epoch).map(|it| it.order.clone())))
+            })
+            .route(self, |evictor: Arc<Self>, _, GetRestart(epoch)| {
+                ready(Ok(evictor.find_restart(epoch).cloned()))
+            })
+    }
+
+    fn find_restart(&self, known_epoch: u32) -> Option<&Restart> {
+        (self.restart.as_ref()).filter(|restart| restart.order.statement.epoch > known_epoch)
     }
 
     /// Runs `decide` on a copy of the applied state, so that it holds no lock.
@@ -352,26 +356,40 @@ impl Evictor {
             let peers = (committee.members.iter()).filter(|member| !is_revoked(member.id.into()));
             let mut polls = FuturesUnordered::from_iter(peers.map(async |member| {
                 let (client, endpoint) = (&self.node.client, get_endpoint(member));
-                let response = client.call(&endpoint, GetRestart(epoch), POLL_TIMEOUT);
-                (member.id, response.await)
+                let response = (client.call(&endpoint, GetRestartOrder(epoch), POLL_TIMEOUT)).await;
+                (endpoint, response)
             }));
             let mut orders = Vec::new();
             while let Some((peer, response)) = polls.next().await {
-                let Ok(Some(restart)) = response else {
+                let Ok(Some(order)) = response else {
                     continue;
                 };
-                let (offered, other_orders) = (restart.clone(), orders.clone());
-                orders.push(restart.order.clone());
+                let (offered, other_orders) = (order.clone(), orders.clone());
+                orders.push(order.clone());
                 let check =
-                    self.run_responder(move |it, _| it.is_authentic(&offered, &other_orders));
+                    self.run_responder(move |it, _| it.needs_restart(&offered, &other_orders));
                 if check.await
-                    && let Err(status) = self.clone().install_restart(restart).await
+                    && let Err(status) = self.clone().download_restart(&peer, epoch, &order).await
                 {
-                    tracing::warn!(%peer, cause = status.message(), "cannot follow a restart");
+                    let (peer, cause) = (peer.principal, status.message());
+                    tracing::warn!(%peer, cause, "cannot follow a restart");
                 }
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Installs the restart of `order`, and no other.
+    async fn download_restart(
+        self: Arc<Self>,
+        peer: &Endpoint,
+        known_epoch: u32,
+        order: &Signed<RestartOrder>,
+    ) -> Result<(), Status> {
+        let call = (self.node.client).call(peer, GetRestart(known_epoch), DOWNLOAD_TIMEOUT);
+        let restart = call.await?.filter(|restart| restart.order == *order);
+        let restart = restart.ok_or_else(|| to_retry("the restart differs from its order"))?;
+        self.install_restart(restart).await
     }
 
     /// Replaces the process with itself, which ends every task and connection of the old Raft group.

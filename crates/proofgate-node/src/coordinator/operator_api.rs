@@ -148,7 +148,8 @@ async fn operate(
         .read()
         .find_operation(order.statement.id)
         .is_none();
-    if is_new && let Err(error) = coordinator.check_availability(&order.statement.operation) {
+    if is_new && let Err(error) = (coordinator.check_availability(&order.statement.operation)).await
+    {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
     let floor = coordinator.node.consortium.get_class_floor();
@@ -334,7 +335,16 @@ enum AvailabilityError {
 
 impl Coordinator {
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
-    fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
+    async fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
+        use Operation::{Drain, ReplaceCoordinator, Revoke};
+        // A refused order goes to a second coordinator, which must not accept it on an older view.
+        if matches!(operation, Drain(_) | ReplaceCoordinator { .. } | Revoke(_)) {
+            let start = Some(tokio::time::Instant::now());
+            (self
+                .leader_connection
+                .wait_for_state(|state| state.received_at >= start))
+            .await;
+        }
         let received = self.leader_connection.get_state();
         let view = &received.view;
         let is_up_without = |node: Principal, leaver: Principal| {

@@ -8,17 +8,22 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    CoordinatorId, Principal,
+    Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
     timeouts::{COORDINATOR_POLL_INTERVAL, QUIET_COORDINATOR_POLL_INTERVAL},
 };
+use proofgate_proto::get_endpoint;
+use proofgate_transport::Status;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{HEARTBEAT_TIMEOUT, LeaderConnection};
-use crate::rpc::GetCommitteeChanges;
+use super::{HEARTBEAT_TIMEOUT, LEADER_SEARCH_INTERVAL, LeaderConnection};
+use crate::rpc::{CommitteeNews, GetCommitteeChanges};
+
+/// For each coordinator, the members that have said that it is revoked.
+type Witnesses = BTreeMap<CoordinatorId, BTreeSet<CoordinatorId>>;
 
 impl LeaderConnection {
     pub fn subscribe_to_retention(&self) -> watch::Receiver<Retention> {
@@ -59,27 +64,15 @@ impl LeaderConnection {
             (id, self.delays.measure_call(id, call).await)
         });
         let mut responses: FuturesUnordered<_> = calls.collect();
-        let mut witnesses = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut witnesses = Witnesses::new();
         let mut answers = BTreeMap::new();
         while let Some((witness, response)) = responses.next().await {
             let Ok(news) = response else { continue };
-            for change in news.changes {
-                if let Err(error) = self.committees.write().extend(change) {
-                    tracing::warn!(%error, %witness, "a coordinator sent an invalid committee change");
-                }
-            }
-            if self.committees.read().get_latest().version > committee.version {
+            if self.record_news(&committee, witness, &news, &mut witnesses) {
                 return true;
             }
             if committee.find_member(witness).is_none() {
                 continue;
-            }
-            for revoked in news.revoked {
-                let witnesses = witnesses.entry(revoked).or_default();
-                witnesses.insert(witness);
-                if witnesses.len() >= REQUIRED_WITNESS_COUNT {
-                    self.ignore_coordinator(revoked.into());
-                }
             }
             let retention = Retention {
                 certified_count: news.certified_count,
@@ -95,9 +88,63 @@ impl LeaderConnection {
         false
     }
 
-    /// Stops taking `revoked` for the leader, and doubts what it has said.
+    /// Asks the members until a majority of the latest committee has answered. An evicted coordinator keeps its
+    /// seat and would answer the first heartbeat, with a view that the next leader inherits.
+    pub(super) async fn learn_revocations(&self, record_error: impl Fn(Status)) {
+        'committees: loop {
+            let committee = self.committees.read().get_latest().clone();
+            let calls = committee.members.iter().map(async |member| {
+                let (client, endpoint) = (&self.node.client, get_endpoint(member));
+                loop {
+                    let request = GetCommitteeChanges(committee.version);
+                    match client.call(&endpoint, request, HEARTBEAT_TIMEOUT).await {
+                        Ok(news) => return (member.id, news),
+                        Err(status) => record_error(status),
+                    }
+                    sleep(LEADER_SEARCH_INTERVAL).await;
+                }
+            });
+            let mut responses = FuturesUnordered::from_iter(calls).take(committee.get_majority());
+            let mut witnesses = Witnesses::new();
+            while let Some((witness, news)) = responses.next().await {
+                if self.record_news(&committee, witness, &news, &mut witnesses) {
+                    continue 'committees;
+                }
+            }
+            return;
+        }
+    }
+
+    /// Applies the changes and the revocations that `witness` has sent. Returns whether `committee` is out of date.
+    fn record_news(
+        &self,
+        committee: &Committee,
+        witness: CoordinatorId,
+        news: &CommitteeNews,
+        witnesses: &mut Witnesses,
+    ) -> bool {
+        for change in &news.changes {
+            if let Err(error) = self.committees.write().extend(change.clone()) {
+                tracing::warn!(%error, %witness, "a coordinator sent an invalid committee change");
+            }
+        }
+        if self.committees.read().get_latest().version > committee.version {
+            return true;
+        }
+        let is_member = committee.find_member(witness).is_some();
+        for &revoked in news.revoked.iter().filter(|_| is_member) {
+            let witnesses = witnesses.entry(revoked).or_default();
+            witnesses.insert(witness);
+            if witnesses.len() >= REQUIRED_WITNESS_COUNT {
+                self.ignore_coordinator(revoked.into());
+            }
+        }
+        false
+    }
+
+    /// Stops calling `revoked`, and doubts what it has said.
     fn ignore_coordinator(&self, revoked: Principal) {
-        if !self.ignored.write().insert(revoked) {
+        if !self.node.revoked_coordinators.insert(revoked) {
             return;
         }
         tracing::info!("{revoked} is revoked, and is no longer asked to lead");

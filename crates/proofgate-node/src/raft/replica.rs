@@ -72,7 +72,8 @@ impl Replica {
         _ = applied.monitor.set(node.monitor.clone());
         let is_founding_voter = disk.is_founding_voter();
         let network = Network {
-            client: node.client.clone(),
+            // A revoked voter learns of its revocation from the log. An evicted coordinator is no voter.
+            client: node.client.clone().with_blocklist(Default::default()),
             election_client: Client::new(&node.identity, node.config.proxy.as_ref()),
             claims: claims.clone(),
         };

@@ -58,7 +58,7 @@ pub async fn expect_eviction_abort(round: &Round<'_>) {
 }
 
 /// Waits until exactly `voters` vote, each with the whole log.
-async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
+pub async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
     for &voter in voters {
         cluster
             .wait_for_status(voter, "the voters", |status| {

@@ -25,6 +25,7 @@ mod closing;
 mod committee_changes;
 mod corruption;
 mod crashes;
+mod evicted_servers;
 mod eviction;
 mod eviction_under_load;
 mod failing_disks;
