@@ -61,7 +61,7 @@ replaced it. Any committee from the named round on now counts. This cause was fo
 A coordinator also asked the evicted one for a missed restart, even while suspended and after the eviction. It decoded and verified the answer before it looked at the operator's signature, and held the lock that
 each step needs. The signature now comes first. The answer is still read, up to 1 GiB, until its sender is revoked.
 
-One size has no bound: a leader can abort rounds as fast as the others sign, and the transcript has every certificate.
+One size has no bound: a leader can abort rounds as fast as the others sign, and the transcript has every certificate. A [second review](eviction-review.md) closed both.
 
 ## Measurements
 
