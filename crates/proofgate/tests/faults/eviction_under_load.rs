@@ -34,6 +34,8 @@ struct History {
     calls: Vec<(Instant, Option<Instant>)>,
     opened_at: BTreeMap<u64, Instant>,
     results: BTreeMap<u64, RoundResult>,
+    /// By round, when each bank joined it and how its submission ended.
+    submissions: BTreeMap<u64, Vec<String>>,
 }
 
 /// The times from the start of the command.
@@ -60,6 +62,7 @@ async fn run_bank(bank: Bank, history: &RefCell<History>) {
         let round = bank.await_next_round().await.unwrap();
         let number = round.get_number();
         (history.borrow_mut().opened_at.entry(number)).or_insert_with(Instant::now);
+        let join_time = history.borrow().opened_at[&number].elapsed();
         sleep(ROUND_DURATION.mul_f64(rand::random_range(0.0..0.8))).await;
         let update = Vec::from_iter((0..DIMENSION).map(|_| rand::random_range(-9..=9i16)));
         let outcome = record_call(history, bank.submit(&round, update)).await;
@@ -67,6 +70,10 @@ async fn run_bank(bank: Bank, history: &RefCell<History>) {
             matches!(outcome, Ok(_) | Err(Error::Refused(_))),
             "{outcome:?}"
         );
+        let answer_time = history.borrow().opened_at[&number].elapsed();
+        let refusal = outcome.err().map(|error| error.to_string());
+        let line = format!("joined at {join_time:.2?}, answered at {answer_time:.2?}: {refusal:?}");
+        (history.borrow_mut().submissions.entry(number).or_default()).push(line);
         let certificate = record_call(history, bank.await_round_result(&round)).await;
         let result = certificate.unwrap().statement.result.clone();
         history.borrow_mut().results.insert(number, result);
@@ -95,7 +102,8 @@ async fn measure_eviction(cluster: &LocalCluster, history: &RefCell<History>) ->
     let result = wait_for("the next round's end", find_result).await;
     assert!(
         matches!(result, RoundResult::Published(_)),
-        "round {number}: {result:?}"
+        "round {number}: {result:?} {:#?}",
+        history.borrow().submissions.get(&number)
     );
     let find_answers = async || {
         let calls = &history.borrow().calls;
