@@ -15,7 +15,7 @@ every list of members. The earlier tests left it running unmodified, and an unmo
 | Give its view to every node that starts, and through them to the next leader | The first heartbeat raced with the first poll for revocations, and the evicted coordinator needs no election | A majority is polled first |
 | Fail audits after its eviction | A slow holder's mask sum was requested from the next member | A node's clients call no revoked coordinator |
 | Prevent `--suspend` with the entry that made it necessary | It replayed every stored entry | The log stores the applied index, and the replay ends there |
-| Hold the lock on the state for minutes per command | The cost of a decision was its repetitions times the false findings on it | Each submission is decided once |
+| Hold the lock on the state for 28 s per command | The cost of a decision was its repetitions times the false findings on it | Each submission is decided once |
 | Have a confirmed order dropped, with 6 coordinators and one down | Two members held it, two held a failed one, and the tie went by position | The eviction waits for the absent member, as it does for two certificates |
 | Delete checkpoints and audit data | The announcements that a snapshot omits were merged in memory only | The merged state is stored |
 | Grow the certificates until no transcript fits | Nothing limited the rate of rounds | A token bucket at each coordinator |

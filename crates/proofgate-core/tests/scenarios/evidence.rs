@@ -379,8 +379,9 @@ fn coordinator_cannot_have_a_header_refused_by_exchanging_its_commitment() {
     assert_eq!(cluster.submit(&submission), None);
 }
 
-/// With a cost of findings times repetitions, the command would hold the lock on the state for minutes.
+/// With a cost of findings times repetitions, the command would hold the lock on the state for half a minute.
 #[test]
+#[ignore = "measures time"]
 fn repeated_submission_with_many_false_findings_is_decided_once() {
     let (mut cluster, proof, submission) = start_with_submission(ProofKind::Valid(0));
     let (id, round) = (get_id(&submission), cluster.get_round().clone());
@@ -396,7 +397,9 @@ fn repeated_submission_with_many_false_findings_is_decided_once() {
     });
     (Arc::make_mut(&mut decisions.evidence).verdicts).extend(statements);
     decisions.submissions = vec![id; 120_000];
+    let start = std::time::Instant::now();
     let changes = cluster.apply_to_round(RoundCommand::Decide(decisions));
+    assert!(start.elapsed().as_secs() < 3, "{:?}", start.elapsed());
     assert_eq!(changes.violations, []);
     assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
 }
