@@ -465,6 +465,8 @@ async fn a_retried_operation_keeps_its_id() {
     operator.operate(Operation::Pause).await.unwrap();
     let ids = cluster.lock_service().operation_ids.clone();
     assert!(ids.len() > 1 && ids.iter().all(|id| *id == ids[0]));
+    // A refusal needs two coordinators.
+    cluster.set_fault(1, Fault::None);
     let error = operator
         .operate(Operation::Enroll(Vec::new()))
         .await
