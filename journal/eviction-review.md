@@ -49,4 +49,18 @@ A second call at every start would add a connection per bank.
 
 ## Measurements
 
-MEASUREMENTS
+Each finding has a test that failed without its fix. One command of 8 MiB with 40,000 false findings took 28 s to apply, and now 0.3 s.
+
+The ignored test `eviction_under_load` ran on a virtual machine with 8 cores, in a test build, with five clusters at once. Each run has 100 evictions, and every next round was published. The cells have the median and the maximum.
+
+| Run | The command | The last answer to a waiting bank | The opening of the next round |
+|---|---|---|---|
+| Before these fixes | 1.41 s, 3.64 s | 2.09 s, 3.79 s | 2.21 s, 3.78 s |
+| After, first | 1.55 s, 2.79 s | 2.25 s, 3.36 s | 2.32 s, 3.34 s |
+| After, second | 1.30 s, 2.12 s | 2.16 s, 3.00 s | 2.14 s, 2.96 s |
+
+An earlier run on an overloaded machine had one next round without an update. With five clusters on 2 cores, 9 of 58 next rounds were aborted for too few participants. Their banks had joined, and were refused as `late`: a round of 1.5 s has no slack
+for a starved prover.
+
+A cluster of `cf1131c`, with three ingest nodes and three verifiers, was stopped with three receipts in an open round, and upgraded directly by the steps of the changelog. It published that round, grew to four, and survived an eviction.
+Its old receipts, audit bundle and export verified.
