@@ -82,3 +82,4 @@ their time; [docs/](../docs) has the current ones.
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |
 | [user-check.md](user-check.md) | What an operator's and an ML team's use of the fixes found |
 | [tensor-storage.md](tensor-storage.md) | How the Python package treats offloaded, quantized, sharded and 16-bit weights |
+| [near-saturation.md](near-saturation.md) | Why eight machines collapsed with a third of their CPU idle, and what made a body cheaper |
