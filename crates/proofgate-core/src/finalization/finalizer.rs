@@ -269,20 +269,22 @@ impl Finalizer {
         }
         if self.computation.is_none()
             && let Some(sums) = sums
-            && let Some(masked_sum) = masked_sum.filter(|&sum| !self.is_rejected(sum, now))
         {
-            tasks.insert(Task::LoadMaskedSum(masked_sum));
-            self.computation = self.plan_computation(sums.seal, masked_sum);
+            tasks.insert(Task::StoreParticipants(sums.seal));
+            if let Some(masked_sum) = masked_sum.filter(|&sum| !self.is_rejected(sum, now)) {
+                tasks.insert(Task::LoadMaskedSum(masked_sum));
+                self.computation = self.plan_computation(sums.seal, masked_sum);
+            }
         }
-        if let Some(computation) = &self.computation {
+        if let Some(computation @ &Task::ComputeResult { seal, .. }) = self.computation.as_ref() {
             // A failed computation has consumed its inputs, so they are loaded again.
             self.prefetch = None;
             tasks.retain(|task| !task.is_input_of_result());
-            tasks.insert(computation.clone());
-            tasks.extend(
-                self.is_completed(computation)
-                    .then_some(Task::SignCertificate),
-            );
+            let inputs = [computation.clone(), Task::StoreParticipants(seal)];
+            if inputs.iter().all(|task| self.is_completed(task)) {
+                tasks.insert(Task::SignCertificate);
+            }
+            tasks.extend(inputs);
         }
         tasks
     }

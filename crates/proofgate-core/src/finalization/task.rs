@@ -30,8 +30,8 @@ pub enum Task {
     LoadMaskedSum(BlobRef),
     /// Loads the round's model and optimizer state.
     LoadBase,
-    /// Unmasks, audits, takes the server step and stores the result with its participants. It consumes
-    /// the outputs of the four tasks above.
+    /// Unmasks, audits, takes the server step and stores the result. It consumes the outputs of the
+    /// four tasks above.
     ComputeResult {
         /// The seal, which a majority has signed.
         seal: Seal,
@@ -40,7 +40,9 @@ pub enum Task {
         /// They cover each foreign subset once.
         releases: Vec<Release>,
     },
-    /// Has the signer sign that result, and offers the signature to the others' polls.
+    /// Stores the list of the participants of this seal. With 8 kB per bank, that takes longer than the result.
+    StoreParticipants(Seal),
+    /// Has the signer sign the outputs of those two, and offers the signature to the others' polls.
     SignCertificate,
     /// Logs the certificate if this coordinator is the leader.
     CommitCertificate,

@@ -182,11 +182,6 @@ impl SealedSums {
         self.0.list_foreign_subsets()
     }
 
-    /// Lists the participants by bank.
-    pub fn to_participants(&self) -> Participants {
-        self.0.to_participants()
-    }
-
     /// Removes the masks from `masked_sum`. For the index of a shard, `read_releases` must return
     /// sums that cover each foreign subset once.
     pub fn unmask(

@@ -99,7 +99,7 @@ impl Scenario {
             Task::FetchCiphertext(release) | Task::FetchKey(release) => {
                 is_answered(task, release.holder)
             }
-            Task::LoadBase | Task::LoadMaskedSum(_) => true,
+            Task::LoadBase | Task::LoadMaskedSum(_) | Task::StoreParticipants(_) => true,
             _ => false,
         };
         while let Some(task) = self.running.iter().find(is_ready).cloned() {

@@ -130,7 +130,9 @@ impl Step<'_> {
             }
             Task::SignSeal => (node.sign_seal(state, oracle))
                 .and_then(|()| node.seal.clone().map(TaskEvent::SealSigned)),
-            Task::LoadMaskedSum(_) | Task::LoadBase => Some(TaskEvent::Completed),
+            Task::LoadMaskedSum(_) | Task::LoadBase | Task::StoreParticipants(_) => {
+                Some(TaskEvent::Completed)
+            }
             Task::ComputeResult { releases, .. } => {
                 let seal = own.finalizer.get_seal().unwrap();
                 let releases = Vec::from_iter(releases.iter().map(|it| own.releases[it].clone()));

@@ -9,7 +9,7 @@ use proofgate_core::{
     signer::{Audit, ReleaseKey, SealedSums},
 };
 use proofgate_model::{
-    Evaluation, Model, OptimizerState, StepResult, TrainingSettings, take_server_step,
+    Evaluation, Model, OptimizerState, RoundReport, StepResult, TrainingSettings, take_server_step,
 };
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum, Parameters};
 use proofgate_transport::Status;
@@ -17,7 +17,7 @@ use proofgate_transport::Status;
 use crate::{
     coordinator::{blobs::BlobStore, distributor::ResultDistributor},
     failpoint,
-    node::{run_blocking, to_retry},
+    node::run_blocking,
 };
 
 /// Why a task has failed.
@@ -47,6 +47,36 @@ pub(super) struct ResultInputs {
     pub base: anyhow::Result<(Model, OptimizerState)>,
 }
 
+/// A result whose blobs are durable on this coordinator.
+pub(super) struct AuditedResult {
+    pub audit: Audit,
+    state: ModelState,
+    participant_count: u32,
+    aggregate: BlobRef,
+    report: Option<Box<RoundReport>>,
+    compact_step: Option<BlobRef>,
+}
+
+impl AuditedResult {
+    /// `participants` is the stored list, and `accepted_root` the Merkle root of its acceptances.
+    pub fn to_certificate(
+        &self,
+        announcement: &Announcement,
+        participants: BlobRef,
+        accepted_root: Digest,
+    ) -> Certificate {
+        let publication = Publication {
+            participant_count: self.participant_count,
+            accepted_root,
+            participants,
+            aggregate: self.aggregate,
+            report: self.report.clone(),
+            compact_step: self.compact_step,
+        };
+        announcement.to_certificate(self.state, RoundResult::Published(publication))
+    }
+}
+
 fn apply_and_evaluate(
     announcement: &Announcement,
     settings: &TrainingSettings,
@@ -65,26 +95,12 @@ fn apply_and_evaluate(
     Ok((next, evaluation))
 }
 
-/// Returns the stored list of the participants, and the Merkle root of their acceptances.
-async fn store_participants(
-    sums: SealedSums,
-    blobs: Arc<BlobStore>,
-) -> Result<(BlobRef, Digest), Status> {
-    let encode = move || {
-        let participants = sums.to_participants();
-        (participants.encode(), participants.compute_root())
-    };
-    let (bytes, accepted_root) = run_blocking(encode).await;
-    Ok((blobs.store_blob(bytes.into()).await?, accepted_root))
-}
-
-/// Returns the audited result, whose blobs are durable on this coordinator.
 pub(super) async fn compute_result(
     sums: SealedSums,
     inputs: ResultInputs,
-    blobs: &Arc<BlobStore>,
+    blobs: &BlobStore,
     distributor: &Arc<ResultDistributor>,
-) -> Result<(Audit, Certificate), Failure> {
+) -> Result<AuditedResult, Failure> {
     let ResultInputs {
         announcement,
         settings,
@@ -95,8 +111,6 @@ pub(super) async fn compute_result(
         releases,
         base,
     } = inputs;
-    // The list has 8 kB per bank, and takes as long to store as the rest takes to compute.
-    let participants = tokio::spawn(store_participants(sums.clone(), blobs.clone()));
     let round = announcement.statement.round;
     tracing::debug!(round, "unmasking");
     let read_releases = move |shard: usize| {
@@ -145,19 +159,17 @@ pub(super) async fn compute_result(
         blobs.store_blob(next.model.as_bytes().clone()),
         blobs.store_blob(next.optimizer_state.as_bytes().clone())
     )?;
-    let (participants, accepted_root) = participants.await.map_err(to_retry)??;
     let state = ModelState {
         model,
         optimizer_state,
         profile: evaluation.profile,
     };
-    let result = RoundResult::Published(Publication {
+    Ok(AuditedResult {
+        audit,
+        state,
         participant_count,
-        accepted_root,
-        participants,
         aggregate,
         report: evaluation.report.map(Box::new),
         compact_step,
-    });
-    Ok((audit, announcement.statement.to_certificate(state, result)))
+    })
 }

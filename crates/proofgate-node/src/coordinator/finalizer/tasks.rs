@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Committee, CoordinatorId, Endorsed, Signed,
+    Announcement, BlobRef, Certificate, Committee, CoordinatorId, Digest, Endorsed, Signed,
     finalization::{Finalizer, Release, Task, TaskEvent},
     signer::{Audit, ReleaseKey, Seal},
     state::{ClusterState, Command, Round, RoundCommand, derive_model_round},
@@ -16,7 +16,7 @@ use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_proto::{MIB, get_endpoint};
 use proofgate_transport::{Endpoint, Rpc, Status};
 
-use super::result::{Failure, ResultInputs, compute_result};
+use super::result::{AuditedResult, Failure, ResultInputs, compute_result};
 use crate::{
     coordinator::{
         blobs::BlobStore, distributor::ResultDistributor, exchange::OwnSignatures,
@@ -56,7 +56,9 @@ pub(super) enum Output {
     MaskedSum(Box<MaskedSum>),
     /// The error is that of the decoding.
     Base(anyhow::Result<(Model, OptimizerState)>),
-    Result(Audit, Box<Certificate>),
+    /// The stored list, and the Merkle root of the acceptances.
+    Participants(BlobRef, Digest),
+    Result(Box<AuditedResult>),
 }
 
 #[derive(Default)]
@@ -89,7 +91,9 @@ impl Outputs {
             }
             Err(Failure::Audit(error)) => TaskEvent::AuditFailed(format!("{error:#}")),
             Err(Failure::Unavailable(status)) => {
-                if let Task::ComputeResult { .. } | Task::LoadBase = task {
+                if let Task::ComputeResult { .. } | Task::LoadBase | Task::StoreParticipants(_) =
+                    task
+                {
                     tracing::warn!(
                         round,
                         cause = status.message(),
@@ -105,12 +109,17 @@ impl Outputs {
         self.0.remove(task);
     }
 
-    fn get_result(&self) -> (Audit, Certificate) {
-        let result = self.0.values().find_map(|output| match output {
-            Output::Result(audit, certificate) => Some((*audit, Certificate::clone(certificate))),
-            _ => None,
-        });
-        result.expect("the result is computed before it is signed")
+    fn create_certificate(&self, announcement: &Announcement) -> (Audit, Certificate) {
+        // The outputs are in the order of their tasks.
+        let mut outputs = (self.0.values())
+            .filter(|output| matches!(output, Output::Result(_) | Output::Participants(..)));
+        match (outputs.next(), outputs.next()) {
+            (Some(Output::Result(result)), Some(&Output::Participants(list, accepted_root))) => (
+                result.audit,
+                result.to_certificate(announcement, list, accepted_root),
+            ),
+            _ => unreachable!("the result and its participants are stored before they are signed"),
+        }
     }
 }
 
@@ -173,6 +182,7 @@ impl<'a> TaskRunner<'a> {
             }
             Task::LoadMaskedSum(blob) => self.load_masked_sum(blob).boxed(),
             Task::LoadBase => self.load_base().boxed(),
+            Task::StoreParticipants(_) => self.store_participants().boxed(),
             Task::ComputeResult {
                 seal: statement,
                 masked_sum,
@@ -201,7 +211,9 @@ impl<'a> TaskRunner<'a> {
                 self.compute_result(seal.expect("the result follows the seal"), inputs)
                     .boxed()
             }
-            Task::SignCertificate => self.sign_certificate(outputs.get_result()).boxed(),
+            Task::SignCertificate => self
+                .sign_certificate(outputs.create_certificate(&self.announcement.statement))
+                .boxed(),
             Task::CommitCertificate | Task::ProposeCertificate => {
                 let certificate = finalizer
                     .get_certificate()
@@ -301,6 +313,21 @@ impl<'a> TaskRunner<'a> {
         Ok(Output::Base(run_blocking(decode).await))
     }
 
+    async fn store_participants(&self) -> Result<Output, Failure> {
+        let sums = self
+            .components
+            .mask_sums
+            .wait_for_complete(self.get_number())
+            .await;
+        let encode = move || {
+            let participants = sums.to_participants();
+            (participants.encode(), participants.compute_root())
+        };
+        let (bytes, accepted_root) = run_blocking(encode).await;
+        let blob = self.components.blobs.store_blob(bytes.into()).await?;
+        Ok(Output::Participants(blob, accepted_root))
+    }
+
     async fn compute_result(
         &self,
         seal: Endorsed<Seal>,
@@ -314,8 +341,8 @@ impl<'a> TaskRunner<'a> {
             ..
         } = self.components;
         let sums = mask_sums.open_sums(node.principal, &seal).await?;
-        let (audit, certificate) = compute_result(sums, inputs, blobs, distributor).await?;
-        Ok(Output::Result(audit, certificate.into()))
+        let result = compute_result(sums, inputs, blobs, distributor).await?;
+        Ok(Output::Result(result.into()))
     }
 
     async fn sign_certificate(
