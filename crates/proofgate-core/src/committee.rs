@@ -1,12 +1,13 @@
 //! The coordinators, their subsets, and the signed chain of changes to them.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, PublicKey, SignatureError, Statement,
+    CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement,
+    consortium_error::ConsortiumError, signed::verify_signature_once,
 };
 
 /// The public description of one coordinator.
@@ -21,161 +22,6 @@ pub struct Member {
     pub signing_key: PublicKey,
     /// The X25519 key to which subset keys are encrypted.
     pub wrapping_key: PublicKey,
-}
-
-/// The public root of trust of a cluster, which every bank and node holds as `consortium.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Consortium {
-    /// The version of this format.
-    pub format_version: u32,
-    /// A random id that binds every proof and signature to this cluster.
-    pub cluster_id: Digest,
-    /// Neither coordinators nor banks take part in a round whose `min_participants` is lower.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub participant_floor: Option<u32>,
-    /// Coordinators sign no round in which fewer accepted banks can share a weight. The default is 3.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub class_floor: Option<u32>,
-    /// The founding operators.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub operators: Vec<OperatorKey>,
-    /// The floor and the operators of a cluster that was founded in version 1, and so without them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub upgrade: Option<Endorsed<Charter>>,
-    /// The founding coordinators.
-    pub coordinators: Vec<Member>,
-    /// Signed changes of the committee, oldest first. With them, a process finds the cluster when
-    /// no founding coordinator is left.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub committee_changes: Vec<Endorsed<Committee>>,
-}
-
-/// A consortium or committee that cannot run.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ConsortiumError {
-    /// The format version is unknown.
-    #[error("format_version is {0}; this release reads versions 1 and 2")]
-    UnsupportedVersion(u32),
-    /// The number of coordinators is not supported.
-    #[error("a committee has 3 to 7 coordinators; found {0}")]
-    InvalidSize(usize),
-    /// Two coordinators share a value that must be unique.
-    #[error("two coordinators have the same {0}")]
-    Duplicate(&'static str),
-    /// A committee change is not signed by the committee before it.
-    #[error("invalid committee_changes: {0}")]
-    InvalidChange(SignatureError),
-    /// The floor is out of range.
-    #[error("participant_floor is {0}; expected 1 to {max}", max = crate::MAX_BANK_COUNT)]
-    InvalidFloor(u32),
-    /// The floor of a weight class is out of range.
-    #[error("class_floor is {0}; expected 1 to {max}", max = crate::MAX_BANK_COUNT)]
-    InvalidClassFloor(u32),
-    /// There is no operator, or two share an id or a key.
-    #[error("expected one or more operators, each with its own id and key")]
-    InvalidOperators,
-    /// The keys of the file do not fit its format version.
-    #[error(
-        "version 2 has either participant_floor and operators, or upgrade; version 1 has none of them"
-    )]
-    InvalidCharter,
-    /// The upgrade is not signed by a committee.
-    #[error("invalid upgrade: {0}")]
-    InvalidUpgrade(SignatureError),
-}
-
-impl Consortium {
-    /// The current value of `format_version`.
-    pub const FORMAT_VERSION: u32 = 2;
-
-    /// Describes a new cluster.
-    pub fn new(
-        cluster_id: Digest,
-        coordinators: Vec<Member>,
-        operators: Vec<OperatorKey>,
-        participant_floor: u32,
-    ) -> Self {
-        Self {
-            format_version: Self::FORMAT_VERSION,
-            cluster_id,
-            participant_floor: Some(participant_floor),
-            class_floor: None,
-            operators,
-            upgrade: None,
-            coordinators,
-            committee_changes: Vec::new(),
-        }
-    }
-
-    /// Checks the format version, the coordinators, the committee changes and the charter.
-    pub fn validate(&self) -> Result<(), ConsortiumError> {
-        let has_founding_keys = self.participant_floor.is_some() || !self.operators.is_empty();
-        match (self.format_version, has_founding_keys, &self.upgrade) {
-            (1, false, None) | (2, false, Some(_)) => {}
-            (2, true, None) if self.participant_floor.is_some() => {}
-            (1 | 2, ..) => return Err(ConsortiumError::InvalidCharter),
-            (version, ..) => return Err(ConsortiumError::UnsupportedVersion(version)),
-        }
-        if !(1..=crate::MAX_BANK_COUNT).contains(&self.get_class_floor()) {
-            return Err(ConsortiumError::InvalidClassFloor(self.get_class_floor()));
-        }
-        self.to_committee().validate()?;
-        let committees = self.to_chain()?;
-        if let Some(upgrade) = &self.upgrade {
-            let verified = committees.verify_charter(upgrade);
-            verified.map_err(ConsortiumError::InvalidUpgrade)?;
-        }
-        self.get_charter().iter().try_for_each(Charter::validate)
-    }
-
-    /// Returns `class_floor`, or its default.
-    pub fn get_class_floor(&self) -> u32 {
-        self.class_floor.unwrap_or(crate::DEFAULT_CLASS_FLOOR)
-    }
-
-    /// Returns the charter with which the cluster was founded; `None` if that was in version 1.
-    pub fn get_founding_charter(&self) -> Option<Charter> {
-        Some(Charter {
-            cluster_id: self.cluster_id,
-            first_round: 0,
-            participant_floor: self.participant_floor?,
-            operators: self.operators.clone(),
-        })
-    }
-
-    /// Returns the founding charter or that of the upgrade; `None` in a file of version 1.
-    pub fn get_charter(&self) -> Option<Charter> {
-        let upgrade = self.upgrade.as_ref();
-        (upgrade.map(|upgrade| upgrade.statement.clone())).or_else(|| self.get_founding_charter())
-    }
-
-    /// Returns the founding committee and its verified `committee_changes`.
-    pub fn to_chain(&self) -> Result<CommitteeChain, ConsortiumError> {
-        let mut chain = CommitteeChain::new(self);
-        for change in &self.committee_changes {
-            chain
-                .extend(change.clone())
-                .map_err(ConsortiumError::InvalidChange)?;
-        }
-        Ok(chain)
-    }
-
-    /// Returns the founding committee.
-    pub fn to_committee(&self) -> Committee {
-        let members = self
-            .coordinators
-            .iter()
-            .cloned()
-            .sorted_by_key(|member| member.id)
-            .collect();
-        Committee {
-            cluster_id: self.cluster_id,
-            version: 0,
-            first_round: 0,
-            members,
-        }
-    }
 }
 
 /// The coordinators that run the rounds from `first_round` until the next committee's.
@@ -277,14 +123,6 @@ pub struct CommitteeChain {
 }
 
 impl CommitteeChain {
-    /// Starts a chain at the founding committee of `consortium`.
-    pub fn new(consortium: &Consortium) -> Self {
-        Self {
-            founding: consortium.to_committee(),
-            changes: Vec::new(),
-        }
-    }
-
     /// Lists the committees, oldest first.
     pub fn list_committees(&self) -> impl Iterator<Item = &Committee> {
         let successors = self.changes.iter().map(|change| &change.statement);
@@ -358,5 +196,35 @@ impl CommitteeChain {
         } else {
             Err(SignatureError::WrongCluster { expected, found })
         }
+    }
+}
+
+impl<T: Statement> Endorsed<T> {
+    /// Wraps `statement` with no signatures.
+    pub fn new(statement: T) -> Self {
+        Self {
+            statement,
+            signatures: BTreeMap::new(),
+        }
+    }
+
+    /// Checks that every signature is valid and that the signers are a majority of `committee`.
+    pub fn verify(&self, committee: &Committee) -> Result<(), SignatureError> {
+        let (expected, found) = (committee.get_majority(), self.signatures.len());
+        if found < expected {
+            return Err(SignatureError::NoMajority { expected, found });
+        }
+        self.verify_signatures(committee)
+    }
+
+    /// Checks that every signature is valid and by a member of `committee`, however many there are.
+    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), SignatureError> {
+        let digest = self.statement.compute_digest();
+        self.signatures.iter().try_for_each(|(&signer, signature)| {
+            let member = committee
+                .find_member(signer)
+                .ok_or(SignatureError::UnknownSigner(signer))?;
+            verify_signature_once::<T>(digest, member.signing_key, signature)
+        })
     }
 }

@@ -4,6 +4,9 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
+/// The most banks that a setting can count.
+pub const MAX_BANK_COUNT: u32 = 1_000_000;
+
 /// Text that is not a valid identifier.
 #[derive(Debug, thiserror::Error)]
 #[error("expected {expected}, found {found:?}")]
@@ -215,3 +218,12 @@ implement_serde!(
     |principal: &Principal| (principal.role, principal.id),
     |(role, id)| Principal::new(role, id)
 );
+
+/// Identifies one submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubmissionId {
+    /// The bank.
+    pub bank: BankId,
+    /// The digest of the header, which covers the round.
+    pub digest: Digest,
+}

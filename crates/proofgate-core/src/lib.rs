@@ -6,6 +6,8 @@ extern crate self as proofgate_core;
 mod charter;
 pub mod closing;
 mod committee;
+mod consortium;
+mod consortium_error;
 pub mod decision;
 pub mod duration;
 pub mod encoding;
@@ -34,20 +36,23 @@ mod violation;
 mod weights;
 
 pub use charter::{Charter, OperatorKey};
-pub use committee::{Committee, CommitteeChain, Consortium, ConsortiumError, Member};
-pub use ids::{BankId, CoordinatorId, Digest, ParseIdError, Principal, PublicKey, Role, SiteId};
+pub use committee::{Committee, CommitteeChain, Member};
+pub use consortium::Consortium;
+pub use consortium_error::ConsortiumError;
+pub use ids::{
+    BankId, CoordinatorId, Digest, MAX_BANK_COUNT, ParseIdError, Principal, PublicKey, Role,
+    SiteId, SubmissionId,
+};
 pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
 pub use refusal::{Outcome, Refusal, RefusalNotice};
 pub use registry::{NodeRegistry, Registration};
-pub use settings::{MAX_BANK_COUNT, MIN_VERDICT_SITES, RangeError, RoundSettings};
+pub use settings::{MIN_VERDICT_SITES, RangeError, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
     AbortReason, Announcement, BANK_PROTOCOL_VERSION, BlobRef, Certificate, ModelState,
     Publication, Replacement, RoundResult, derive_parameters, list_segment_bounds,
 };
-pub use submission::{
-    Body, Commitment, Header, Participant, Participants, Submission, SubmissionId,
-};
+pub use submission::{Body, Commitment, Header, Participant, Participants, Submission};
 pub use violation::Violation;
 pub use weights::{
     BankSizes, CLASS_COUNT, DEFAULT_CLASS_FLOOR, WeightClass, WeightClasses, Weights,

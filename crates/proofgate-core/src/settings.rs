@@ -5,12 +5,8 @@ use std::{ops::RangeInclusive, time::Duration};
 use proofgate_model::{PlanInputs, SettingsError, TrainingPlan, TrainingSettings};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::timeouts::MIN_SILENCE_TIMEOUT;
+use crate::{ModelState, ids::MAX_BANK_COUNT, timeouts::MIN_SILENCE_TIMEOUT};
 
-use crate::ModelState;
-
-/// The most banks that a setting can count.
-pub const MAX_BANK_COUNT: u32 = 1_000_000;
 /// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
 pub const MIN_VERDICT_SITES: usize = 2;
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(3_600);

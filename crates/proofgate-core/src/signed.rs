@@ -6,7 +6,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, CoordinatorId, Digest, Principal, PublicKey, Violation, encoding};
+use crate::{CoordinatorId, Digest, Principal, PublicKey, Violation, encoding};
 
 /// Covers the signatures between their arrival and their last check, in the largest burst.
 const SIGNATURE_CACHE_CAPACITY: usize = 1 << 16;
@@ -164,34 +164,4 @@ pub struct Endorsed<T> {
     pub statement: T,
     /// Signatures over the statement's digest.
     pub signatures: BTreeMap<CoordinatorId, Signature>,
-}
-
-impl<T: Statement> Endorsed<T> {
-    /// Wraps `statement` with no signatures.
-    pub fn new(statement: T) -> Self {
-        Self {
-            statement,
-            signatures: BTreeMap::new(),
-        }
-    }
-
-    /// Checks that every signature is valid and that the signers are a majority of `committee`.
-    pub fn verify(&self, committee: &Committee) -> Result<(), SignatureError> {
-        let (expected, found) = (committee.get_majority(), self.signatures.len());
-        if found < expected {
-            return Err(SignatureError::NoMajority { expected, found });
-        }
-        self.verify_signatures(committee)
-    }
-
-    /// Checks that every signature is valid and by a member of `committee`, however many there are.
-    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), SignatureError> {
-        let digest = self.statement.compute_digest();
-        self.signatures.iter().try_for_each(|(&signer, signature)| {
-            let member = committee
-                .find_member(signer)
-                .ok_or(SignatureError::UnknownSigner(signer))?;
-            verify_signature_once::<T>(digest, member.signing_key, signature)
-        })
-    }
 }

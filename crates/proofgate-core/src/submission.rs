@@ -8,8 +8,8 @@ use proofgate_proof::{Parameters, ProvenUpdate, RoundContext};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, AcceptanceTree, BankId, BankSigned, Digest, Refusal, Statement,
-    encoding::{self, DecodeError},
+    Acceptance, AcceptanceTree, BankId, BankSigned, Digest, Refusal, Statement, encoding,
+    encoding::DecodeError, ids::SubmissionId,
 };
 
 /// A bank's binding commitment to its update for one round. The first one in the log wins.
@@ -120,15 +120,6 @@ impl Header {
             masked_update,
         })
     }
-}
-
-/// Identifies one submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SubmissionId {
-    /// The bank.
-    pub bank: BankId,
-    /// The digest of the header, which covers the round.
-    pub digest: Digest,
 }
 
 /// The bulk data of a submission, checked against its header. It is sent and stored as the

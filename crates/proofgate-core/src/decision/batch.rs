@@ -6,11 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{DecisionContext, Disagreement, Evidence};
-use crate::{
-    Signed, SubmissionId,
-    encoding::count_bytes,
-    state::{BodyReports, Command},
-};
+use crate::{Signed, SubmissionId, encoding::count_bytes, state::BodyReports};
 
 /// The limit on the canonical encoding of a [`SubmissionBatch`].
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -96,32 +92,11 @@ impl SubmissionBatch {
         }
     }
 
-    /// Moves the batches among `commands` behind the headers that they need, and joins them. The
-    /// acceptances of an entry then share one Merkle root, and one signature per coordinator.
-    ///
-    /// More evidence never undoes a decision, so the result is valid if each batch was.
-    pub fn merge_commands(commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
-        let (mut others, mut merged) = (Vec::new(), Vec::<(Self, usize)>::new());
-        for command in commands {
-            let Command::Batch(batch) = command else {
-                others.push(command);
-                continue;
-            };
-            let length = count_bytes(&batch);
-            match merged.last_mut() {
-                Some((last, total))
-                    if last.round == batch.round && *total + length <= MAX_BATCH_BYTES =>
-                {
-                    extend_statements(&mut last.reports, &batch.reports);
-                    last.submissions.extend(batch.submissions);
-                    Arc::make_mut(&mut last.evidence).merge(&batch.evidence);
-                    *total += length;
-                }
-                _ => merged.push((batch, length)),
-            }
-        }
-        others.extend(merged.into_iter().map(|(batch, _)| Command::Batch(batch)));
-        others
+    /// Adds the submissions and the evidence of `batch`, which is of the same round.
+    pub(crate) fn merge(&mut self, batch: Self) {
+        extend_statements(&mut self.reports, &batch.reports);
+        self.submissions.extend(batch.submissions);
+        Arc::make_mut(&mut self.evidence).merge(&batch.evidence);
     }
 }
 

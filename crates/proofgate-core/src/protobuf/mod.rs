@@ -4,6 +4,7 @@
 //! between each message and the Rust type of the same name. docs/formats.md has the rules for
 //! changing a message.
 
+mod conversions;
 mod layout;
 mod values;
 
@@ -91,25 +92,4 @@ macro_rules! include_conversions {
     ($name:literal) => {
         include!(concat!(env!("OUT_DIR"), "/", $name, ".conversions.rs"));
     };
-}
-
-mod conversions {
-    use proofgate_model::{OptimizerKind, TrainingSettings};
-
-    use crate::{
-        closing::*,
-        decision::*,
-        eviction::MemberState,
-        history::*,
-        signer::*,
-        state::{Vote as AbortVote, *},
-        *,
-    };
-
-    type IndexRange = std::ops::Range<usize>;
-
-    include_conversions!("common");
-    include_conversions!("command");
-    include_conversions!("history");
-    include_conversions!("state");
 }

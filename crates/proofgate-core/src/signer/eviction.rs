@@ -16,9 +16,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Denial, Record, Rule, Signer, Unsynced,
-    record::{Freeze, SignedResult},
+    Denial, Record, Rule, Unsynced,
+    record::{Freeze, FrozenRecord, SignedResult},
     rule::Rules,
+    signer_state::Signer,
 };
 use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
@@ -44,27 +45,6 @@ pub struct Eviction {
 
 impl Statement for Eviction {
     const DOMAIN: &'static str = "proofgate/eviction/v1";
-}
-
-/// What a signer had signed when it froze. It has one such statement per eviction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FrozenRecord {
-    /// The digest of the [`Eviction`].
-    pub eviction: Digest,
-    /// The signer's latest committee.
-    pub committee_version: u32,
-    /// The digest of that committee's successor.
-    pub successor: Option<Digest>,
-    /// The signer's latest round. The round before it is certified.
-    pub round: u64,
-    /// The digest of that round's announcement.
-    pub announcement: Option<Digest>,
-    /// The digest of that round's certificate.
-    pub certificate: Option<Digest>,
-}
-
-impl Statement for FrozenRecord {
-    const DOMAIN: &'static str = "proofgate/frozen-record/v1";
 }
 
 /// A signer's answer to an [`Eviction`], with the statements whose digests it names.

@@ -14,20 +14,21 @@
 mod chain;
 mod eviction;
 mod keys;
+mod open_round;
 mod record;
 mod release;
 mod round;
 mod rule;
+mod signer_state;
 mod sums;
 mod tally;
 
 use std::sync::Arc;
 
 pub use chain::{Head, Seal};
-use ed25519_dalek::{Signature, Signer as _, SigningKey};
+use ed25519_dalek::{Signature, Signer as _};
 pub use eviction::{
-    Eviction, FrozenRecord, RecordSummary, Report, Resolution, SealProgress, Settlement,
-    SignedSettlement,
+    Eviction, RecordSummary, Report, Resolution, SealProgress, Settlement, SignedSettlement,
 };
 pub use keys::{RoundKeys, SubsetKey, UnusableKey};
 use proofgate_proof::{KeyError, SecretKey};
@@ -39,40 +40,15 @@ pub use sums::{
 };
 pub use tally::Tally;
 
-use self::{record::SignedState, round::OpenRound, rule::Rules};
+pub use self::{
+    record::FrozenRecord,
+    signer_state::{Signer, SignerKeys},
+};
+use self::{record::SignedState, rule::Rules};
 use crate::{
-    Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, Signed,
-    Statement,
+    Committee, CommitteeChain, Consortium, Digest, Signed, Statement,
     state::{ClusterState, Subject},
 };
-
-/// The secrets of one coordinator.
-pub struct SignerKeys {
-    /// The coordinator.
-    pub id: CoordinatorId,
-    /// Signs statements.
-    pub signing_key: SigningKey,
-    /// Decrypts subset keys.
-    pub wrapping_key: SecretKey,
-}
-
-/// Decides what one coordinator signs and releases.
-pub struct Signer {
-    keys: SignerKeys,
-    rules: Rules,
-    record: Record,
-    /// The record of the latest output, and the number of changes until then.
-    issued: (Record, u64),
-    /// From this coordinator's own `consortium.toml`, which no log can change.
-    consortium: Consortium,
-    /// Verified by the signer itself, like `predecessor` and `round`.
-    committees: CommitteeChain,
-    /// The certificate of the round before that of the record.
-    predecessor: Option<Arc<Endorsed<Certificate>>>,
-    round: Option<OpenRound>,
-    /// The last round that may be sealed, while an eviction is about to freeze the signer.
-    seal_limit: Option<u64>,
-}
 
 /// Signatures on statements in the log, and the first reason for which others are missing.
 #[derive(Debug, Default)]

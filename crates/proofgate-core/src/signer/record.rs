@@ -4,11 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrozenRecord, Head};
-use crate::{
-    Certificate, Committee, Digest, Endorsed, Statement,
-    encoding::{self, DecodeError},
-};
+use super::Head;
+use crate::{Certificate, Committee, Digest, Endorsed, Statement, encoding, encoding::DecodeError};
 
 const FORMAT_VERSION: u8 = 1;
 /// A disk writes this many aligned bytes atomically.
@@ -147,4 +144,25 @@ impl<T> Unsynced<T> {
     pub fn sync<E>(self, store: impl FnOnce(&Record) -> Result<(), E>) -> Result<T, E> {
         store(&self.record).map(|()| self.output)
     }
+}
+
+/// What a signer had signed when it froze. It has one such statement per eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrozenRecord {
+    /// The digest of the [`Eviction`].
+    pub eviction: Digest,
+    /// The signer's latest committee.
+    pub committee_version: u32,
+    /// The digest of that committee's successor.
+    pub successor: Option<Digest>,
+    /// The signer's latest round. The round before it is certified.
+    pub round: u64,
+    /// The digest of that round's announcement.
+    pub announcement: Option<Digest>,
+    /// The digest of that round's certificate.
+    pub certificate: Option<Digest>,
+}
+
+impl Statement for FrozenRecord {
+    const DOMAIN: &'static str = "proofgate/frozen-record/v1";
 }

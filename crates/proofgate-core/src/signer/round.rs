@@ -3,21 +3,14 @@
 use std::sync::Arc;
 
 use super::{
-    Additions, Audit, Denial, RoundKeys, Rule, RunningSums, Seal, SealedSums, Signer, Unsynced,
-    chain::Chain, record::SignedResult,
+    Additions, Audit, Denial, RoundKeys, Rule, RunningSums, Seal, SealedSums, Unsynced,
+    chain::Chain, open_round::OpenRound, record::SignedResult, signer_state::Signer,
 };
 use crate::{
     AbortReason, Announcement, Certificate, Digest, Endorsed, ModelState, Replacement, RoundResult,
     Signed, Statement,
     state::{ClusterState, ModelChange, Operation, Phase, Round, RoundOrders, Subject, Vote},
 };
-
-/// What the signer has verified of the record's round.
-pub(super) struct OpenRound {
-    announcement: Announcement,
-    pub keys: Arc<RoundKeys>,
-    chain: Chain,
-}
 
 impl Signer {
     /// Returns the subset keys of the round in `state`.
@@ -333,15 +326,5 @@ impl Signer {
         let consent = self.record.signed_state.consent;
         let is_free = consent.is_none_or(|index| index < round.dismissed_abort_count);
         self.rules.check(Rule::KeepsConsent, is_free)
-    }
-}
-
-impl OpenRound {
-    fn to_seal(&self) -> Seal {
-        Seal {
-            round: self.announcement.round,
-            announcement: self.keys.announcement,
-            head: self.chain.get_head(),
-        }
     }
 }

@@ -1,28 +1,11 @@
 //! The bodies that a round still needs: until they are folded into a durable sum, or expire.
 
-use serde::{Deserialize, Serialize};
-
-use super::{Attempt, AttemptStatus, Changes, Holder, Round};
-use crate::{AbortReason, BlobRef, Refusal, SubmissionId};
-
-/// The sum of the masked updates of a round's first acceptances, durable on a majority of coordinators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fold {
-    /// The number of acceptances.
-    pub participant_count: u32,
-    /// The encoded sum.
-    pub masked_sum: BlobRef,
-}
-
-/// The missing bodies for which a closed round no longer waits.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ExpiredBodies {
-    /// Each body, with the holders that the leader saw.
-    pub bodies: Vec<(SubmissionId, Vec<Holder>)>,
-    /// The time for which the leader has waited since the deadline. It is 0 in a log of release 0.2,
-    /// whose refusals state the body window.
-    pub waited_ms: u64,
-}
+use super::{
+    Attempt, AttemptStatus, Round,
+    changes::Changes,
+    command::{ExpiredBodies, Fold},
+};
+use crate::{AbortReason, Refusal};
 
 impl Round {
     /// Returns the number of acceptances in the latest fold.

@@ -6,31 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Changes, Phase, Round};
+use super::{Phase, Round, changes::Changes, round::AbortRequest, subject::Vote};
 use crate::{
     AbortReason, Announcement, Certificate, CoordinatorId, Digest, Endorsed, ModelState, Refusal,
     RoundResult, Statement, encoding,
 };
-
-/// An abort that awaits the signers' votes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AbortRequest {
-    /// The reason, which goes into the certificate.
-    pub reason: AbortReason,
-    /// The signers that have promised to sign nothing that excludes the abort.
-    pub consents: BTreeSet<CoordinatorId>,
-}
-
-/// A signer's answer to an [`AbortRequest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Vote {
-    /// The number of requests that the round dismissed before this one.
-    pub request_index: u32,
-    /// False if the signer has already signed something that excludes the abort.
-    pub is_consent: bool,
-}
 
 impl Announcement {
     /// Returns whether this opens the round after `previous`, from the model that it certifies.

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReports, ExpiredBodies, Fold, Order, Subject, Tick};
+use super::{BodyReports, Holder, Order, Subject, Tick};
 use crate::{
-    BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Endorsed, Header, Signed,
-    decision::{Decisions, SubmissionBatch},
+    BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Digest, Endorsed, Header, Signed,
+    Statement, SubmissionId,
+    decision::{Decisions, MAX_BATCH_BYTES, SubmissionBatch},
+    encoding::count_bytes,
     signer::SubsetKey,
 };
 
@@ -69,4 +71,62 @@ pub enum RoundCommand {
     },
     /// The certificate of the next model, which a majority has signed outside the log.
     Publish(Box<Endorsed<Certificate>>),
+}
+
+/// The sum of the masked updates of a round's first acceptances, durable on a majority of coordinators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fold {
+    /// The number of acceptances.
+    pub participant_count: u32,
+    /// The encoded sum.
+    pub masked_sum: BlobRef,
+}
+
+/// The missing bodies for which a closed round no longer waits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExpiredBodies {
+    /// Each body, with the holders that the leader saw.
+    pub bodies: Vec<(SubmissionId, Vec<Holder>)>,
+    /// The time for which the leader has waited since the deadline. It is 0 in a log of release 0.2,
+    /// whose refusals state the body window.
+    pub waited_ms: u64,
+}
+
+/// A newcomer's statement that it holds the log and the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readiness {
+    /// The cluster. A coordinator joins it at most once.
+    pub cluster_id: Digest,
+}
+
+impl Statement for Readiness {
+    const DOMAIN: &'static str = "proofgate/readiness/v1";
+}
+
+impl SubmissionBatch {
+    /// Moves the batches among `commands` behind the headers that they need, and joins them. The
+    /// acceptances of an entry then share one Merkle root, and one signature per coordinator.
+    ///
+    /// More evidence never undoes a decision, so the result is valid if each batch was.
+    pub fn merge_commands(commands: impl IntoIterator<Item = Command>) -> Vec<Command> {
+        let (mut others, mut merged) = (Vec::new(), Vec::<(Self, usize)>::new());
+        for command in commands {
+            let Command::Batch(batch) = command else {
+                others.push(command);
+                continue;
+            };
+            let length = count_bytes(&batch);
+            match merged.last_mut() {
+                Some((last, total))
+                    if last.round == batch.round && *total + length <= MAX_BATCH_BYTES =>
+                {
+                    last.merge(batch);
+                    *total += length;
+                }
+                _ => merged.push((batch, length)),
+            }
+        }
+        others.extend(merged.into_iter().map(|(batch, _)| Command::Batch(batch)));
+        others
+    }
 }

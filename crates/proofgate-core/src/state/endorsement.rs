@@ -4,28 +4,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ed25519_dalek::Signature;
-use serde::{Deserialize, Serialize};
 
-use super::{Changes, ClusterState, Ledger, Phase, Vote};
+use super::{Ledger, Phase, Vote, changes::Changes, cluster_state::ClusterState, subject::Subject};
 use crate::{
     Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation,
     signed::verify_signature_once,
 };
-
-/// A statement in the log that awaits signatures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Subject {
-    /// The announcement of a round.
-    Announcement(u64),
-    /// A round's batch of acceptances, by its index.
-    Batch(u64, u32),
-    /// A vote on the request to abort a round.
-    AbortVote(u64, Vote),
-    /// The certificate of an aborted round.
-    Abort(u64),
-    /// A committee, by its version.
-    Committee(u32),
-}
 
 impl Ledger {
     /// Returns the batch at `index`, with its acceptances.

@@ -1,49 +1,13 @@
 //! Which nodes store each body. A node speaks only of its own copy, and signs what it says.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
-    Attempt, AttemptStatus, Changes, ClusterState, Ledger, Phase, Round, ledger::find_attempt_mut,
+    Attempt, AttemptStatus, Ledger, Phase, Round,
+    body_reports::{BodyReport, BodyReports, Holder},
+    changes::Changes,
+    cluster_state::ClusterState,
+    ledger::find_attempt_mut,
 };
-use crate::{
-    Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId,
-};
-
-/// An ingest role that stores a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    /// The node.
-    pub node: Principal,
-    /// Changes whenever the node starts.
-    pub incarnation: u64,
-}
-
-/// What an ingest role found.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum BodyReport {
-    /// The body matches its header and is durable on the node. It counts as stored once it has as many such
-    /// reports as a subset has members, from two sites at least.
-    Stored,
-    /// The bank itself sent bytes that do not match its header. The reports of two sites refuse the submission.
-    Mismatch(Box<Refusal>),
-    /// The node's copy is missing or corrupt.
-    Lost,
-}
-
-/// A batch of one ingest role's reports.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct BodyReports {
-    /// The digest of the announcement against which the node checked the bodies.
-    pub announcement: Digest,
-    /// The node's incarnation.
-    pub incarnation: u64,
-    /// The reports.
-    pub reports: Vec<(SubmissionId, BodyReport)>,
-}
-
-impl Statement for BodyReports {
-    const DOMAIN: &'static str = "proofgate/body-reports/v1";
-}
+use crate::{MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, Statement, SubmissionId};
 
 impl ClusterState {
     /// Returns whether applying `signed` would change this state.

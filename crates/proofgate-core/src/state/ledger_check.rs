@@ -15,7 +15,7 @@ use super::{
     Attempt, AttemptStatus, BankRecord, BodyReport, Round, StateError,
     admission::{check_commitment_form, check_committed_header, check_model},
     evidence::verify_bank,
-    state_check::require_support,
+    state_error::require_support,
 };
 use crate::{
     AcceptanceTree, BankId, BankSigned, Certificate, Commitment, Digest, Header, MIN_VERDICT_SITES,

@@ -3,8 +3,12 @@
 
 mod admission;
 mod bodies;
+mod body_reports;
 mod certification;
+mod changes;
+mod checkpoint_policy;
 mod clock;
+mod cluster_state;
 mod command;
 mod endorsement;
 mod evidence;
@@ -14,6 +18,7 @@ mod holders;
 mod ledger;
 mod ledger_check;
 mod matches;
+mod operate;
 mod operation;
 mod operation_error;
 mod order;
@@ -28,8 +33,11 @@ mod round;
 mod round_orders;
 mod sizes;
 mod state_check;
+mod state_error;
+mod subject;
 mod succession;
 mod transcript;
+mod upgrade;
 mod verdicts;
 pub mod voters;
 
@@ -39,87 +47,38 @@ use std::{
 };
 
 pub use admission::MAX_ATTEMPTS;
-pub use bodies::{ExpiredBodies, Fold};
+pub use body_reports::{BodyReport, BodyReports, Holder};
 use bytes::Bytes;
-pub use certification::{AbortRequest, Vote};
+pub use changes::Changes;
+pub use checkpoint_policy::CheckpointPolicy;
 pub use clock::{ExtensionCause, RoundClock, Tick};
-pub use command::{Command, RoundCommand};
-pub use endorsement::Subject;
-pub use holders::{BodyReport, BodyReports, Holder};
+pub use cluster_state::ClusterState;
+pub use command::{Command, ExpiredBodies, Fold, Readiness, RoundCommand};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use matches::MatchedClaims;
-pub use operation::Operation;
+pub use operation::{ModelChange, Operation};
 pub use operation_error::OperationError;
 pub use order::{OperationRecord, OperatorChain, Order};
 pub use ordered_state::OrderedState;
 use proofgate_model::TrainingPlan;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
-pub use registration::Upgrade;
-pub use replacement::{ModelChange, derive_model_round, find_due_replacement};
+pub use replacement::{derive_model_round, find_due_replacement};
 pub use restart::{Restart, RestartOrder};
-pub use retained::CheckpointPolicy;
 pub use roster::{Enrollment, Exclusions, Roster};
-pub use round::{Phase, Round};
+pub use round::{AbortRequest, Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
 use sizes::derive_step_gain;
-pub use state_check::StateError;
-pub use succession::Readiness;
+pub use state_error::StateError;
+pub use subject::{Subject, Vote};
 pub use transcript::{ReceiptBatch, Transcript};
+pub use upgrade::Upgrade;
 
 use crate::{
-    Announcement, BankId, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId,
-    Endorsed, Member, ModelState, NodeRegistry, RoundSettings, Signed, Statement, Violation,
+    Announcement, Certificate, CommitteeChain, Consortium, Endorsed, RoundSettings, Statement,
     WeightClasses,
     protobuf::{DecodeError, Message},
     schema,
-    signer::SubsetKey,
 };
-
-/// What applying commands changed, for those who wait.
-#[derive(Debug, Default)]
-pub struct Changes {
-    /// The banks that have a new outcome, or whose body is needed again.
-    pub banks: Vec<BankId>,
-    /// Why commands were skipped that no honest leader logs.
-    pub violations: Vec<Violation>,
-}
-
-/// The whole replicated state. Only log entries change it.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ClusterState {
-    /// The committees, past and present.
-    pub committees: CommitteeChain,
-    /// The members that take over between two rounds, once no newcomer is awaited.
-    pub next_members: Option<Vec<Member>>,
-    /// The one of `next_members` that has not reported yet that it holds the log and the model.
-    pub awaited_newcomer: Option<CoordinatorId>,
-    /// The committee that awaits the signatures of the latest one. No round opens meanwhile.
-    pub next_committee: Option<Endorsed<Committee>>,
-    /// The banks and the exclusions.
-    pub roster: Arc<Roster>,
-    /// The key and the site of every node.
-    pub registry: Arc<NodeRegistry>,
-    /// The operators' keys and their orders.
-    pub operator_chain: OperatorChain,
-    /// The settings of the next round.
-    pub settings: RoundSettings,
-    /// The number of rounds that may still open; `None` is unlimited and 0 is paused.
-    pub round_limit: Option<u64>,
-    /// The latest certified model, with its dimension.
-    pub model: Option<(ModelState, u64)>,
-    /// The subset keys of the next round, by index.
-    pub next_subset_keys: BTreeMap<u32, Signed<SubsetKey>>,
-    /// The round that is not yet certified.
-    pub round: Option<Round>,
-    /// The retained certified rounds, oldest first.
-    pub archive: VecDeque<Arc<Round>>,
-    /// The announcements of the published rounds that have left the archive and are still retained, oldest first.
-    pub retained_announcements: Vec<Arc<Endorsed<Announcement>>>,
-    /// The certificate of every round; that of round `n` is at index `n - 1`.
-    pub certificates: Vec<Arc<Endorsed<Certificate>>>,
-    /// Every operator action.
-    pub operations: Vec<Arc<OperationRecord>>,
-}
 
 impl ClusterState {
     /// Creates the paused, empty state of a new cluster.

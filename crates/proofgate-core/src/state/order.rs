@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, ClusterState, Operation};
+use super::Operation;
 use crate::{Charter, Digest, Principal, PublicKey, Signed, Statement, Violation};
 
 /// What an operator signs.
@@ -141,34 +141,5 @@ impl OperatorChain {
         }
         self.head = order.statement.compute_digest();
         self.orders.push(order);
-    }
-}
-
-impl ClusterState {
-    /// Returns the record of the operator action with `id`.
-    pub fn find_operation(&self, id: Digest) -> Option<&OperationRecord> {
-        let mut records = self.operations.iter().map(Arc::as_ref);
-        records.rfind(|record| record.id == id)
-    }
-
-    /// Returns the least `min_participants` that `round` may have.
-    pub fn get_participant_floor(&self, round: u64) -> u32 {
-        let charter = self.operator_chain.get_charter();
-        charter.map_or(1, |charter| charter.get_floor(round))
-    }
-
-    pub(super) fn apply_order(&mut self, order: Arc<Signed<Order>>, changes: &mut Changes) {
-        let (operator, statement) = (order.signer, &order.statement);
-        if statement.previous != self.operator_chain.head
-            || self.find_operation(statement.id).is_some()
-        {
-            return;
-        }
-        let result = self.operate(operator, statement.operation.clone(), changes);
-        let error = result.as_ref().err().map(ToString::to_string);
-        (self.operations).push(OperationRecord::new(&order, error).into());
-        if result.is_ok() {
-            self.operator_chain.push(order);
-        }
     }
 }

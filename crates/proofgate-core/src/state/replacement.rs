@@ -4,38 +4,10 @@
 //! at once with a certificate that names the ordered model. It takes no update, and is signed like an abort.
 //! Whether an order is due follows from the operators' chain and the certificates alone.
 
-use std::{fmt, sync::Arc};
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::{ClusterState, Operation, Order, Phase, Round};
+use super::{Operation, Order, Phase, Round, cluster_state::ClusterState};
 use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
-
-/// What an operator signs to replace the model.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ModelChange {
-    /// The new model and its optimizer state. Their blobs are durable on a majority.
-    pub state: ModelState,
-    /// The number of trained coordinates.
-    pub dimension: u64,
-    /// For a rollback, the round whose certificate names `state`; 0 is the initial model.
-    pub source_round: Option<u64>,
-    /// A round that has ended, or 0. Only a later round can carry out the order.
-    pub ended_round: u64,
-}
-
-impl fmt::Display for ModelChange {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (hash, dimension) = (self.state.model.hash, self.dimension);
-        match self.source_round {
-            Some(round) => write!(formatter, "roll back to model {hash} of round {round}"),
-            None => write!(
-                formatter,
-                "replace the model by {hash} of dimension {dimension}"
-            ),
-        }
-    }
-}
 
 /// Returns the replacement that the round after `certificates` carries out if it opens under `orders`, with
 /// its model. Only the latest order counts, and it counts once.

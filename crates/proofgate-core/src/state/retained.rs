@@ -5,64 +5,15 @@
 //! announcements mark the checkpoints, of which only the model is kept. No command reads these
 //! announcements, and each is a majority-signed statement that a certificate names.
 
-use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-
-use super::{ClusterState, Operation, Phase, Round};
-use crate::{Announcement, BlobRef, Certificate, Endorsed, RangeError, Refusal, Statement};
+use super::{
+    ClusterState, Operation, Phase, Round,
+    checkpoint_policy::{CheckpointPolicy, DEFAULT_CHECKPOINT_BYTES},
+};
+use crate::{Announcement, BlobRef, Certificate, Endorsed, Refusal, Statement};
 
 type SignedAnnouncement = Arc<Endorsed<Announcement>>;
-
-/// Until an operator sets a policy, the checkpoints take at most this much of a coordinator's disk.
-const DEFAULT_CHECKPOINT_BYTES: u64 = 32 << 30;
-
-/// Which models are kept for a rollback, beyond `retained_rounds`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointPolicy {
-    /// The number of checkpoints.
-    pub count: u32,
-    /// The round time between two checkpoints. Time during a pause does not count.
-    #[serde(with = "crate::duration")]
-    pub interval: Duration,
-}
-
-impl Default for CheckpointPolicy {
-    fn default() -> Self {
-        Self {
-            count: 35,
-            interval: Duration::from_secs(86_400),
-        }
-    }
-}
-
-impl CheckpointPolicy {
-    pub(super) fn validate(&self) -> Result<(), RangeError> {
-        crate::settings::check_duration("interval", self.interval)?;
-        crate::settings::check_number("the number of checkpoints", self.count, 0..=1_000)
-    }
-
-    /// Returns whether the round of `announcement` is the first published one of an interval. The
-    /// intervals count from round 0, so replicas agree whichever rounds they have applied themselves.
-    fn is_checkpoint(&self, announcement: &Announcement, previous_published: u64) -> bool {
-        let compute_index = |round: u64| {
-            u128::from(round) * u128::from(announcement.duration_ms)
-                / self.interval.as_millis().max(1)
-        };
-        compute_index(announcement.round) > compute_index(previous_published)
-    }
-}
-
-impl fmt::Display for CheckpointPolicy {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let interval = humantime::format_duration(self.interval);
-        write!(
-            formatter,
-            "{} checkpoints, one per {interval} of rounds",
-            self.count
-        )
-    }
-}
 
 impl ClusterState {
     /// Returns the announcement of the current or a retained round `number`. That of the current round may

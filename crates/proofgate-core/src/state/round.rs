@@ -1,14 +1,14 @@
 //! One round: its phases and the transitions between them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
-use super::{AbortRequest, Changes, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand};
+use super::{ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes};
 use crate::{
-    AbortReason, Announcement, BlobRef, Body, Certificate, Committee, Endorsed, RoundSettings,
-    Signed, signer::SubsetKey,
+    AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
+    RoundSettings, Signed, signer::SubsetKey,
 };
 
 /// ```text
@@ -172,4 +172,13 @@ impl Round {
             );
         }
     }
+}
+
+/// An abort that awaits the signers' votes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AbortRequest {
+    /// The reason, which goes into the certificate.
+    pub reason: AbortReason,
+    /// The signers that have promised to sign nothing that excludes the abort.
+    pub consents: BTreeSet<CoordinatorId>,
 }

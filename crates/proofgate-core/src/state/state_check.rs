@@ -9,42 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::{
-    Attempt, AttemptStatus, ClusterState, Operation, OrderedState, OrdersError, Phase, Round,
-    RoundOrders,
+    Attempt, AttemptStatus, Operation, OrderedState, OrdersError, Phase, Round, RoundOrders,
+    cluster_state::ClusterState,
     ledger_check::{LedgerCheck, RoundTerms},
+    state_error::{StateError, require_kept, require_support},
 };
 use crate::{
     AbortReason, CommitteeChain, Consortium, CoordinatorId, Digest, Member, NodeRegistry,
-    Principal, Role, RoundResult, SignatureError, Statement, Violation, encoding::DecodeError,
+    Principal, Role, RoundResult, Statement, Violation,
 };
-
-/// Why a state must not be installed.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum StateError {
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error(transparent)]
-    Signature(#[from] SignatureError),
-    #[error(transparent)]
-    Violation(#[from] Violation),
-    #[error(transparent)]
-    Orders(#[from] OrdersError),
-    #[error("no signed statement supports its {0}")]
-    Unsupported(&'static str),
-    #[error("it lacks {0} that this coordinator holds")]
-    Discards(&'static str),
-}
-
-pub(super) fn require_support(subject: &'static str, is_supported: bool) -> Result<(), StateError> {
-    is_supported
-        .then_some(())
-        .ok_or(StateError::Unsupported(subject))
-}
-
-fn require_kept(subject: &'static str, is_kept: bool) -> Result<(), StateError> {
-    is_kept.then_some(()).ok_or(StateError::Discards(subject))
-}
 
 impl ClusterState {
     /// Checks that this state, a snapshot from the leader, may replace `own`.

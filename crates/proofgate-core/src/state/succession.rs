@@ -10,21 +10,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-
-use super::{ClusterState, OperationError};
-use crate::{Committee, CoordinatorId, Digest, Endorsed, Member, Principal, Signed, Statement};
-
-/// A newcomer's statement that it holds the log and the model.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Readiness {
-    /// The cluster. A coordinator joins it at most once.
-    pub cluster_id: Digest,
-}
-
-impl Statement for Readiness {
-    const DOMAIN: &'static str = "proofgate/readiness/v1";
-}
+use super::{OperationError, cluster_state::ClusterState, command::Readiness};
+use crate::{Committee, CoordinatorId, Endorsed, Member, Principal, Signed};
 
 impl ClusterState {
     /// Lists the coordinators that are about to join the committee.

@@ -15,6 +15,7 @@ mod command;
 mod committee;
 mod endorsement;
 mod ledger;
+mod operate;
 mod operation;
 mod refusal;
 mod roster;

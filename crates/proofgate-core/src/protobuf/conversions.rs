@@ -1,0 +1,20 @@
+//! The generated conversions between this crate's types and their messages.
+
+use proofgate_model::{OptimizerKind, TrainingSettings};
+
+use crate::{
+    closing::*,
+    decision::*,
+    eviction::MemberState,
+    history::*,
+    signer::*,
+    state::{Vote as AbortVote, *},
+    *,
+};
+
+type IndexRange = std::ops::Range<usize>;
+
+crate::include_conversions!("common");
+crate::include_conversions!("command");
+crate::include_conversions!("history");
+crate::include_conversions!("state");

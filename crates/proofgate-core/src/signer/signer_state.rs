@@ -1,0 +1,37 @@
+//! The signer's keys and state. The other modules of `signer` add its steps.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use proofgate_proof::SecretKey;
+
+use super::{open_round::OpenRound, record::Record, rule::Rules};
+use crate::{Certificate, CommitteeChain, Consortium, CoordinatorId, Endorsed};
+
+/// The secrets of one coordinator.
+pub struct SignerKeys {
+    /// The coordinator.
+    pub id: CoordinatorId,
+    /// Signs statements.
+    pub signing_key: SigningKey,
+    /// Decrypts subset keys.
+    pub wrapping_key: SecretKey,
+}
+
+/// Decides what one coordinator signs and releases.
+pub struct Signer {
+    pub(super) keys: SignerKeys,
+    pub(super) rules: Rules,
+    pub(super) record: Record,
+    /// The record of the latest output, and the number of changes until then.
+    pub(super) issued: (Record, u64),
+    /// From this coordinator's own `consortium.toml`, which no log can change.
+    pub(super) consortium: Consortium,
+    /// Verified by the signer itself, like `predecessor` and `round`.
+    pub(super) committees: CommitteeChain,
+    /// The certificate of the round before that of the record.
+    pub(super) predecessor: Option<Arc<Endorsed<Certificate>>>,
+    pub(super) round: Option<OpenRound>,
+    /// The last round that may be sealed, while an eviction is about to freeze the signer.
+    pub(super) seal_limit: Option<u64>,
+}

@@ -1,0 +1,296 @@
+//! Applies the operators' orders to the state.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{
+    Enrollment, Exclusions, OperationError, Roster,
+    changes::Changes,
+    cluster_state::ClusterState,
+    operation::{MAX_REASON_BYTES, Operation},
+    order::{OperationRecord, Order},
+    registration::check_new_key,
+};
+use crate::{
+    AbortReason, BankId, BankSizes, Digest, Member, ModelState, Principal, PublicKey, Refusal,
+    Role, RoundSettings, Signed, statements::derive_parameters,
+};
+
+impl ClusterState {
+    pub(super) fn operate(
+        &mut self,
+        operator: Principal,
+        operation: Operation,
+        changes: &mut Changes,
+    ) -> Result<(), OperationError> {
+        if self.roster.is_revoked(operator) {
+            return Err(OperationError::Revoked(operator));
+        }
+        match operation {
+            Operation::LoadModel { .. } if self.get_next_round_number() > 1 => {
+                return Err(OperationError::ModelAfterFirstRound);
+            }
+            Operation::LoadModel { state, dimension } => {
+                self.check_feasible(&self.settings, Some((state, dimension)), &self.roster)?;
+                self.model = Some((state, dimension));
+            }
+            Operation::Configure(settings) => {
+                let floor = self.get_participant_floor(u64::MAX);
+                if let Some(found) = settings.min_participants.filter(|&found| found < floor) {
+                    return Err(OperationError::BelowFloor { found, floor });
+                }
+                self.check_feasible(&settings, self.model, &self.roster)?;
+                self.settings = settings;
+            }
+            Operation::Enroll(banks) => self.enroll(banks)?,
+            Operation::RotateKey(bank, key) => self.rotate_key(bank, key)?,
+            Operation::Revoke(principal) if principal == operator => {
+                return Err(OperationError::SelfRevocation(operator));
+            }
+            Operation::Revoke(principal) => self.revoke(principal, changes)?,
+            Operation::Drain(node) | Operation::Undrain(node)
+                if matches!(node.role, Role::Bank | Role::Operator) =>
+            {
+                return Err(OperationError::NotANode(node));
+            }
+            Operation::Drain(node) => _ = self.get_exclusions_mut().drained_nodes.insert(node),
+            Operation::Undrain(node) => _ = self.get_exclusions_mut().drained_nodes.remove(&node),
+            Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new)?,
+            Operation::AddCoordinator(new) => self.order_succession(None, new)?,
+            Operation::Register(nodes) => self.register_nodes(nodes)?,
+            Operation::AddOperator(operator) => self.check_new_operator(operator)?,
+            Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
+            Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
+            Operation::SetSizes(sizes) => {
+                sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
+                self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())?;
+            }
+            Operation::ReplaceModel(change) => {
+                if self.model.is_none() {
+                    return Err(OperationError::NoModel);
+                }
+                if change.ended_round > self.certificates.len() as u64 {
+                    return Err(OperationError::NotEnded(change.ended_round));
+                }
+                let model = Some((change.state, change.dimension));
+                self.check_feasible(&self.settings, model, &self.roster)?;
+            }
+            Operation::SetCheckpoints(policy) => policy.validate()?,
+            Operation::Pause => self.round_limit = Some(0),
+            Operation::Resume { .. } if self.model.is_none() => {
+                return Err(OperationError::NoModel);
+            }
+            Operation::Resume { .. } if self.roster.banks.is_empty() => {
+                return Err(OperationError::NoBank);
+            }
+            Operation::Resume { round_limit } => self.round_limit = round_limit,
+            Operation::Abort { reason, .. } if reason.len() > MAX_REASON_BYTES => {
+                return Err(OperationError::ReasonTooLong {
+                    length: reason.len(),
+                    limit: MAX_REASON_BYTES,
+                });
+            }
+            Operation::Abort {
+                round: number,
+                reason,
+            } => {
+                let round = self
+                    .round
+                    .as_mut()
+                    .filter(|round| round.get_number() == number && round.certificate.is_none())
+                    .ok_or(OperationError::NotInProgress(number))?;
+                round.abort(AbortReason::Operator { operator, reason }, changes);
+            }
+        }
+        Ok(())
+    }
+
+    fn get_exclusions_mut(&mut self) -> &mut Exclusions {
+        &mut Arc::make_mut(&mut self.roster).exclusions
+    }
+
+    /// Checks that a round could open, which includes that the sum of all banks cannot overflow.
+    fn check_feasible(
+        &self,
+        settings: &RoundSettings,
+        model: Option<(ModelState, u64)>,
+        roster: &Roster,
+    ) -> Result<(), OperationError> {
+        let sizes = self.operator_chain.find_sizes();
+        self.check_capacity(settings, model, roster, sizes.as_ref())
+    }
+
+    /// Does the same as [`Self::check_feasible`], with `sizes` instead of those in force.
+    fn check_capacity(
+        &self,
+        settings: &RoundSettings,
+        model: Option<(ModelState, u64)>,
+        roster: &Roster,
+        sizes: Option<&BankSizes>,
+    ) -> Result<(), OperationError> {
+        settings.validate()?;
+        // What is changed while a replacement is pending must suit both models.
+        if let Some((replacement, state)) = self.find_pending_replacement()
+            && let next = Some((state, replacement.dimension))
+            && model == self.model
+            && model != next
+        {
+            self.check_capacity(settings, next, roster, sizes)?;
+        }
+        let Some(model) = model else {
+            return Ok(settings.training.resolve(1).map(drop)?);
+        };
+        let bank_count = roster.banks.len() as u32;
+        // The step gain changes no integer bound.
+        let plan = settings.resolve_plan(self.derive_next_model_round(), bank_count, 1.0, model)?;
+        let min_participants = self.resolve_min_participants(settings, roster);
+        let sizes = sizes.map(|sizes| sizes.clone().scale_floor(min_participants));
+        let total_weight = roster.compute_max_total_weight(sizes.as_ref()).max(1);
+        let subset_count = self.committees.get_latest().count_subsets();
+        match derive_parameters(&plan, total_weight, subset_count) {
+            Ok(_) => Ok(()),
+            Err(_) if derive_parameters(&plan, bank_count, subset_count).is_ok() => {
+                Err(OperationError::TotalWeightOverflow(total_weight))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Checks that a round could open without `bank`. The others' classes are derived again, so their
+    /// total weight can grow, and a smaller roster can have a larger coordinate bound.
+    fn check_capacity_without(&self, bank: BankId) -> Result<(), OperationError> {
+        let Some(mut sizes) = self.operator_chain.find_sizes() else {
+            return Ok(());
+        };
+        let mut roster = Roster::clone(&self.roster);
+        roster.banks.remove(&bank);
+        sizes.sizes.remove(&bank);
+        self.check_capacity(&self.settings, self.model, &roster, Some(&sizes))
+    }
+
+    fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), OperationError> {
+        let mut roster = Roster::clone(&self.roster);
+        let mut used_keys = list_used_keys(&roster);
+        for (bank, key) in banks {
+            match roster.banks.get(&bank) {
+                Some(enrollment) if enrollment.key == key => continue,
+                Some(_) => {
+                    return Err(OperationError::AlreadyEnrolled(bank));
+                }
+                None => check_new_key(bank.into(), key, &mut used_keys)?,
+            }
+            roster.banks.insert(
+                bank,
+                Enrollment {
+                    key,
+                    first_round: self.get_next_round_number(),
+                },
+            );
+        }
+        self.check_feasible(&self.settings, self.model, &roster)?;
+        self.roster = Arc::new(roster);
+        Ok(())
+    }
+
+    fn rotate_key(&mut self, bank: BankId, key: PublicKey) -> Result<(), OperationError> {
+        check_new_key(bank.into(), key, &mut list_used_keys(&self.roster))?;
+        let roster = Arc::make_mut(&mut self.roster);
+        let enrollment = roster
+            .banks
+            .get_mut(&bank)
+            .ok_or(OperationError::NotEnrolled(bank))?;
+        roster
+            .exclusions
+            .revoked_keys
+            .insert(std::mem::replace(&mut enrollment.key, key));
+        Ok(())
+    }
+
+    fn revoke(
+        &mut self,
+        principal: Principal,
+        changes: &mut Changes,
+    ) -> Result<(), OperationError> {
+        if !self.cancel_succession(principal)
+            && principal.role == Role::Coordinator
+            && !self.has_majority_without(principal)
+        {
+            return Err(OperationError::NoMajorityLeft(principal));
+        }
+        if principal.role == Role::Bank {
+            self.check_capacity_without(BankId(principal.id))?;
+        }
+        let roster = Arc::make_mut(&mut self.roster);
+        if principal.role == Role::Bank {
+            let bank = BankId(principal.id);
+            let enrollment = roster
+                .banks
+                .remove(&bank)
+                .ok_or(OperationError::NotEnrolled(bank))?;
+            roster.exclusions.revoked_keys.insert(enrollment.key);
+            if let Some(round) = &mut self.round {
+                round
+                    .ledger
+                    .refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
+            }
+        } else {
+            roster.exclusions.revoked_principals.insert(principal);
+            if let Some(round) = &mut self.round {
+                for submission in round.ledger.get_stored().to_vec() {
+                    round.ledger.remove_holder(submission, principal, changes);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the latest committee and any pending one keep a majority without `leaver`.
+    pub(super) fn has_majority_without(&self, leaver: Principal) -> bool {
+        let next_committee = self.next_committee.as_ref();
+        let mut committees = [&self.committees.get_latest().members]
+            .into_iter()
+            .chain(&self.next_members)
+            .chain(next_committee.map(|next| &next.statement.members));
+        let is_remaining = |member: &&Member| {
+            member.id.0 != leaver.id && !self.roster.is_revoked(member.id.into())
+        };
+        committees.all(|members| members.iter().filter(is_remaining).count() > members.len() / 2)
+    }
+}
+
+fn list_used_keys(roster: &Roster) -> BTreeSet<PublicKey> {
+    roster
+        .banks
+        .values()
+        .map(|enrollment| enrollment.key)
+        .chain(roster.exclusions.revoked_keys.iter().copied())
+        .collect()
+}
+
+impl ClusterState {
+    /// Returns the record of the operator action with `id`.
+    pub fn find_operation(&self, id: Digest) -> Option<&OperationRecord> {
+        let mut records = self.operations.iter().map(Arc::as_ref);
+        records.rfind(|record| record.id == id)
+    }
+
+    /// Returns the least `min_participants` that `round` may have.
+    pub fn get_participant_floor(&self, round: u64) -> u32 {
+        let charter = self.operator_chain.get_charter();
+        charter.map_or(1, |charter| charter.get_floor(round))
+    }
+
+    pub(super) fn apply_order(&mut self, order: Arc<Signed<Order>>, changes: &mut Changes) {
+        let (operator, statement) = (order.signer, &order.statement);
+        if statement.previous != self.operator_chain.head
+            || self.find_operation(statement.id).is_some()
+        {
+            return;
+        }
+        let result = self.operate(operator, statement.operation.clone(), changes);
+        let error = result.as_ref().err().map(ToString::to_string);
+        (self.operations).push(OperationRecord::new(&order, error).into());
+        if result.is_ok() {
+            self.operator_chain.push(order);
+        }
+    }
+}
