@@ -2,17 +2,16 @@
 //!
 //! The header is written here because the `safetensors` crate serializes metadata in hash order.
 
-use std::cmp::Reverse;
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range};
 
 use serde_json::json;
 
-use crate::annotations::{Annotations, Version};
-use crate::plan::check_dimension;
-use crate::{Dtype, ModelError, TensorView};
-
-/// The length limit of a model file: 4 GiB of frozen tensors, and the trained ones.
-pub const MAX_MODEL_BYTES: usize = (4_096 + 512) << 20;
+use crate::{
+    Dtype, ModelError, TensorView,
+    annotations::{Annotations, Version},
+    limits::MAX_MODEL_BYTES,
+    plan::check_dimension,
+};
 
 const METADATA_KEY: &str = "__metadata__";
 

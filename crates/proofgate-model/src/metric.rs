@@ -4,9 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::SettingsError;
 
-/// The largest number of declared metrics.
-pub const MAX_METRIC_COUNT: usize = 32;
-
 const MAX_NAME_LENGTH: usize = 64;
 
 /// A value that banks may report with an update.

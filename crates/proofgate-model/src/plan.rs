@@ -4,10 +4,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Metric, ModelError, ReportPlan, SettingsError};
-
-/// The largest number of trained coordinates.
-pub const MAX_DIMENSION: usize = 1 << 26;
+use crate::{Metric, ModelError, SettingsError, limits::MAX_DIMENSION};
 
 /// The largest integer coordinate bound.
 pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;
@@ -289,4 +286,14 @@ pub(crate) fn check_range(
         });
     }
     Ok(())
+}
+
+/// The report segment of a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportPlan {
+    /// The integer that stands for a set flag, and for the maximum of a metric.
+    pub coordinate_bound: u16,
+    /// The declared metrics, sorted by name.
+    pub metrics: Vec<Metric>,
 }

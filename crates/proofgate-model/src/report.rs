@@ -7,25 +7,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::{
-    NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
-};
-use crate::plan::check_coordinate_steps;
-use crate::profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, compute_step_gain};
 use crate::{
     ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary, RiseLimit,
     SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
+    histogram::{
+        NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
+    },
+    plan::{ReportPlan, check_coordinate_steps},
+    profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, compute_step_gain},
 };
-
-/// The report segment of a round.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReportPlan {
-    /// The integer that stands for a set flag, and for the maximum of a metric.
-    pub coordinate_bound: u16,
-    /// The declared metrics, sorted by name.
-    pub metrics: Vec<Metric>,
-}
 
 /// What the participants of a round reported, in sum.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
