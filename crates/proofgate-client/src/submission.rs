@@ -337,7 +337,11 @@ impl Session {
             tokio::time::sleep(compute_backoff(failure_count)).await;
         }
         history.attempt_count += 1;
-        let body = outgoing.body.clone().load_bytes().await?;
+        let body = match outgoing.body.clone().load_bytes().await {
+            // No node may have asked for the first upload, and the file of an ended round is removed.
+            Err(_) if history.attempt_count == 1 => return Ok(false),
+            result => result?,
+        };
         let coordinators = self.list_coordinators(None).into_iter();
         let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
         let nodes = (targets, &fallbacks[..]);

@@ -1,13 +1,13 @@
 //! Submissions, receipts and recovery from the bank's own crash.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_client::{Accepted, Bank, Error, read_receipt};
 use proofgate_core::{AbortReason, BankId, Refusal, Statement};
 
 use crate::{
-    mock_cluster::{Cluster, flip_last_bit, wait_until},
+    mock_cluster::{Cluster, Fault, flip_last_bit, wait_until},
     mock_service::COORDINATE_BOUND,
 };
 
@@ -213,6 +213,21 @@ async fn awaiting_the_next_round_completes_a_submission_and_uploads_a_lost_body(
     assert_eq!(
         (next_round.get_number(), next_round.model.to_flat()),
         (2, vec![STEP; 200_000])
+    );
+}
+
+#[tokio::test]
+async fn a_resend_gets_its_receipt_although_the_saved_body_was_removed() {
+    let cluster = Cluster::start(200_000).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; 200_000]).await.unwrap();
+    let accepted = bank.send(&prepared).await.unwrap();
+    std::fs::remove_file(get_submission_path(&bank, 1)).unwrap();
+    (0..3).for_each(|index| cluster.set_fault(index, Fault::Slow(Duration::from_millis(100))));
+    assert_eq!(
+        bank.send(&prepared).await.unwrap().receipt,
+        accepted.receipt
     );
 }
 
