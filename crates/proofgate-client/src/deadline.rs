@@ -14,6 +14,8 @@ use crate::{Error, Session, answer_error::AnswerError, failover::Schedule, obser
 /// A bank that has no logged header this many seconds before the deadline checks its coordinator. The
 /// deadline does not wait for one that has been down for longer.
 const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
+/// From that check on, pings keep its connection from being dropped, since handshakes are slowest at the deadline.
+const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// At the broadcast time, a ping takes too long, so a connection that has been silent for this long is replaced.
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
 
@@ -111,7 +113,9 @@ pub(crate) async fn prepare_connections(
     }
     // An answer in the meantime may show that the deadline was extended.
     while Instant::now() < find_broadcast_time()? {
-        sleep_until(find_broadcast_time()?).await;
+        sleep_until(find_broadcast_time()?.min(Instant::now() + PING_INTERVAL)).await;
+        let session = get_session()?;
+        (session.0.client).ping_connection(&session.list_coordinators(None)[0].1);
     }
     get_session()?.connect_to_coordinators(find_broadcast_time()?);
     Some(())

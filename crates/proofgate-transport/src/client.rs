@@ -219,9 +219,11 @@ impl Client {
 
     /// Returns the shortest round trip that the connection to `endpoint` has shown, if there is one.
     pub fn find_min_round_trip(&self, endpoint: &Endpoint) -> Option<Duration> {
-        let connections = self.connections.lock();
-        let connection = connections.get(endpoint)?.peek()?.as_ref().ok()?;
-        Some(*connection.min_round_trip.lock())
+        Some(*self.find_connection(endpoint)?.min_round_trip.lock())
+    }
+
+    pub(crate) fn find_connection(&self, endpoint: &Endpoint) -> Option<Arc<Connection>> {
+        self.connections.lock().get(endpoint)?.peek()?.clone().ok()
     }
 
     /// Opens the connection to `endpoint` before the first call needs it.

@@ -78,6 +78,13 @@ impl Client {
         }
     }
 
+    /// Sends a ping on the connection to `endpoint`, if there is one.
+    pub fn ping_connection(&self, endpoint: &Endpoint) {
+        if let Some(connection) = self.find_connection(endpoint) {
+            connection.activity.request_ping();
+        }
+    }
+
     async fn monitor_call(&self, endpoint: &Endpoint, expected_duration: Duration) -> Infallible {
         if let Ok(handle) = self.get_connection(endpoint).await {
             handle.replace_when_overdue(expected_duration).await;

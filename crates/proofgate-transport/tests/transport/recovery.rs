@@ -158,6 +158,23 @@ async fn long_poll_does_not_wait_on_an_idle_connection_that_was_dropped() {
 }
 
 #[tokio::test]
+async fn ping_is_answered_on_an_idle_connection() {
+    let (_consortium, server, _proxy, client) = connect_through_proxy(BANK).await;
+    let connection = client.get_connection(&server.endpoint).await.unwrap();
+    // Keepalives send their next ping after over 20 s.
+    while !connection.may_be_dropped() {
+        tokio::time::sleep(SHORT_TIMEOUT).await;
+    }
+    client.ping_connection(&server.endpoint);
+    let wait_for_answer = async {
+        while connection.may_be_dropped() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(10), wait_for_answer).await).unwrap();
+}
+
+#[tokio::test]
 async fn invalid_addresses_are_named() {
     let (consortium, mut server) = start_default_server();
     server.endpoint.address = "127.0.0.1".to_owned();
