@@ -72,9 +72,11 @@ impl Gram {
 /// Returns the exact inner product. The shorter vector is zero-padded.
 #[multiversion(targets = "simd")]
 pub fn multiply_coordinates(left: &[i16], right: &[i16]) -> i64 {
-    let products = left
-        .iter()
-        .zip(right)
-        .map(|(&left, &right)| i32::from(left).wrapping_mul(right.into()));
-    products.map(i64::from).fold(0, i64::wrapping_add)
+    // An iterator's `fold` is not always inlined here, and then lacks the vector instructions.
+    let mut sum = 0_i64;
+    for index in 0..left.len().min(right.len()) {
+        let product = i32::from(left[index]).wrapping_mul(right[index].into());
+        sum = sum.wrapping_add(product.into());
+    }
+    sum
 }
