@@ -1,9 +1,9 @@
 //! A coordinator's part in [delivery](crate::delivery) toward the banks: it serves its share of them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use proofgate_core::{BankId, Certificate, Endorsed, Role};
+use proofgate_core::{BankId, Certificate, Endorsed, Role, state::Roster};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{Peer, Status};
 
@@ -86,5 +86,43 @@ pub(super) async fn handle_subscription(
 /// Returns the number of enrolled banks whose id is lower than that of `peer`.
 pub(super) fn get_roster_rank(coordinator: &Coordinator, peer: &Peer) -> usize {
     let roster = coordinator.applied.read().roster.clone();
-    roster.banks.range(..BankId(peer.principal.id)).count()
+    (coordinator.roster_index.lock()).find_rank(&roster, BankId(peer.principal.id))
+}
+
+/// The sorted ids of the latest roster. Counting them for each bank would take quadratic time per round.
+#[derive(Default)]
+pub(super) struct RosterIndex {
+    /// While this reference exists, a changed roster has another address.
+    roster: Weak<Roster>,
+    banks: Vec<BankId>,
+}
+
+impl RosterIndex {
+    fn find_rank(&mut self, roster: &Arc<Roster>, bank: BankId) -> usize {
+        if self.roster.as_ptr() != Arc::as_ptr(roster) {
+            self.roster = Arc::downgrade(roster);
+            self.banks = roster.banks.keys().copied().collect();
+        }
+        self.banks.partition_point(|&other| other < bank)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::{PublicKey, state::Enrollment};
+
+    use super::*;
+
+    #[test]
+    fn rank_follows_each_change_of_the_roster() {
+        let (mut index, mut roster) = (RosterIndex::default(), Arc::new(Roster::default()));
+        let enrollment = Enrollment {
+            key: PublicKey([0; 32]),
+            first_round: 0,
+        };
+        for (id, expected_rank) in [(50, 0), (7, 1), (90, 1), (8, 2)] {
+            (Arc::make_mut(&mut roster).banks).insert(BankId(id), enrollment);
+            assert_eq!(index.find_rank(&roster, BankId(50)), expected_rank);
+        }
+    }
 }

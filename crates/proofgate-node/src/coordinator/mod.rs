@@ -110,6 +110,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         blobs: finalizer.components.blobs.clone(),
         distributor: finalizer.components.distributor.clone(),
         headers: HeaderQueue::default(),
+        roster_index: Default::default(),
         history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
         ingest: ingest.clone(),
         round_reads: RoundReads {
@@ -261,6 +262,7 @@ struct Coordinator {
     history: Arc<History>,
     ingest: Arc<Ingest>,
     round_reads: RoundReads,
+    roster_index: parking_lot::Mutex<delivery::RosterIndex>,
     distributor: Arc<ResultDistributor>,
     audit_failures: watch::Receiver<AuditFailures>,
     /// Set while this coordinator leads.
