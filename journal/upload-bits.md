@@ -38,3 +38,8 @@ No fixed step suits all four columns. A step that follows the mean shares that b
 | 20% claim clamping; headroom | 0; 31% | 25%; 21% |
 
 False reports steer it, so 20 bits were not taken. A controller on medians might resist, at the cost of two more histograms in the report; it was not tried.
+
+## On the service
+
+[docs/training-results.md](../docs/training-results.md#2000000-parameters) compares the defaults with 16 bits and the exact step. A first comparison differed by up to 0.0036 per seed, because 3% of the updates missed their
+short rounds. A tenth of them missing costs up to 0.008, which hides the effect; with none missing, no seed differs by more than 0.0005.

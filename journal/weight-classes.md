@@ -61,7 +61,7 @@ modulus is as wide as the others.
 
 ## On the service
 
-[docs/sizes.md](../docs/sizes.md#results) has the figures. The first runs with 100 banks had rounds of 7 s on a machine with a load average of 300, and 11,009 of 15,000 updates
+These runs preceded the [step gain](step-gain.md), with which [docs/sizes.md](../docs/sizes.md#results) has the figures. The first runs with 100 banks had rounds of 7 s on a machine with a load average of 300, and 11,009 of 15,000 updates
 missed their rounds. They gave 0.809 against a reference of 0.857, which says nothing about the weights.
 Later runs held round time with a failpoint, but only one seed of 100 banks was completed on that machine. It matched a floating-point simulation of the rule to four digits, with and without attackers.
 
@@ -99,3 +99,6 @@ class's weight still becomes final; applied weights can fall. Until then every c
 classes provisional. Neither cost was measured.
 
 Two smaller faults: a signer checked its class floor on entering a round, which also blocked the abort, and now checks it at the seal. And a bank that was revoked and enrolled again inherited its size.
+
+A revocation derives the classes again, and was the one order that did not check the modulus. Of 7,003 banks, revoking one of three huge ones took the total weight to 35,025, and no round opened afterwards. It is now refused, with the
+remedy. Falling back to equal weights would have kept the revocation, but changed the training without an order.
