@@ -8,7 +8,7 @@ use proofgate_core::{Body, Header};
 use proofgate_proto::upload::{Credit, EAGER_BYTES};
 use proofgate_transport::{ChunkReader, Status};
 use tokio::{
-    sync::{Mutex, OwnedMutexGuard, watch},
+    sync::{OwnedMutexGuard, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -17,6 +17,7 @@ use super::{
     blocks::{Block, BlockAssembler},
     budget::Reservation,
     layout::PREFIX_BYTES,
+    partial::{Origin, Partial},
     round::CheckedBody,
 };
 use crate::{pages::PAGE_BYTES, run_blocking};
@@ -29,17 +30,6 @@ const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most blocks in one write.
 const MAX_WRITE_BLOCKS: usize = 8;
-const UNPACED_RESUMPTION_COUNT: u32 = 4;
-const MAX_REHASH_BYTES_PER_SECOND: f64 = 20e6;
-
-/// Who sends a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// Its bank.
-    Bank,
-    /// Another holder.
-    Node,
-}
 
 /// Why a transfer did not yield the body.
 #[derive(Debug)]
@@ -53,35 +43,6 @@ pub enum ReceiveError {
 impl From<Status> for ReceiveError {
     fn from(status: Status) -> Self {
         Self::Interrupted(status)
-    }
-}
-
-/// What the transfers of one body share. One of them writes at a time.
-#[derive(Default)]
-pub(super) struct Entry {
-    partial: Arc<Mutex<Partial>>,
-    /// The number of transfers so far, and the origin of the newest.
-    newest_claim: watch::Sender<(u64, Option<Origin>)>,
-}
-
-#[derive(Default)]
-struct Partial {
-    /// A body keeps its slot, so repeated uploads take no more space.
-    slot: Option<u64>,
-    /// The blocks at which the next transfer continues.
-    record: Option<Arc<Record>>,
-    resumption_count: u32,
-    next_resumption: Option<Instant>,
-}
-
-impl Partial {
-    /// A short call makes the node hash every written block again, so a bank that keeps reconnecting
-    /// gets no more of that work than it could cause by sending.
-    fn record_resumption(&mut self, record: &Record) {
-        self.resumption_count += 1;
-        let seconds = record.count_written_bytes() as f64 / MAX_REHASH_BYTES_PER_SECOND;
-        self.next_resumption = (self.resumption_count >= UNPACED_RESUMPTION_COUNT)
-            .then(|| Instant::now() + Duration::from_secs_f64(seconds));
     }
 }
 

@@ -5,17 +5,11 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use proofgate_core::Header;
 use tokio::{
-    sync::{
-        broadcast::{self, error::TryRecvError},
-        watch,
-    },
+    sync::{broadcast, watch},
     time::Instant,
 };
 
-use super::{
-    BLOCK_BYTES, BodyReader, RoundBodies, blocks::Block, budget::MAX_WINDOW_BYTES, segment::Segment,
-};
-use crate::run_blocking;
+use super::{BLOCK_BYTES, blocks::Block, budget::MAX_WINDOW_BYTES, segment::Segment};
 
 /// A whole or partial body on disk.
 pub struct Record {
@@ -23,13 +17,13 @@ pub struct Record {
     pub(super) slot: u64,
     /// [`Segment::count_failed_syncs`] before the first write.
     pub(super) failed_sync_count: u64,
-    segment: Arc<Segment>,
-    written: watch::Sender<Vec<WrittenBlock>>,
+    pub(super) segment: Arc<Segment>,
+    pub(super) written: watch::Sender<Vec<WrittenBlock>>,
     /// The index and the payload of new blocks. A block stays in memory until every reader has taken it.
-    arrivals: broadcast::Sender<(usize, Bytes)>,
+    pub(super) arrivals: broadcast::Sender<(usize, Bytes)>,
 }
 
-struct WrittenBlock {
+pub(super) struct WrittenBlock {
     /// The CRC-32 of the payload as it was hashed, so that a later read needs no second hash.
     checksum: u32,
     written_at: Instant,
@@ -96,61 +90,5 @@ impl Record {
             }
         }
         Ok(bytes.slice(range.start - start..range.end - start))
-    }
-}
-
-/// Reads a body for the next holder: from memory while it keeps up with the arriving blocks, and otherwise from disk.
-pub struct RecordReader {
-    bodies: Arc<RoundBodies>,
-    record: Arc<Record>,
-    written: watch::Receiver<Vec<WrittenBlock>>,
-    arrivals: broadcast::Receiver<(usize, Bytes)>,
-    latest_arrival: Option<(usize, Bytes)>,
-}
-
-impl RecordReader {
-    /// Opens `record`, which belongs to `bodies`.
-    pub fn new(bodies: &Arc<RoundBodies>, record: &Arc<Record>) -> Self {
-        Self {
-            bodies: bodies.clone(),
-            record: record.clone(),
-            written: record.written.subscribe(),
-            arrivals: record.arrivals.subscribe(),
-            latest_arrival: None,
-        }
-    }
-
-    fn has_reached(&self, index: usize) -> bool {
-        (self.latest_arrival.as_ref()).is_some_and(|arrival| arrival.0 >= index)
-    }
-}
-
-impl BodyReader for RecordReader {
-    async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
-        let layout = self.record.segment.layout;
-        let index = layout.find_block(offset);
-        let block = layout.get_payload_range(index);
-        loop {
-            // A block is offered before it is written, so in this order none that was offered is read from disk.
-            let is_written = self.written.borrow_and_update().len() > index;
-            while !self.has_reached(index) {
-                match self.arrivals.try_recv() {
-                    Ok(arrival) => self.latest_arrival = Some(arrival),
-                    Err(TryRecvError::Lagged(_)) => {}
-                    Err(TryRecvError::Empty | TryRecvError::Closed) => break,
-                }
-            }
-            if let Some((_, payload)) = self.latest_arrival.take_if(|arrival| arrival.0 == index) {
-                return Some(payload.slice(offset - block.start..));
-            }
-            if is_written {
-                let (bodies, record) = (self.bodies.clone(), self.record.clone());
-                return run_blocking(move || bodies.read_record(&record, offset..block.end)).await;
-            }
-            tokio::select! {
-                Ok(arrival) = self.arrivals.recv() => self.latest_arrival = Some(arrival),
-                _ = self.written.changed() => {}
-            }
-        }
     }
 }

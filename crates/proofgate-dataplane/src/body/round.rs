@@ -16,9 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Digester, Record,
-    receiver::Entry,
+    partial::Entry,
+    resources::Resources,
     segment::{Commit, Segment},
-    store::Resources,
 };
 use crate::run_blocking;
 

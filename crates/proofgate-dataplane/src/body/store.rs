@@ -2,11 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs,
+    fs::File,
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,28 +19,15 @@ use tokio::{sync::Semaphore, time::Instant};
 use super::{
     RoundBodies,
     budget::Budget,
+    resources::{
+        DISK_ERROR_WINDOW, DISK_STALL_TIMEOUT, DiskQueue, MAX_CONCURRENT_WRITES,
+        RATE_TIME_CONSTANT, Resources, StoreObserver,
+    },
     segment::{Commit, Segment},
 };
 use crate::{disk::sync_parent, pages::PagePool, run_blocking};
 
-/// Enough to keep a network disk busy, without a thread for every transfer.
-const MAX_CONCURRENT_WRITES: usize = 32;
-/// After a failed write, the node gets no new bodies for this long.
-const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
-/// A disk that has work and completes none for this long is stalled.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
-/// The write rate is averaged over this time.
-const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
 const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
-
-/// What the store needs of the node that runs it.
-pub trait StoreObserver: Send + Sync {
-    /// Tells the operator of a fault.
-    fn raise_alarm(&self, kind: &'static str, message: String);
-
-    /// Lets a test fail the write or the sync that `step` names.
-    fn inject_fault(&self, step: &'static str) -> io::Result<()>;
-}
 
 /// The directory of bodies of one node.
 pub struct BodyStore {
@@ -51,26 +38,6 @@ pub struct BodyStore {
     pool: Arc<PagePool>,
     _lock: File,
 }
-
-/// What all rounds share.
-pub(super) struct Resources {
-    pub budget: Arc<Budget>,
-    pub disk: DiskQueue,
-    pub observer: Arc<dyn StoreObserver>,
-    failed_at: Mutex<Option<Instant>>,
-    /// The written bytes, which decay with [`RATE_TIME_CONSTANT`], as of a time.
-    recent_bytes: Mutex<(f64, Instant)>,
-}
-
-/// The writes and commits that are in progress.
-pub(super) struct DiskQueue {
-    writers: Semaphore,
-    /// Their number, and when one last completed or the queue stopped being empty.
-    activity: Mutex<(usize, Instant)>,
-}
-
-/// One operation in a [`DiskQueue`].
-pub(super) struct OperationGuard<'a>(&'a DiskQueue);
 
 /// The name of a segment: `<round>-<proof length>-<payload length>.<kind>`. A segment of proofs holds the start of each body.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -251,51 +218,6 @@ impl BodyStore {
             observer.clone(),
         )?);
         Ok(self.segments.lock().entry(name).or_insert(segment).clone())
-    }
-}
-
-impl Resources {
-    /// Returns the recent bytes, with `byte_count`.
-    pub fn add_written_bytes(&self, byte_count: usize) -> f64 {
-        let (recent_bytes, counted_at) = &mut *self.recent_bytes.lock();
-        let now = Instant::now();
-        let age = (now - std::mem::replace(counted_at, now)).div_duration_f64(RATE_TIME_CONSTANT);
-        *recent_bytes = *recent_bytes * (-age).exp() + byte_count as f64;
-        *recent_bytes
-    }
-
-    pub fn report_disk_error(&self, error: &io::Error) -> Status {
-        *self.failed_at.lock() = Some(Instant::now());
-        let message = format!("cannot write to the body store: {error}");
-        self.observer.raise_alarm("disk_error", message.clone());
-        Status::unavailable(message)
-    }
-}
-
-impl DiskQueue {
-    pub fn begin_operation(&self) -> OperationGuard<'_> {
-        let (operation_count, advanced_at) = &mut *self.activity.lock();
-        if *operation_count == 0 {
-            *advanced_at = Instant::now();
-        }
-        *operation_count += 1;
-        OperationGuard(self)
-    }
-
-    /// Runs `write` on a blocking thread when it has its turn.
-    pub async fn run_write<T: Send + 'static>(
-        &self,
-        write: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let (_operation, _permit) = (self.begin_operation(), self.writers.acquire().await);
-        run_blocking(write).await
-    }
-}
-
-impl Drop for OperationGuard<'_> {
-    fn drop(&mut self) {
-        let mut activity = self.0.activity.lock();
-        *activity = (activity.0 - 1, Instant::now());
     }
 }
 

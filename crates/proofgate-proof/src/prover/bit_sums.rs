@@ -4,17 +4,21 @@
 //! They consist of point additions only, and their number does not depend on the update. They use
 //! `crrl`, whose ristretto255 addition is 1.7 times as fast as the one that `curve25519-dalek` exposes.
 
-use std::iter::successors;
-use std::mem;
+use std::{iter::successors, mem};
 
 use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
-use super::prefetch::prefetch;
-use super::subset_sums::SubsetSums;
-use super::witness::Witness;
-use crate::layout::segment::SegmentParameters;
-use crate::primitives::generators::{COLUMN_LABEL, Cache, map_generator_bytes};
+use super::{
+    prefetch::{PREFETCH_DISTANCE, prefetch},
+    secret_point::{SecretPoint, SecretPoints},
+    subset_sums::SubsetSums,
+    witness::Witness,
+};
+use crate::{
+    layout::segment::SegmentParameters,
+    primitives::generators::{COLUMN_LABEL, Cache, map_generator_bytes},
+};
 
 /// Up to this width, a row has too few columns to amortize buckets, and its subset sums are stored.
 const MAX_TABULATED_COLUMN_COUNT: usize = 512;
@@ -27,25 +31,6 @@ const MAX_WINDOW_LEN: usize = 4;
 
 /// A larger group has more than 512 KiB of buckets, which do not stay in the second-level cache.
 const MAX_GROUP_LEN: usize = 13;
-
-/// The number of additions between the prefetch of a point and its use.
-pub const PREFETCH_DISTANCE: usize = 4;
-
-/// A sum of generators that depends on the update. It occupies exactly two cache lines.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub struct SecretPoint(pub Point);
-
-impl Default for SecretPoint {
-    fn default() -> Self {
-        Self(Point::NEUTRAL)
-    }
-}
-
-impl zeroize::DefaultIsZeroes for SecretPoint {}
-
-/// Points that are erased on drop.
-pub type SecretPoints = Zeroizing<Vec<SecretPoint>>;
 
 /// Consecutive bits of every value of one row of the leaf matrix, from bit `shift` up.
 #[derive(Clone, Copy)]

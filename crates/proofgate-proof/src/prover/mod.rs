@@ -7,6 +7,7 @@ mod layer_block;
 mod lookup;
 pub mod packed;
 mod prefetch;
+mod secret_point;
 pub mod stages;
 mod subset_sums;
 mod subtrees;
@@ -15,12 +16,15 @@ pub mod witness;
 
 use std::iter::once;
 
-use crate::error::ProveError;
-use crate::layout::parameters::{Parameters, RoundContext};
-use crate::primitives::generators::Generators;
-use crate::primitives::stream::{Stream, StreamKey};
-use crate::protocol::messages::Commitment;
-use crate::protocol::seed::MaskSeed;
+use crate::{
+    error::ProveError,
+    layout::parameters::{Parameters, RoundContext},
+    primitives::{
+        generators::Generators,
+        stream::{Stream, StreamKey},
+    },
+    protocol::{messages::Commitment, seed::MaskSeed},
+};
 use stages::{Prover, STAGES, Stage};
 use witness::Witness;
 

@@ -1,5 +1,8 @@
 //! Software prefetching.
 
+/// The number of additions between the prefetch of a point and its use.
+pub const PREFETCH_DISTANCE: usize = 4;
+
 /// Starts loading `values` into the cache, without waiting. Does nothing on CPUs other than x86-64.
 #[inline]
 #[allow(unsafe_code)]

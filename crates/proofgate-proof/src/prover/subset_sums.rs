@@ -5,8 +5,10 @@ use std::ops::Range;
 use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
-use super::bit_sums::{PREFETCH_DISTANCE, SecretPoint, SecretPoints};
-use super::prefetch::prefetch;
+use super::{
+    prefetch::{PREFETCH_DISTANCE, prefetch},
+    secret_point::{SecretPoint, SecretPoints},
+};
 
 /// One table per run of `run_len` points.
 pub struct SubsetSums {

@@ -1,0 +1,52 @@
+//! What the transfers of one body share, so that each continues where the previous one stopped.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    sync::{Mutex, watch},
+    time::Instant,
+};
+
+use super::Record;
+
+/// What the transfers of one body share. One of them writes at a time.
+#[derive(Default)]
+pub(super) struct Entry {
+    pub(super) partial: Arc<Mutex<Partial>>,
+    /// The number of transfers so far, and the origin of the newest.
+    pub(super) newest_claim: watch::Sender<(u64, Option<Origin>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Partial {
+    /// A body keeps its slot, so repeated uploads take no more space.
+    pub(super) slot: Option<u64>,
+    /// The blocks at which the next transfer continues.
+    pub(super) record: Option<Arc<Record>>,
+    resumption_count: u32,
+    pub(super) next_resumption: Option<Instant>,
+}
+
+impl Partial {
+    /// A short call makes the node hash every written block again, so a bank that keeps reconnecting
+    /// gets no more of that work than it could cause by sending.
+    pub(super) fn record_resumption(&mut self, record: &Record) {
+        self.resumption_count += 1;
+        let seconds = record.count_written_bytes() as f64 / MAX_REHASH_BYTES_PER_SECOND;
+        self.next_resumption = (self.resumption_count >= UNPACED_RESUMPTION_COUNT)
+            .then(|| Instant::now() + Duration::from_secs_f64(seconds));
+    }
+}
+
+const UNPACED_RESUMPTION_COUNT: u32 = 4;
+
+const MAX_REHASH_BYTES_PER_SECOND: f64 = 20e6;
+
+/// Who sends a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Its bank.
+    Bank,
+    /// Another holder.
+    Node,
+}

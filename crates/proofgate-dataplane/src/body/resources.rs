@@ -1,0 +1,96 @@
+//! What all rounds of a store share: memory, the queue of disk operations, and their observer.
+
+use std::{io, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use proofgate_transport::Status;
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::budget::Budget;
+use crate::run_blocking;
+
+/// Enough to keep a network disk busy, without a thread for every transfer.
+pub(super) const MAX_CONCURRENT_WRITES: usize = 32;
+
+/// After a failed write, the node gets no new bodies for this long.
+pub(super) const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
+
+/// A disk that has work and completes none for this long is stalled.
+pub(super) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// The write rate is averaged over this time.
+pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
+
+/// What the store needs of the node that runs it.
+pub trait StoreObserver: Send + Sync {
+    /// Tells the operator of a fault.
+    fn raise_alarm(&self, kind: &'static str, message: String);
+
+    /// Lets a test fail the write or the sync that `step` names.
+    fn inject_fault(&self, step: &'static str) -> io::Result<()>;
+}
+
+/// What all rounds share.
+pub(super) struct Resources {
+    pub budget: Arc<Budget>,
+    pub disk: DiskQueue,
+    pub observer: Arc<dyn StoreObserver>,
+    pub(super) failed_at: Mutex<Option<Instant>>,
+    /// The written bytes, which decay with [`RATE_TIME_CONSTANT`], as of a time.
+    pub(super) recent_bytes: Mutex<(f64, Instant)>,
+}
+
+/// The writes and commits that are in progress.
+pub(super) struct DiskQueue {
+    pub(super) writers: Semaphore,
+    /// Their number, and when one last completed or the queue stopped being empty.
+    pub(super) activity: Mutex<(usize, Instant)>,
+}
+
+/// One operation in a [`DiskQueue`].
+pub(super) struct OperationGuard<'a>(&'a DiskQueue);
+
+impl Resources {
+    /// Returns the recent bytes, with `byte_count`.
+    pub fn add_written_bytes(&self, byte_count: usize) -> f64 {
+        let (recent_bytes, counted_at) = &mut *self.recent_bytes.lock();
+        let now = Instant::now();
+        let age = (now - std::mem::replace(counted_at, now)).div_duration_f64(RATE_TIME_CONSTANT);
+        *recent_bytes = *recent_bytes * (-age).exp() + byte_count as f64;
+        *recent_bytes
+    }
+
+    pub fn report_disk_error(&self, error: &io::Error) -> Status {
+        *self.failed_at.lock() = Some(Instant::now());
+        let message = format!("cannot write to the body store: {error}");
+        self.observer.raise_alarm("disk_error", message.clone());
+        Status::unavailable(message)
+    }
+}
+
+impl DiskQueue {
+    pub fn begin_operation(&self) -> OperationGuard<'_> {
+        let (operation_count, advanced_at) = &mut *self.activity.lock();
+        if *operation_count == 0 {
+            *advanced_at = Instant::now();
+        }
+        *operation_count += 1;
+        OperationGuard(self)
+    }
+
+    /// Runs `write` on a blocking thread when it has its turn.
+    pub async fn run_write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (_operation, _permit) = (self.begin_operation(), self.writers.acquire().await);
+        run_blocking(write).await
+    }
+}
+
+impl Drop for OperationGuard<'_> {
+    fn drop(&mut self) {
+        let mut activity = self.0.activity.lock();
+        *activity = (activity.0 - 1, Instant::now());
+    }
+}
