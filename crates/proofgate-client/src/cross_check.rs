@@ -1,44 +1,11 @@
 //! Learns of committee changes and of later rounds from a second coordinator. A client keeps to the
 //! coordinator that answers it, and an evicted one can go on answering with valid statements of the past.
 
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::sync::atomic::Ordering::Relaxed;
 
 use proofgate_proto::bank::GetRound;
 
 use crate::{Error, Session, refusal::CALL_TIMEOUT};
-
-/// When to ask next, and whom.
-pub(crate) struct CrossCheck {
-    started_at: Instant,
-    /// The share of the interval after which it is due. It is random, so that banks ask at different times.
-    interval_share: f64,
-    /// Each failure selects the next coordinator.
-    failure_count: usize,
-    /// The coordinator that has shown a later round, which the next call prefers.
-    leading_index: Option<usize>,
-}
-
-impl CrossCheck {
-    pub fn new(failure_count: usize) -> Self {
-        Self {
-            started_at: Instant::now(),
-            interval_share: rand::random_range(0.5..1.0),
-            failure_count,
-            leading_index: None,
-        }
-    }
-
-    /// Returns the failure count if a check is due, and starts the next `interval`.
-    fn take_if_due(&mut self, interval: Duration) -> Option<usize> {
-        (self.started_at.elapsed() >= interval.mul_f64(self.interval_share)).then(|| {
-            *self = Self::new(self.failure_count);
-            self.failure_count
-        })
-    }
-}
 
 impl Session {
     /// Learns and saves the committee changes that either of two coordinators knows.

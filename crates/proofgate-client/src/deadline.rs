@@ -9,7 +9,10 @@ use std::time::Duration;
 use proofgate_core::timeouts::{STALL_TIMEOUT, compute_broadcast_lead_time};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::{Error, Session, answer_error::AnswerError, failover::Schedule, observation::Request};
+use crate::{
+    Error, Session, answer_error::AnswerError, failover::Schedule, observation::Request,
+    session::Deadline,
+};
 
 /// A bank that has no logged header this many seconds before the deadline checks its coordinator. The
 /// deadline does not wait for one that has been down for longer.
@@ -18,16 +21,6 @@ const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// At the broadcast time, a ping takes too long, so a connection that has been silent for this long is replaced.
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
-
-/// The latest deadline that a coordinator has reported.
-#[derive(Clone, Copy)]
-pub(crate) struct Deadline {
-    round: u64,
-    time: Instant,
-    /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
-    lead_time: Duration,
-    is_header_logged: bool,
-}
 
 impl Session {
     pub(crate) fn record_deadline(&self, round: u64, time: Instant) {

@@ -17,6 +17,7 @@
 //! [`Bank`] and [`Operator`] are built on [`Session`], which verifies answers and fails over
 //! between coordinators, but sends whatever it is given.
 
+mod accepted;
 mod advice;
 mod answer_error;
 pub mod audit;
@@ -25,6 +26,7 @@ mod catch_up;
 mod chain;
 mod config;
 mod cross_check;
+mod cross_check_timer;
 mod deadline;
 mod delivery;
 pub mod doctor;
@@ -48,6 +50,7 @@ mod upload;
 mod upload_record;
 mod upload_targets;
 
+pub use accepted::Accepted;
 pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use error::Error;
@@ -55,7 +58,7 @@ pub use observation::{Answer, Observation, Observer};
 pub use operator::{Operator, ReplacementProgress};
 pub use reads::CertifiedRound;
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};
-pub use round::{Accepted, EndedRound, PreparedSubmission, Round};
+pub use round::{EndedRound, PreparedSubmission, Round};
 pub use session::Session;
 pub use storage::read_receipt;
 pub use submission::SendOptions;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use proofgate_core::{
-    AbortReason, Announcement, Certificate, Endorsed, Header, Receipt, RoundResult, Submission,
+    AbortReason, Announcement, Certificate, Endorsed, Header, RoundResult, Submission,
 };
 use proofgate_model::{ClipReport, Model, RoundReport};
 
@@ -69,15 +69,6 @@ impl PreparedSubmission {
             body: body.load_bytes().await?,
         })
     }
-}
-
-/// An accepted submission.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Accepted {
-    /// The receipt.
-    pub receipt: Receipt,
-    /// How the update was clipped; `None` for [`Update::Quantized`](crate::Update::Quantized).
-    pub clipping: Option<ClipReport>,
 }
 
 /// The verified end of a round.

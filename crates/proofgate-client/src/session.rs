@@ -16,7 +16,7 @@ use proofgate_transport::{Client, Endpoint, Identity, Status};
 
 use crate::{
     Answer, ClientConfig, Error, Observation, Observer, Timeouts, chain::Chain,
-    cross_check::CrossCheck, deadline::Deadline, observation::Request, run_blocking, storage,
+    cross_check_timer::CrossCheck, observation::Request, run_blocking, storage,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -269,4 +269,14 @@ fn get_position(chain: &Chain) -> (u32, u64) {
         chain.committees.get_latest().version,
         chain.get_ended_round(),
     )
+}
+
+/// The latest deadline that a coordinator has reported.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline {
+    pub(crate) round: u64,
+    pub(crate) time: tokio::time::Instant,
+    /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
+    pub(crate) lead_time: Duration,
+    pub(crate) is_header_logged: bool,
 }

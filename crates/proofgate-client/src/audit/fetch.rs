@@ -12,7 +12,7 @@ use proofgate_proof::Parameters;
 use proofgate_proto::bank::{ListOrders, ReadProof};
 use proofgate_transport::{Code, Endpoint, Status, call_hedged};
 
-use super::{AuditBundle, PublishedData};
+use super::bundle::{AuditBundle, PublishedData};
 use crate::{
     Error, Session,
     failover::{Schedule, compute_backoff},

@@ -14,7 +14,10 @@ use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{AuditBundle, AuditError, PublishedData};
+use super::{
+    AuditError,
+    bundle::{AuditBundle, PublishedData},
+};
 use crate::{chain::is_successor, delivery::derive_state};
 
 /// What a successful audit has established.
