@@ -239,12 +239,20 @@ async fn refused_upload_makes_training_stop_earlier() {
     cluster.open_round().await;
     let mut bank = LinkedBank::prepare(&cluster, 1).await;
     bank.schedule_outage(100).await;
-    cluster.release_clock();
+    // A bank estimates its rate only from an upload that has lasted `STALL_TIMEOUT`.
+    let start_offset = bank.link.state.lock().sent_bytes;
+    let release_clock = async {
+        let end_offset = start_offset + bank.body_length / 10;
+        let has_sent = async || bank.link.state.lock().sent_bytes > end_offset;
+        wait_until("10% of the body", has_sent).await;
+        cluster.release_clock();
+    };
     let options = SendOptions {
         upload_duration: Duration::from_secs(20),
         ..SendOptions::default()
     };
-    let result = bank.bank.send_with_options(&bank.prepared, options).await;
+    let send = bank.bank.send_with_options(&bank.prepared, options);
+    let (result, ()) = join!(send, release_clock);
     let is_missing = matches!(result, Err(Error::Refused(Refusal::BodyMissing { .. })));
     assert!(is_missing, "{result:?}");
     let announcement = Arc::make_mut(&mut bank.round.announcement);

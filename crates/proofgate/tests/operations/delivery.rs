@@ -89,32 +89,28 @@ async fn frozen_tensors_are_sent_once_and_stored_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_node_but_the_leader_streams_the_certified_result_to_its_share_of_the_banks() {
+async fn every_node_streams_the_certified_result_and_the_leader_is_no_first_source() {
     let cluster = start_cluster().await;
     cluster.open_round().await;
     let banks = cluster.open_banks();
-    let mut first_sources = BTreeMap::new();
+    let mut sources = BTreeMap::new();
     let has_banks_on_each_node = async || {
-        first_sources.clear();
+        let mut first_sources = BTreeSet::new();
         for bank in &banks {
-            let source = bank
-                .get_session()
-                .get_round()
-                .await
-                .unwrap()
-                .sources
-                .remove(0);
-            first_sources.insert(source.principal, source);
+            let listed = bank.get_session().get_round().await.unwrap().sources;
+            first_sources.insert(listed[0].principal);
+            sources.extend(listed.into_iter().map(|source| (source.principal, source)));
         }
         let leader = cluster.operator.get_status().await.unwrap().leader;
         first_sources.len() == BANK_COUNT as usize - 1
-            && leader.is_some_and(|leader| !first_sources.contains_key(&leader.into()))
+            && leader.is_some_and(|leader| !first_sources.contains(&leader.into()))
     };
     wait_until(
         "each node but the leader is the first source of a bank",
         has_banks_on_each_node,
     )
     .await;
+    assert_eq!(sources.len(), BANK_COUNT as usize);
 
     let session = banks[0].get_session();
     let announcement = session
@@ -140,7 +136,7 @@ async fn every_node_but_the_leader_streams_the_certified_result_to_its_share_of_
         Ok::<_, proofgate_transport::Status>((certificate, length))
     };
     let subscriptions = join_all(
-        first_sources
+        sources
             .values()
             .map(|source| subscribe(source, announcement, TIMEOUT)),
     );
@@ -156,7 +152,7 @@ async fn every_node_but_the_leader_streams_the_certified_result_to_its_share_of_
                     .length
         );
     }
-    let ingest = first_sources
+    let ingest = sources
         .values()
         .find(|source| source.principal.role == Role::Ingest);
     let denied = subscribe(ingest.unwrap(), Digest::default(), Duration::from_secs(60)).await;
