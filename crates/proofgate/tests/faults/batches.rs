@@ -14,7 +14,7 @@ use proofgate_transport::Code;
 
 use crate::{
     byzantine_evidence::{create_sites, sign_as, wait_for_accusation},
-    support::{ANY_NODE, Cluster, Proven, Round, Setup, choose_coordinator, wait_for},
+    support::{ANY_NODE, Cluster, Proven, Round, Setup, wait_for},
     verifiers::{Misbehavior, create_report},
 };
 
@@ -82,20 +82,19 @@ async fn run_with_faulty_verifier(misbehavior: Misbehavior) {
     let verifier = Principal::new(Role::Verifier, 1);
     let holder = Principal::new(Role::Coordinator, 1);
     let cluster = Cluster::start_with(create_sites(4, false), |cluster| {
-        cluster.arm_failpoint(verifier, "lease", "fail")
+        cluster.arm_failpoint(verifier, "lease", "fail");
+        // The holder starts a fallback verifier if the other verifiers start late.
+        cluster.arm_failpoint(holder, "take_proofs", "fail");
     })
     .await;
     let round = cluster.open_round().await;
     let (mut taken_count, cheat) = (0, round.prove_over_norm());
     let submit = async {
         for proven in round.prove_honest() {
-            round
-                .expect_receipt(&proven, choose_coordinator(holder))
-                .await;
+            round.store_body_at(&proven, holder).await;
+            round.expect_receipt(&proven, SendOptions::default()).await;
         }
-        round
-            .send_submission(&cheat, choose_coordinator(holder))
-            .await;
+        round.store_body_at(&cheat, holder).await;
         round.expect_refusal(&cheat, "invalid_proof").await;
     };
     tokio::select! {
@@ -244,7 +243,8 @@ async fn failed_audit_names_the_signer_of_a_false_mask_match() {
         let liar = Principal::new(Role::Coordinator, id);
         cluster.arm_failpoint(liar, "false_mask_match", "fail");
         let proven = prove_wrong_mask(&cluster, &round, bank).await;
-        let outcome = round.send_submission(&proven, choose_coordinator(liar));
+        round.store_body_at(&proven, liar).await;
+        let outcome = round.send_submission(&proven, SendOptions::default());
         if matches!(outcome.await, Outcome::Accepted(_)) {
             found = Some(liar);
             break;

@@ -235,6 +235,14 @@ impl Round<'_> {
         join_all(submissions.iter().map(store)).await;
     }
 
+    /// Sends the header, and the body to `holder` alone. That waits while `holder` counts as slow.
+    pub async fn store_body_at(&self, proven: &Proven, holder: Principal) {
+        self.send_header(proven).await;
+        let targets = [self.cluster.get_endpoint(holder)];
+        let is_stored = async || self.upload_body(proven, &targets).await;
+        wait_until(&format!("a body at {holder}"), is_stored).await;
+    }
+
     /// Tries one upload, and returns whether the body is stored.
     pub async fn upload_body(
         &self,
