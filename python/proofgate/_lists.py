@@ -27,20 +27,25 @@ def find_variances(arrays: Sequence[NDArray[Any]], is_excluded: Callable[[int], 
         if len(run) < 2 or array.min() < 0 or array.max() == 0 or is_excluded(index):
             continue
         following = arrays[index + 1] if index + 1 < len(arrays) else None
-        has_counter = following is not None and following.dtype.kind == "i" and following.size == 1
-        if has_counter or _has_values(run[-4:], _INITIAL_BATCH_NORMALIZATION):
+        if _is_counter(arrays, index + 1) or _has_values(run[-4:], _INITIAL_BATCH_NORMALIZATION):
             indices.append(index)
             continue
         has_offset = following is not None and following.shape == array.shape
         is_scale = has_offset and (len(run) == 2 or _has_values([array, following], [1, 0]))
+        is_mean = has_offset and _is_counter(arrays, index + 2)
         # Single values are positive by chance too often to mean anything in a shorter run.
-        if has_matrix and not is_scale and (array.size > 1 or len(run) >= 4):
+        if has_matrix and not is_scale and not is_mean and (array.size > 1 or len(run) >= 4):
             raise InvalidTensorError(
                 f"arrays {index - 1} and {index} of the list can be a running mean and variance,"
                 " which must not be trained as weights; pass the Keras model, the PyTorch module"
                 " or a mapping from names to arrays instead of the list"
             )
     return indices
+
+
+def _is_counter(arrays: Sequence[NDArray[Any]], index: int) -> bool:
+    """Return whether `index` holds an integer, as PyTorch lists one after each variance."""
+    return index < len(arrays) and arrays[index].dtype.kind == "i" and arrays[index].size == 1
 
 
 def _list_run(arrays: Sequence[NDArray[Any]], end: int, lowest: int) -> list[NDArray[Any]]:

@@ -1,14 +1,23 @@
 import os
+import random
 from contextlib import ExitStack
 
 import proofgate
 import pytest
+import torch
 from local_cluster import start_cluster
 
 # Long enough for a few small proofs on a loaded machine.
 ROUND_DURATION = "4s"
 
 os.environ["KERAS_BACKEND"] = "torch"
+
+
+@pytest.fixture(autouse=True)
+def seed_generators():
+    """Give a test the same initial weights in every run. Keras takes its seeds from `random`."""
+    random.seed(0)
+    torch.manual_seed(0)
 
 
 @pytest.fixture

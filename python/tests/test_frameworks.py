@@ -195,8 +195,11 @@ def test_a_list_is_accepted_if_it_shows_its_statistics(write_model):
     module = nn.Sequential(nn.Linear(8, 4), nn.BatchNorm1d(4), nn.BatchNorm1d(4, affine=False))
     module(torch.randn(16, 8))
     transformer = nn.TransformerEncoderLayer(4, 1, 8)
+    rectified = nn.Sequential(nn.Linear(8, 4), nn.ReLU(), nn.BatchNorm1d(4))
+    rectified(torch.randn(16, 8))
     for arrays, expected in [
         (list(module.state_dict().values()), ["4", "5", "7", "8"]),
+        (list(rectified.state_dict().values()), ["4", "5"]),
         (create_keras_network().get_weights(), ["4", "5"]),
         (list(transformer.state_dict().values()), []),
         ([np.ones((1, 4)), np.ones(1)], []),
