@@ -1,9 +1,12 @@
 //! One coordinator crashes and loses its disk at each step of each change of the committee.
 
+use proofgate_client::Operator;
 use proofgate_core::{CoordinatorId, Principal, state::Operation};
 
 use self::{Change::*, Step::*};
-use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+use crate::support::{
+    ANY_NODE, BankLink, Cluster, Setup, assert_stalls, run_with_timeout, wait_until,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Change {
@@ -199,4 +202,22 @@ async fn rounds_go_on_while_a_newcomer_is_absent_and_its_revocation_cancels_the_
         .wait_for_status(newcomer, "a vote", |status| status.is_ready)
         .await;
     cluster.run_round().await;
+}
+
+/// The operator reaches one member of the first committee, and two of the second.
+#[tokio::test]
+async fn read_of_a_majority_follows_a_change_of_the_committee() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let (link, members) = (BankLink::start().await, cluster.list_coordinators());
+    let addresses = (members[1..].iter()).map(|&member| cluster.get_endpoint(member).address);
+    link.state.lock().blocked_addresses.extend(addresses);
+    let config = link.load_config(&cluster.nodes.get_directory().get_operator_config_path());
+    let operator = Operator::open(&config).unwrap();
+    let mut read = std::pin::pin!(async { operator.get_administration().await.map(drop) });
+    assert_stalls("a read without a majority", &mut read).await;
+
+    let ((candidate, new), old) = (cluster.add_coordinator(), CoordinatorId(members[2].id));
+    cluster.start_nodes(&[candidate]);
+    (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
+    run_with_timeout("the read", read).await.unwrap();
 }

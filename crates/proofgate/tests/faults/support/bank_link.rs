@@ -1,6 +1,6 @@
 //! The link of one bank: an HTTP CONNECT proxy that drops packets and closes nothing.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_client::{Bank, ClientConfig};
@@ -74,9 +74,14 @@ impl BankLink {
     /// Opens bank `id` behind this link.
     pub fn open_bank(&self, cluster: &Cluster, id: u32) -> Bank {
         let path = (cluster.nodes.get_directory()).get_bank_config_path(BankId(id));
-        let mut config = ClientConfig::load(&path).unwrap();
+        Bank::open(&self.load_config(&path)).unwrap()
+    }
+
+    /// Loads the configuration at `path`, with this link as its proxy.
+    pub fn load_config(&self, path: &Path) -> ClientConfig {
+        let mut config = ClientConfig::load(path).unwrap();
         config.proxy = Some(self.address.into());
-        Bank::open(&config).unwrap()
+        config
     }
 
     /// Begins an outage once the bank has sent `byte_count` further bytes.
