@@ -240,7 +240,7 @@ async fn refused_upload_makes_training_stop_earlier() {
     let mut bank = LinkedBank::prepare(&cluster, 1).await;
     bank.schedule_outage(100).await;
     // A bank estimates its rate only from an upload that has lasted `STALL_TIMEOUT`.
-    let start_offset = bank.link.state.lock().sent_bytes;
+    let (start_time, start_offset) = (Instant::now(), bank.link.state.lock().sent_bytes);
     let release_clock = async {
         let end_offset = start_offset + bank.body_length / 10;
         let has_sent = async || bank.link.state.lock().sent_bytes > end_offset;
@@ -255,11 +255,15 @@ async fn refused_upload_makes_training_stop_earlier() {
     let (result, ()) = join!(send, release_clock);
     let is_missing = matches!(result, Err(Error::Refused(Refusal::BodyMissing { .. })));
     assert!(is_missing, "{result:?}");
+    // A change of node repeats bytes, and the link then carries more than one body in 20 s.
+    let sent_bytes = bank.link.state.lock().sent_bytes - start_offset;
+    let upload_duration = start_time.elapsed() * bank.body_length as u32 / sent_bytes as u32;
     let announcement = Arc::make_mut(&mut bank.round.announcement);
     announcement.statement.duration_ms = 600_000;
     bank.round.deadline += Duration::from_secs(600);
     let get_lead_time = || bank.round.deadline - bank.bank.get_training_deadline(&bank.round);
-    let leaves_upload_and_outage = async || get_lead_time() > Duration::from_secs(20 + 15);
+    let leaves_upload_and_outage =
+        async || get_lead_time() > upload_duration + Duration::from_secs(15);
     wait_until("the saved sample", leaves_upload_and_outage).await;
 }
 
