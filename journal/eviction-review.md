@@ -22,6 +22,16 @@ every list of members. The earlier tests left it running unmodified, and an unmo
 | Have 1 GiB read at each poll for a restart | The order came with the state | The order is fetched and verified first |
 | Fill every coordinator's memory from an ingest node | Lost and stored in turn always changes the state, and the log is in memory until the round ends | A budget of bytes per node and round |
 
+## Seed 2956
+
+The default 2,000 seeds of the signers passed, and 6,000 did not: a round had two certificates. One signer had missed a committee change, and signed the successor's announcement and model under the old committee. The eviction did not count its report.
+
+The seed itself depended on the simulation, whose subset keys were the same under every committee. Real keys are fresh, so an honest offer ties an announcement to one committee. But the signer skipped the offers once a majority had signed the
+announcement, and with 6 coordinators, four members of the successor can be a majority of the old committee too. A real signer could thus take part under the old committee, forget that round when it learned of the change, and sign in it again.
+With 4, such a majority includes every member that stays.
+
+The signer now checks the offers of every announcement that names an operators' chain, which replaces the rule on the announcement's signatures. The simulation's keys differ by committee.
+
 ## Options
 
 **`--suspend`.** Catching panics would not have covered an entry that never finishes, and a timeout could stop before a confirmed order. Bounding the cost of each command is one check per attack: a snapshot can pad lists that
@@ -58,9 +68,10 @@ The ignored test `eviction_under_load` ran on a virtual machine with 8 cores, in
 | Before these fixes | 1.41 s, 3.64 s | 2.09 s, 3.79 s | 2.21 s, 3.78 s |
 | After, first | 1.55 s, 2.79 s | 2.25 s, 3.36 s | 2.32 s, 3.34 s |
 | After, second | 1.30 s, 2.12 s | 2.16 s, 3.00 s | 2.14 s, 2.96 s |
+| After, third | 1.03 s, 1.83 s | 1.79 s, 3.38 s | 1.89 s, 2.64 s |
 
-An earlier run on an overloaded machine had one next round without an update. With five clusters on 2 cores, 9 of 58 next rounds were aborted for too few participants. Their banks had joined, and were refused as `late`: a round of 1.5 s has no slack
-for a starved prover.
+An earlier run on an overloaded machine had one next round without an update. With five clusters on 2 cores, 9 of 58 next rounds were aborted for too few participants. Their banks had joined, and were refused as `late`. The same load without any eviction
+aborted 12 of 32 rounds, so a round of 1.5 s is simply too short for starved processes.
 
 A cluster of `cf1131c`, with three ingest nodes and three verifiers, was stopped with three receipts in an open round, and upgraded directly by the steps of the changelog. It published that round, grew to four, and survived an eviction.
 Its old receipts, audit bundle and export verified.

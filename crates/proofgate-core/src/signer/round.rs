@@ -164,22 +164,21 @@ impl Signer {
             Rule::ParticipantFloor,
             announcement.min_participants >= floor,
         )?;
-        // An honest signer of a majority has checked the offers. Version 1 did not sign them.
-        if round.is_endorsed(&round.announcement) {
-            let is_signed = round.announcement.verify(committee).is_ok();
-            rules.check(Rule::SignedAnnouncement, is_signed)?;
-        } else {
-            let offered = round.subset_keys.iter().zip(0..).map(|(offer, subset)| {
-                let key = &offer.statement;
-                let is_valid = key.is_for(committee, announcement.round)
-                    && key.subset == subset
-                    && offer.verify_offer(committee).is_ok();
-                is_valid.then_some(&key.public_key)
-            });
-            let is_offered = round.subset_keys.len() == committee.count_subsets()
-                && offered.eq(announcement.subset_keys.iter().map(Some));
-            rules.check(Rule::SubsetKeyOffers, is_offered)?;
-        }
+        // Only the offers tie an announcement to its committee: a majority of the successor can also be one
+        // of this committee. Version 1 did not sign them.
+        let offered = round.subset_keys.iter().zip(0..).map(|(offer, subset)| {
+            let key = &offer.statement;
+            let is_valid = key.is_for(committee, announcement.round)
+                && key.subset == subset
+                && offer.verify_offer(committee).is_ok();
+            is_valid.then_some(&key.public_key)
+        });
+        let is_offered = round.subset_keys.len() == committee.count_subsets()
+            && offered.eq(announcement.subset_keys.iter().map(Some));
+        let predates_offers = || {
+            announcement.operator_chain.is_none() && round.announcement.verify(committee).is_ok()
+        };
+        rules.check(Rule::SubsetKeyOffers, is_offered || predates_offers())?;
         let context = announcement
             .to_context()
             .map_err(|_| Rule::ContinuesModel)?;

@@ -18,9 +18,7 @@ pub enum Rule {
     ParticipantFloor,
     #[error("the signer has accepted another announcement for this round")]
     OneAnnouncement,
-    #[error("the signatures on the announcement are invalid")]
-    SignedAnnouncement,
-    #[error("a subset key was not offered by a member of its subset for this round")]
+    #[error("a subset key was not offered by a member of its subset for this round and committee")]
     SubsetKeyOffers,
     #[error("the batches do not extend the head in the record")]
     ExtendsHead,

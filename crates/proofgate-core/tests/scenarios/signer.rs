@@ -127,6 +127,11 @@ fn key_offer_of_an_earlier_round_is_refused() {
 #[test]
 fn new_signer_completes_a_round_that_version_1_has_published() {
     let mut cluster = Cluster::start();
+    let announcement = Arc::make_mut(&mut cluster.state.round.as_mut().unwrap().announcement);
+    announcement.statement.operator_chain = None;
+    for (&id, signature) in &mut announcement.signatures {
+        *signature = sign_as(id, announcement.statement.clone()).signature;
+    }
     cluster.accept_banks(0..2);
     cluster.close();
     cluster.seal(2);
@@ -250,4 +255,19 @@ fn reports_from_before_the_seal_erase_no_promise() {
         let (second, _) = sync_output(signer.sign_seal(&smaller.state).unwrap());
         assert_eq!(second, sealed, "signer {index}");
     }
+}
+
+/// A signer that has missed a committee change would sign in that round again once it has learned of it.
+#[test]
+fn announcement_of_the_successor_is_refused_although_its_signers_are_a_majority() {
+    let mut state = Cluster::start().state;
+    let round = state.round.as_mut().unwrap();
+    assert!(round.announcement.verify(&round.committee).is_ok());
+    for offer in &mut round.subset_keys {
+        offer.statement.committee_version += 1;
+        *offer = sign_as(offer.signer, offer.statement.clone());
+    }
+    let mut signer = create_signer(CoordinatorId(1), &create_consortium(3), Default::default());
+    let denial = signer.get_round_keys(&state).err();
+    assert_eq!(denial, Some(signer::Rule::SubsetKeyOffers.into()));
 }

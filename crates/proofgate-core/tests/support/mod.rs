@@ -202,7 +202,7 @@ pub fn create_key_offer(state: &ClusterState, subset: u32) -> Command {
     static OFFERS: Memo<Signed<SubsetKey>> = Memo::new();
     let (committee, round) = (state.committees.get_latest(), state.get_next_round_number());
     let create_offer = || {
-        let key = proofs::get_subset_key(subset as usize);
+        let key = proofs::get_subset_key((subset + committee.version) as usize);
         let offerer = committee.list_subsets()[subset as usize][0].id;
         sign_as(
             offerer,

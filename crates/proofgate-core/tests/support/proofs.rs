@@ -48,20 +48,30 @@ impl std::fmt::Debug for Proof {
     }
 }
 
-pub fn get_subset_key(subset: usize) -> &'static SecretKey {
+/// Returns one of a few fixed keys. That of `subset` under committee `version` has the index of their sum.
+pub fn get_subset_key(index: usize) -> &'static SecretKey {
     static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
         (1..=35)
             .map(|byte| SecretKey::from_bytes(&[byte; 32]))
             .collect()
     });
-    &KEYS[subset]
+    &KEYS[index % KEYS.len()]
+}
+
+/// Returns the secret of `public_key`, unless that is none of the fixed keys.
+pub fn find_subset_key(public_key: [u8; 32]) -> Option<&'static SecretKey> {
+    static KEYS: LazyLock<HashMap<[u8; 32], &SecretKey>> = LazyLock::new(|| {
+        let keys = (0..35).map(get_subset_key);
+        keys.map(|key| (key.get_public_key(), key)).collect()
+    });
+    KEYS.get(&public_key).copied()
 }
 
 /// Returns the context of `round` with the honest subset keys, whichever ones its announcement names.
 pub fn get_honest_context(round: &Round) -> RoundContext {
     let mut context = round.to_context();
     for (subset, key) in context.subset_keys.iter_mut().enumerate() {
-        *key = get_subset_key(subset).get_public_key();
+        *key = get_subset_key(subset + round.committee.version as usize).get_public_key();
     }
     context
 }
@@ -72,6 +82,7 @@ pub fn get_proof(context: &RoundContext, bank: BankId, kind: ProofKind) -> &'sta
     let cache_key = compute_hash(&(
         context.round,
         context.model_hash,
+        context.subset_keys[0],
         bank,
         format!("{:?} {kind:?}", context.parameters),
     ));
@@ -117,7 +128,7 @@ impl Proof {
                 bank.0,
                 claim.get_subset(),
                 commitment,
-                get_subset_key(claim.get_subset()),
+                find_subset_key(context.subset_keys[claim.get_subset()]).unwrap(),
             )
             .unwrap();
             sum
@@ -178,11 +189,17 @@ pub fn check_claims(
         let key = compute_hash(&(
             context.round,
             context.model_hash,
+            context.subset_keys[0],
             format!("{:?}", context.parameters),
             claim,
         ));
         let known = CACHE.lock().unwrap().get(&key).copied();
-        let is_match = known.unwrap_or_else(|| claim.check(&context, get_subset_key(subset)));
+        let is_match = known.unwrap_or_else(|| {
+            claim.check(
+                &context,
+                find_subset_key(context.subset_keys[subset]).unwrap(),
+            )
+        });
         CACHE.lock().unwrap().insert(key, is_match);
         Some(is_match)
     };

@@ -107,7 +107,6 @@ impl Mutation {
             Self::IgnoreRule(SignedPredecessor) => 68,
             Self::IgnoreRule(NoSealAfterAbort) => 69,
             Self::IgnoreRule(MinParticipants) => 70,
-            Self::IgnoreRule(SignedAnnouncement) => 83,
             Self::IgnoreRule(SumsMatchSeal) => 101,
             Self::IgnoreRule(OperatorAbortsAfterSeal) => 165,
             Self::IgnoreRule(ConclusiveReports) => 219,

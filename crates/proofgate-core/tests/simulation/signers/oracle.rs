@@ -150,8 +150,7 @@ impl Oracle {
                 members
                     .iter()
                     .any(|member| Some(member.id) == self.adversary)
-                    || announcement.subset_keys[subset].0
-                        == get_subset_key(subset).get_public_key(),
+                    || find_subset_key(announcement.subset_keys[subset].0).is_some(),
                 "secret_keys: the adversary chose the key of subset {subset}"
             );
         }
