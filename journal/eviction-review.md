@@ -30,7 +30,7 @@ The seed itself depended on the simulation, whose subset keys were the same unde
 announcement, and with 6 coordinators, four members of the successor can be a majority of the old committee too. A real signer could thus take part under the old committee, forget that round when it learned of the change, and sign in it again.
 With 4, such a majority includes every member that stays.
 
-The signer now checks the offers of every announcement that names an operators' chain, which replaces the rule on the announcement's signatures. The simulation's keys differ by committee.
+The signer now checks the offers of every announcement that names an operators' chain, which replaces the rule on the announcement's signatures. The simulation's keys differ by committee, and 10,000 seeds pass.
 
 ## Options
 
@@ -56,6 +56,9 @@ is no proof against the node that it names.
 
 A bank's process starts at the coordinator that its id selects. An evicted one that answers with old, valid statements holds it until its cross-check, for up to 2 minutes, and again after each start until the bank knows the next committee.
 A second call at every start would add a connection per bank.
+
+Seed 9424 of the eviction's simulation fails, and the seeds before it pass. It has an adversary, a replacement and a lost disk together, with 4 coordinators. A certificate is then only at the replaced member, and the eviction cannot complete.
+Asking that member would not suffice: it exits once it learns of its replacement, and it may have the only copy of the model too.
 
 ## Measurements
 
