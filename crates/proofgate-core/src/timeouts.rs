@@ -10,15 +10,16 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause between the answer to a node's heartbeat and its next one.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Until this long before the deadline, nothing is urgent, and ticks and heartbeats are rarer.
-pub const QUIET_MARGIN: Duration = Duration::from_secs(5);
+pub const QUIET_MARGIN: Duration = Duration::from_secs(6);
 /// The interval between ticks until [`QUIET_MARGIN`].
 pub const QUIET_TICK_INTERVAL: Duration = Duration::from_millis(800);
-/// The pause between the heartbeats of a node without uploads, until [`QUIET_MARGIN`].
-pub const QUIET_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(350);
+/// The pause between heartbeats while no node has an upload, until [`QUIET_MARGIN`]. The leader does not
+/// count it as silence.
+pub const QUIET_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(800);
 /// The interval at which a node polls each coordinator while it has uploads, or the deadline is near.
 pub const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_millis(300);
-/// The interval of those polls at other times.
-pub const QUIET_COORDINATOR_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause between those polls at other times, and between other periodic tasks.
+pub const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// A coordinator whose answers are later than usual by this much is slow, unless all are.
 pub const SLOW_COORDINATOR_DELAY: Duration = Duration::from_millis(200);
 /// A leader hands over once it has been slow for this long.
@@ -269,9 +270,12 @@ impl Timeouts {
             "a healthy node must not be suspected between two heartbeats"
         );
         assert!(
-            QUIET_HEARTBEAT_INTERVAL + self.round_trip < self.node_suspect
-                && QUIET_TICK_INTERVAL + commit < self.max_tick,
+            QUIET_TICK_INTERVAL + commit < self.max_tick,
             "a quiet cluster must not look like a failed one"
+        );
+        assert!(
+            QUIET_TICK_INTERVAL + QUIET_HEARTBEAT_INTERVAL + NODE_LOST_TIMEOUT < QUIET_MARGIN,
+            "a node that fails in a quiet cluster must be lost by the deadline"
         );
         assert!(
             self.node_suspect < NODE_DOWN_TIMEOUT && NODE_DOWN_TIMEOUT < NODE_LOST_TIMEOUT,

@@ -13,7 +13,7 @@ use proofgate_core::{
     retention::Retention,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_MARGIN,
+        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
         RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
     },
 };
@@ -29,7 +29,7 @@ use self::delays::DelayMeter;
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
-    view::{View, is_up},
+    view::View,
 };
 
 /// The least time between heartbeats, however often a fresh view is requested.
@@ -80,6 +80,10 @@ impl ReceivedView {
                 .is_some_and(|(holder, verifier)| self.verifier_sites.is_paired(holder, verifier))
     }
 
+    fn is_quiet(&self) -> bool {
+        self.view.is_quiet && self.is_fresh()
+    }
+
     pub fn is_fresh(&self) -> bool {
         self.received_at
             .is_some_and(|instant| instant.elapsed() < HEARTBEAT_TIMEOUT)
@@ -100,8 +104,6 @@ pub(crate) struct LeaderConnection {
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
     delays: DelayMeter,
-    /// Whether the deadline is far, and no node has an upload.
-    is_quiet: watch::Sender<bool>,
 }
 
 impl LeaderConnection {
@@ -135,7 +137,6 @@ impl LeaderConnection {
             refresh: Notify::new(),
             round_trip: Mutex::default(),
             delays: DelayMeter::default(),
-            is_quiet: watch::Sender::default(),
         })
     }
 
@@ -179,6 +180,23 @@ impl LeaderConnection {
                 .ok()?
                 .clone(),
         )
+    }
+
+    /// Sleeps for [`QUIET_POLL_INTERVAL`], or until the cluster is not quiet.
+    pub async fn sleep_while_quiet(&self) {
+        let mut states = self.subscribe();
+        _ = timeout(
+            QUIET_POLL_INTERVAL,
+            states.wait_for(|state| !state.is_quiet()),
+        )
+        .await;
+    }
+
+    /// Sends the next heartbeat at once, if it would wait for a quiet interval.
+    pub fn end_quiet_interval(&self) {
+        if self.get_state().is_quiet() {
+            self.refresh.notify_one();
+        }
     }
 
     /// Returns once no leader has answered for so long that a leader would have abandoned this node.
@@ -230,7 +248,9 @@ impl LeaderConnection {
             .clone()
             .ok_or_else(|| Status::unavailable("no leader is known"))?;
         tokio::select! {
-            result = self.node.client.call(&leader, request, call_timeout) => result,
+            result = self.node.client.call(&leader, request, call_timeout) => {
+                result.inspect_err(|_| self.end_quiet_interval())
+            }
             _ = leaders.changed() => Err(Status::unavailable("the leader changed")),
         }
     }
@@ -252,7 +272,6 @@ impl LeaderConnection {
     ) -> Infallible {
         loop {
             let (ingest, is_overloaded) = get_load();
-            let is_busy = ingest.as_ref().is_some_and(|load| load.upload_count > 0);
             let heartbeat = Heartbeat {
                 coordinator_delays: self.delays.list_delays(),
                 incarnation: self.node.incarnation,
@@ -273,21 +292,10 @@ impl LeaderConnection {
                 },
                 () = self.wait_for_committee_change() => continue,
             }
-            let (state, answered_at) = (self.get_state(), Instant::now());
-            let is_quiet = !is_busy
-                && state
-                    .view
-                    .ingest
-                    .iter()
-                    .all(|it| it.upload_count == 0 || !is_up(it.silent_ms))
-                && state.is_fresh()
-                && Duration::from_millis(state.view.remaining_ms) > QUIET_MARGIN;
-            (self.is_quiet)
-                .send_if_modified(|known| std::mem::replace(known, is_quiet) != is_quiet);
-            let interval = if is_quiet {
-                QUIET_HEARTBEAT_INTERVAL
-            } else {
-                HEARTBEAT_INTERVAL
+            let answered_at = Instant::now();
+            let interval = match self.get_state().is_quiet() {
+                true => QUIET_HEARTBEAT_INTERVAL,
+                false => HEARTBEAT_INTERVAL,
             };
             _ = timeout(interval, self.refresh.notified()).await;
             sleep_until(answered_at + MIN_HEARTBEAT_INTERVAL).await;

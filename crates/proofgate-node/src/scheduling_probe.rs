@@ -1,81 +1,132 @@
 //! Detects that banks wait for a runtime, before any handler sees their headers.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use proofgate_transport::Router;
-use tokio::time::{Instant, sleep};
+use tokio::{sync::watch, task::yield_now, time::Instant};
 
 use crate::recent_event::RecentEvent;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// A runtime that takes this long to run the probe again is overloaded.
-const SLOW_PROBE: Duration = Duration::from_millis(350);
+/// A runtime that takes this long to answer a probe is overloaded.
+const SLOW_PROBE: Duration = Duration::from_millis(250);
 /// An overload is reported for this long after its latest sign.
 pub(crate) const OVERLOAD_WINDOW: Duration = Duration::from_millis(400);
 
-/// Probes the runtimes of connected banks and of TLS handshakes.
+/// The pause between two checks that the process is running.
+const PROCESS_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Probes the process, and the runtimes of connected banks and of TLS handshakes.
 #[derive(Clone, Default)]
 pub(crate) struct BankRuntimeProbes {
     requests: Arc<SchedulingProbe>,
     handshakes: Arc<SchedulingProbe>,
+    process: Arc<ProcessProbe>,
 }
 
 impl BankRuntimeProbes {
     pub fn add_tasks(&self, router: Router) -> Router {
+        let process = Arc::downgrade(&self.process);
+        // A thread's sleep costs one wake-up, and a runtime's timer two.
+        std::thread::spawn(move || ProcessProbe::watch_process(&process));
         router
-            .add_bank_task(self.requests.clone().watch_delay())
-            .add_handshake_task(self.handshakes.clone().watch_delay())
+            .add_bank_task(self.requests.clone().answer_probes())
+            .add_handshake_task(self.handshakes.clone().answer_probes())
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.requests.is_overloaded() || self.handshakes.is_overloaded()
+        self.requests.check_overload()
+            | self.handshakes.check_overload()
+            | self.process.is_overloaded()
+    }
+}
+
+/// Detects that the whole process was not running.
+#[derive(Default)]
+struct ProcessProbe {
+    last_run: RecentEvent,
+    last_delay: RecentEvent,
+}
+
+impl ProcessProbe {
+    fn is_overdue(&self) -> bool {
+        !self.last_run.is_within(PROCESS_PROBE_INTERVAL + SLOW_PROBE)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.is_overdue() || self.last_delay.is_within(OVERLOAD_WINDOW)
+    }
+
+    /// Runs until the probe is dropped.
+    fn watch_process(probe: &Weak<Self>) {
+        while let Some(probe) = probe.upgrade() {
+            probe.last_run.record_occurrence();
+            std::thread::sleep(PROCESS_PROBE_INTERVAL);
+            if probe.is_overdue() {
+                probe.last_delay.record_occurrence();
+            }
+        }
     }
 }
 
 #[derive(Default)]
 struct SchedulingProbe {
-    last_run: RecentEvent,
+    /// The time of the request that the runtime has not answered yet.
+    requested_at: watch::Sender<Option<Instant>>,
     last_delay: RecentEvent,
 }
 
 impl SchedulingProbe {
-    fn is_overloaded(&self) -> bool {
+    /// Evaluates the earlier probes and starts the next, so a runtime is woken only as often as heartbeats are sent.
+    fn check_overload(&self) -> bool {
         // Ticks and heartbeats run on other threads, and go on while the probe is overdue.
-        self.last_delay.is_within(OVERLOAD_WINDOW) || !self.last_run.is_within(SLOW_PROBE)
+        let is_overloaded = self.last_delay.is_within(OVERLOAD_WINDOW) || self.is_overdue();
+        self.requested_at.send_if_modified(|requested_at| {
+            let is_new = requested_at.is_none();
+            requested_at.get_or_insert_with(Instant::now);
+            is_new
+        });
+        is_overloaded
+    }
+
+    fn is_overdue(&self) -> bool {
+        (self.requested_at.borrow()).is_some_and(|instant| instant.elapsed() > SLOW_PROBE)
     }
 
     /// Measures the runtime on which it is spawned.
-    async fn watch_delay(self: Arc<Self>) -> Infallible {
+    async fn answer_probes(self: Arc<Self>) -> Infallible {
+        let mut requests = self.requested_at.subscribe();
         loop {
-            let start = Instant::now();
-            self.last_run.record_occurrence();
-            sleep(PROBE_INTERVAL).await;
-            if start.elapsed() > SLOW_PROBE {
+            _ = requests.wait_for(Option::is_some).await;
+            // A wake-up from another thread overtakes the tasks that wait in a worker's queue.
+            yield_now().await;
+            if self.is_overdue() {
                 self.last_delay.record_occurrence();
             }
+            self.requested_at.send_replace(None);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::timeout;
+    use tokio::time::sleep;
 
     use super::*;
 
-    #[tokio::test]
-    async fn overdue_probe_is_an_overload_before_it_runs_again() {
+    #[tokio::test(start_paused = true)]
+    async fn probe_is_an_overload_while_it_is_overdue_and_shortly_after() {
         let probe = Arc::new(SchedulingProbe::default());
-        let mut watch = Box::pin(probe.clone().watch_delay());
-        let run_until_idle = async {
-            while probe.is_overloaded() {
-                _ = timeout(PROBE_INTERVAL, &mut watch).await;
-            }
-        };
-        timeout(Duration::from_secs(60), run_until_idle)
-            .await
-            .unwrap();
-        sleep(SLOW_PROBE).await;
-        assert!(probe.is_overloaded());
+        assert!(!probe.check_overload());
+        sleep(SLOW_PROBE * 2).await;
+        assert!(probe.check_overload());
+        tokio::spawn(probe.clone().answer_probes());
+        sleep(OVERLOAD_WINDOW / 2).await;
+        assert!(probe.check_overload());
+        sleep(OVERLOAD_WINDOW).await;
+        assert!(!probe.check_overload());
     }
 }

@@ -20,6 +20,8 @@ pub struct View {
     pub voters: BTreeSet<u64>,
     /// The announcement of the round that is not yet certified.
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
+    /// Whether the deadline is far, and no submission is in progress. Nodes then send fewer messages.
+    pub is_quiet: bool,
     /// The time until the deadline of that round; `u64::MAX` without one.
     pub remaining_ms: u64,
     /// The number of independent verdicts that must agree in that round.

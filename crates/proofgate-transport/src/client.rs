@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     net::IpAddr,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -141,7 +142,8 @@ impl Client {
             *min_round_trip = start.elapsed().min(*min_round_trip);
             Ok(response)
         };
-        self.run_call(endpoint, R::PATH, timeout, exchange).await
+        let check_delay = self.get_profile().call_check_delay;
+        (self.run_call(endpoint, R::PATH, timeout, check_delay, exchange)).await
     }
 
     /// Sends `request` and then `chunks`. An early response ends the upload.
@@ -184,7 +186,8 @@ impl Client {
                 Err(status) = send_chunks(stream, R::PATH, chunks, prefetch_bytes, start_receiver) => Err(status),
             }
         };
-        self.run_call(endpoint, R::PATH, timeout, exchange).await
+        self.run_call(endpoint, R::PATH, timeout, None, exchange)
+            .await
     }
 
     /// Calls a procedure whose response is followed by chunks. `timeout` ends with the response.
@@ -199,7 +202,8 @@ impl Client {
             let reader = open_response(endpoint, response.await)?;
             Download::start::<R>(connection, endpoint, reader).await
         };
-        self.run_call(endpoint, R::PATH, timeout, exchange).await
+        self.run_call(endpoint, R::PATH, timeout, None, exchange)
+            .await
     }
 
     /// Returns the TCP payload bytes that all connections so far have sent and received.
@@ -258,15 +262,27 @@ impl Client {
         endpoint: &Endpoint,
         path: &str,
         timeout: Duration,
+        check_delay: Option<Duration>,
         exchange: impl FnOnce(Arc<Connection>) -> Fut,
     ) -> Result<T, Status> {
         let start = Instant::now();
         let connection = self.wait_for_connection(endpoint, timeout).await?;
-        let call = connection.activity.start_call();
+        let activity = connection.activity.clone();
+        let call = check_delay.is_none().then(|| activity.start_call());
+        let exchange = async {
+            let mut exchange = pin!(exchange(connection));
+            if let Some(delay) = check_delay {
+                match tokio::time::timeout(delay, &mut exchange).await {
+                    Ok(result) => return result,
+                    Err(_) => activity.request_check(),
+                }
+            }
+            exchange.await
+        };
         let remainder = timeout.saturating_sub(start.elapsed());
-        let result = tokio::time::timeout(remainder, exchange(connection)).await;
+        let result = tokio::time::timeout(remainder, exchange).await;
         result.unwrap_or_else(|_| {
-            if self.get_profile().retires_on_timeout {
+            if let Some(call) = call.filter(|_| self.get_profile().retires_on_timeout) {
                 call.retire_if_silent();
             }
             let message = format!("{endpoint} did not respond to {path} within {timeout:?}");

@@ -83,7 +83,7 @@ pub(crate) struct Activity {
     ping_requested: Notify,
     traffic: Arc<Traffic>,
     call_count: AtomicUsize,
-    call_started: Notify,
+    check_requested: Notify,
     is_retired: AtomicBool,
 }
 
@@ -96,12 +96,17 @@ pub(crate) struct ActiveCall {
 impl Activity {
     pub fn start_call(self: &Arc<Self>) -> ActiveCall {
         if self.call_count.fetch_add(1, Relaxed) == 0 {
-            self.call_started.notify_one();
+            self.request_check();
         }
         ActiveCall {
             activity: self.clone(),
             initial_response_count: self.response_count.load(Relaxed),
         }
+    }
+
+    /// Ends the pause of an idle connection.
+    pub fn request_check(&self) {
+        self.check_requested.notify_one();
     }
 
     pub fn is_idle(&self) -> bool {
@@ -163,7 +168,11 @@ impl Activity {
         let mut silent_count = 0;
         while silent_count < policy.close_after {
             if silent_count == 0 && !policy.idle_pause.is_zero() && self.is_idle() {
-                _ = timeout(policy.idle_pause, self.call_started.notified()).await;
+                let response_count = self.count_responses();
+                let request = timeout(policy.idle_pause, self.check_requested.notified()).await;
+                if request.is_err() && self.count_responses() != response_count {
+                    continue;
+                }
             }
             let response_count = self.response_count.load(Relaxed);
             let byte_count = self.traffic.count_bytes();

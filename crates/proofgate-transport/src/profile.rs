@@ -31,6 +31,9 @@ pub(crate) struct Profile {
     /// Whether a call that times out without any received byte retires its connection. A node's calls can have
     /// timeouts below one round trip, and its keepalive detects a dead connection sooner.
     pub retires_on_timeout: bool,
+    /// If set, a call without chunks has its connection checked once, when it has waited this long. Otherwise
+    /// the checks go on during the whole call, which for a long poll is a ping in every second interval.
+    pub call_check_delay: Option<Duration>,
     pub client_keepalive: KeepalivePolicy,
     pub server_keepalive: KeepalivePolicy,
 }
@@ -44,6 +47,7 @@ const EXTERNAL: Profile = Profile {
     prefetch_upload_count: 1,
     handshake_timeout: Duration::from_secs(15),
     retires_on_timeout: true,
+    call_check_delay: None,
     client_keepalive: KeepalivePolicy {
         interval: Duration::from_secs(2),
         retire_after: 3,
@@ -70,17 +74,18 @@ const INTERNAL: Profile = Profile {
     prefetch_upload_count: 64,
     handshake_timeout: Duration::from_secs(3),
     retires_on_timeout: false,
+    call_check_delay: Some(Duration::from_millis(200)),
     client_keepalive: KeepalivePolicy {
         interval: Duration::from_millis(250),
         retire_after: 4,
         close_after: 16,
-        idle_pause: Duration::from_secs(1),
+        idle_pause: Duration::from_secs(3),
         is_link_shared: false,
     },
     server_keepalive: KeepalivePolicy {
-        interval: Duration::from_secs(2),
-        retire_after: 4,
-        close_after: 4,
+        interval: Duration::from_secs(4),
+        retire_after: 2,
+        close_after: 2,
         idle_pause: Duration::ZERO,
         is_link_shared: false,
     },

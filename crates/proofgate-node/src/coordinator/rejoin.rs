@@ -4,10 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use futures::future::join_all;
 use proofgate_core::{
     CoordinatorId, Role,
     retention::Retention,
+    state::ClusterState,
     state::{Command, Readiness},
 };
 use proofgate_transport::{Code, Peer, Status};
@@ -16,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::{Coordinator, check_own_keys};
 use crate::{
     failpoint,
+    leader_connection::ReceivedView,
     rpc::{CommitteeNews, GetCommitteeChanges, Join},
 };
 
@@ -45,25 +48,28 @@ pub(super) async fn handle_committee_changes(
 impl Coordinator {
     /// Joins whenever the leader does not count this disk as a voter. Returns once the coordinator must stop.
     pub(super) async fn maintain_vote(self: Arc<Self>) -> anyhow::Result<()> {
+        let find_removal = |state: &ClusterState| {
+            let is_revoked = state.roster.is_revoked(self.node.principal);
+            let is_leaving = state.list_leavers().any(|member| member.id == self.id);
+            (is_revoked || is_leaving).then_some(is_revoked)
+        };
+        let mut states = self.leader_connection.subscribe();
+        let lacks_vote = |received: &Arc<ReceivedView>| {
+            received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id())
+        };
         loop {
             sleep(CHECK_INTERVAL).await;
-            let (is_revoked, is_leaving) = {
-                let state = self.applied.read();
-                let is_leaving = state.list_leavers().any(|member| member.id == self.id);
-                (state.roster.is_revoked(self.node.principal), is_leaving)
-            };
-            if is_revoked || is_leaving {
-                self.replica.hand_over().await;
-                ensure!(
-                    !is_revoked && !self.is_denied_by_committee().await,
-                    "coordinator {} was revoked or replaced",
-                    self.id
-                );
-                continue;
-            }
-            let received = self.leader_connection.get_state();
-            if received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id()) {
-                self.request_vote().await?;
+            tokio::select! {
+                biased;
+                is_revoked = self.applied.wait_for(find_removal) => {
+                    self.replica.hand_over().await;
+                    ensure!(
+                        !is_revoked && !self.is_denied_by_committee().await,
+                        "coordinator {} was revoked or replaced",
+                        self.id
+                    );
+                }
+                () = states.wait_for(lacks_vote).map(drop) => self.request_vote().await?,
             }
         }
     }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use proofgate_core::{
     CoordinatorId, Member, Principal,
     history::{Delay, DelayCounter, LedgerSummary, Observation},
+    timeouts::QUIET_POLL_INTERVAL,
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Peer, Status};
@@ -71,15 +72,18 @@ impl History {
 
     /// Returns whether `coordinator` has answered this one recently, which needs no leader.
     pub fn is_reachable(&self, coordinator: Principal) -> bool {
-        let max_silence = 2 * (EXCHANGE_INTERVAL + EXCHANGE_TIMEOUT);
+        let max_silence = QUIET_POLL_INTERVAL + EXCHANGE_INTERVAL + EXCHANGE_TIMEOUT;
         let answered_at = self.answered_at.lock().get(&coordinator).copied();
         answered_at.is_some_and(|instant| instant.elapsed() < max_silence)
     }
 
     pub(super) async fn exchange_records(&self) -> Infallible {
         // The newest round of the next batch. It moves toward the oldest, and then starts again.
-        let mut cursor = 0;
+        let (mut cursor, mut has_updates) = (0, true);
         loop {
+            if !std::mem::take(&mut has_updates) {
+                self.leader_connection.sleep_while_quiet().await;
+            }
             sleep(EXCHANGE_INTERVAL).await;
             let (peers, ended_round, latest_round, bank_count) = {
                 let state = self.replica.applied.read();
@@ -101,6 +105,7 @@ impl History {
             let fetch = |peer| self.fetch_updates(peer, &rounds, ended_round);
             let mut ledgers = Vec::new();
             for (peer, updates) in peers.iter().zip(join_all(peers.iter().map(fetch)).await) {
+                has_updates |= !updates.is_empty();
                 for (round, update) in updates {
                     ledgers.extend(update.ledger.map(|ledger| (round, ledger)));
                     let max_bank_count = bank_count + MAX_UNLISTED_BANK_COUNT;

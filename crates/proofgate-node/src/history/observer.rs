@@ -7,12 +7,13 @@ use proofgate_core::{
     history::{ArrivalSample, DelayCounter, LedgerSummary},
     state::{ClusterState, Phase, Round},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{History, get_unix_ms, store::RecordStore};
 
 const CATCH_UP_RETRY_DELAY: Duration = Duration::from_millis(50);
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The first entry after this long is sampled. Ticks provide one.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const DELAY_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer time between two answers of a leader counts as a wait for the leader.
 const MAX_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,9 +49,11 @@ impl History {
         let (applied, mut closed_at) = (&self.replica.applied, None);
         let mut observe = async |previous| {
             let progress = self.observe_state(&applied.read(), previous, &mut closed_at);
-            let has_changed =
-                |state: &ClusterState| (Progress::from_state(state) != progress).then_some(());
-            _ = timeout(SAMPLE_INTERVAL, applied.wait_for(has_changed)).await;
+            let next_sample_at = Instant::now() + SAMPLE_INTERVAL;
+            let is_due = |state: &ClusterState| {
+                Instant::now() >= next_sample_at || Progress::from_state(state) != progress
+            };
+            (applied.wait_for_ledger(|state| is_due(state).then_some(()))).await;
             progress
         };
         // Until then the log is replayed, and its changes happened at unknown times.

@@ -28,7 +28,7 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct RecordStore {
     /// Each record, with the length of its file.
     records: BTreeMap<u64, (RoundRecord, usize)>,
-    unsaved_rounds: BTreeSet<u64>,
+    unsaved_rounds: tokio::sync::watch::Sender<BTreeSet<u64>>,
     /// The records of earlier rounds have been dropped, and are not fetched again.
     first_round: u64,
 }
@@ -48,7 +48,7 @@ impl RecordStore {
 
     /// Returns the record of `round`, which is created if it is missing, and will be saved.
     pub fn edit(&mut self, round: u64) -> &mut RoundRecord {
-        self.unsaved_rounds.insert(round);
+        (self.unsaved_rounds).send_if_modified(|rounds| rounds.insert(round));
         self.get_or_create(round)
     }
 
@@ -60,7 +60,7 @@ impl RecordStore {
     /// Encodes the unsaved records, and drops the oldest ones until both limits hold.
     fn take_changes(&mut self, cluster_id: Digest) -> Vec<FileChange> {
         let mut changes = Vec::new();
-        for round in std::mem::take(&mut self.unsaved_rounds) {
+        for round in self.unsaved_rounds.send_replace(BTreeSet::new()) {
             let (record, file_bytes) = self.records.entry(round).or_default();
             let payload = StoredRoundRecord::encode_versioned(
                 FORMAT_VERSION,
@@ -137,11 +137,10 @@ impl History {
     }
 
     pub(super) async fn save_records(&self) -> Infallible {
+        let mut unsaved_rounds = self.store.lock().unsaved_rounds.subscribe();
         loop {
             tokio::time::sleep(SAVE_INTERVAL).await;
-            if self.store.lock().unsaved_rounds.is_empty() {
-                continue;
-            }
+            _ = unsaved_rounds.wait_for(|rounds| !rounds.is_empty()).await;
             let changes = (self.store.lock()).take_changes(self.node.consortium.cluster_id);
             let directory = self.get_directory();
             // After a failed write, the next start copies the record from the other coordinators.

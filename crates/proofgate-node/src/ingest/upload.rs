@@ -138,6 +138,9 @@ impl OpenUpload {
             transfer: transfer.clone(),
         };
         ingest.transfers.open.lock().insert(key, entry);
+        if upload.length > EAGER_BYTES as u64 {
+            ingest.leader_connection.end_quiet_interval();
+        }
         Ok(Arc::new(Self {
             ingest: ingest.clone(),
             key,
@@ -154,6 +157,7 @@ impl OpenUpload {
         let (ingest, round) = (&self.ingest, self.upload.header.statement.round);
         loop {
             sleep(STATUS_INTERVAL).await;
+            ingest.leader_connection.end_quiet_interval();
             let view = &ingest.leader_connection.get_state().view;
             if view.certified_count >= round {
                 return Status::failed_precondition(format!("round {round} has ended"));

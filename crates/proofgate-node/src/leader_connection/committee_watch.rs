@@ -10,13 +10,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
-    timeouts::{COORDINATOR_POLL_INTERVAL, QUIET_COORDINATOR_POLL_INTERVAL},
+    timeouts::COORDINATOR_POLL_INTERVAL,
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{HEARTBEAT_TIMEOUT, LEADER_SEARCH_INTERVAL, LeaderConnection};
@@ -31,15 +31,13 @@ impl LeaderConnection {
     }
 
     pub(super) async fn watch_committee(&self) -> Infallible {
-        let mut is_quiet = self.is_quiet.subscribe();
         loop {
             let start = Instant::now();
             self.poll_committee().await;
             // The polls also measure each coordinator's delay, which matters only under load.
             // One late answer must not count for a whole quiet interval.
             if !self.delays.has_late_answer() {
-                let is_busy = is_quiet.wait_for(|is_quiet| !is_quiet);
-                _ = timeout(QUIET_COORDINATOR_POLL_INTERVAL, is_busy).await;
+                self.sleep_while_quiet().await;
             }
             sleep_until(start + COORDINATOR_POLL_INTERVAL).await;
         }

@@ -12,7 +12,7 @@ pub(super) fn create_config(election_timeout: Duration) -> Config {
     let election_timeout_ms = election_timeout.as_millis() as u64;
     Config {
         cluster_name: "proofgate".into(),
-        heartbeat_interval: election_timeout_ms / 9,
+        heartbeat_interval: election_timeout_ms * 2 / 9,
         // Entries show that the leader is up, so a busy follower gets no heartbeat.
         heartbeat_min_interval: Some(election_timeout_ms / 9),
         election_timeout_min: election_timeout_ms * 2 / 3,

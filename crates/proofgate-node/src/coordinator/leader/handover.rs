@@ -14,6 +14,7 @@ impl Leader {
         let (mut handover, origin) = (Handover::default(), Instant::now());
         coordinator.replica.prepare_resignation();
         loop {
+            coordinator.leader_connection.sleep_while_quiet().await;
             sleep(HEARTBEAT_INTERVAL).await;
             let view = self.build_view();
             let is_slow = |node| view.find_live_ingest(node).map(|it| it.is_slow);

@@ -125,6 +125,11 @@ async fn handle_heartbeat(
         .lock()
         .record_heartbeat(peer.principal, heartbeat);
     let mut view = leader.build_view();
+    if view.is_quiet {
+        leader.pool.lock().expect_quiet_interval(peer.principal);
+    } else if peer.principal != coordinator.node.principal {
+        coordinator.leader_connection.end_quiet_interval();
+    }
     if failpoint::trigger("false_view") {
         view.certified_count = u64::MAX;
         if let Some(announcement) = &mut view.announcement {

@@ -6,7 +6,7 @@ use proofgate_core::{
     CoordinatorId, Principal, Role,
     closing::{ClusterHealth, NodeHealth},
     responsiveness::CoordinatorDelays,
-    timeouts::Timeouts,
+    timeouts::{HEARTBEAT_INTERVAL, QUIET_HEARTBEAT_INTERVAL, QUIET_MARGIN, Timeouts},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Endpoint;
@@ -99,17 +99,26 @@ impl Pool {
         };
         self.nodes.insert((node, kind), (Instant::now(), heartbeat));
         self.nodes
-            .retain(|_, (heard_at, _)| heard_at.elapsed() < FORGET_AFTER);
+            .retain(|_, (silent_since, _)| silent_since.elapsed() < FORGET_AFTER);
+    }
+
+    /// Starts the silence of `node` later, since it has been told that the cluster is quiet.
+    pub fn expect_quiet_interval(&mut self, node: Principal) {
+        for kind in [Kind::Ingest, Kind::Verifier] {
+            if let Some((silent_since, _)) = self.nodes.get_mut(&(node, kind)) {
+                *silent_since = Instant::now() + (QUIET_HEARTBEAT_INTERVAL - HEARTBEAT_INTERVAL);
+            }
+        }
     }
 
     fn list_ingest_roles(&self, upload_targets: &[Principal]) -> impl Iterator<Item = NodeHealth> {
         let nodes = self.nodes.iter();
-        nodes.filter_map(|(&(node, _), (heard_at, heartbeat))| {
+        nodes.filter_map(|(&(node, _), (silent_since, heartbeat))| {
             let load = heartbeat.ingest.as_ref()?;
             Some(NodeHealth {
                 node,
                 incarnation: heartbeat.incarnation,
-                silence: heard_at.elapsed(),
+                silence: silent_since.elapsed(),
                 is_overloaded: heartbeat.is_overloaded,
                 is_backlogged: load.is_backlogged,
                 is_upload_target: upload_targets.contains(&node),
@@ -146,17 +155,17 @@ impl Leader {
             waits,
             ..View::default()
         };
-        let live =
-            (pool.nodes.iter()).filter(|(_, (heard_at, _))| is_up(get_elapsed_ms(*heard_at)));
+        let live = (pool.nodes.iter())
+            .filter(|(_, (silent_since, _))| is_up(get_elapsed_ms(*silent_since)));
         let reports =
             live.map(|((node, _), (_, heartbeat))| (*node, &heartbeat.coordinator_delays[..]));
         let delays = CoordinatorDelays::combine(&state.registry, reports);
-        for (&(node, kind), (heard_at, heartbeat)) in pool
+        for (&(node, kind), (silent_since, heartbeat)) in pool
             .nodes
             .iter()
             .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node))
         {
-            let silent_ms = get_elapsed_ms(*heard_at);
+            let silent_ms = get_elapsed_ms(*silent_since);
             view.alarms.extend(heartbeat.alarms.iter().cloned());
             if node.role == Role::Coordinator && is_up(silent_ms) {
                 view.round_trip_ms = view.round_trip_ms.max(heartbeat.round_trip_ms);
@@ -207,6 +216,9 @@ impl Leader {
             .get_verdict_site_count();
         view.verdict_site_count = quorum as u32;
         let needs_tie_breaker = self.verification.has_unsettled_dispute();
+        let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
+        view.is_quiet = Duration::from_millis(view.remaining_ms) > QUIET_MARGIN
+            && live.all(|ingest| ingest.upload_count == 0);
         view.needs_stand_ins =
             (site_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
         view
