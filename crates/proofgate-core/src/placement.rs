@@ -4,7 +4,10 @@
 //! node that its id selects, so it can connect in advance. That node prefers its successors for the copies,
 //! which spreads them evenly and keeps a few connections warm.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use crate::{BankId, Principal, Role, SiteId, timeouts::SLOW_COPY_DELAY};
 
@@ -122,9 +125,8 @@ fn count_sites(candidates: &[Candidate]) -> usize {
     sites.collect::<BTreeSet<_>>().len()
 }
 
-/// A node is slow if it is late for several senders. Any other late copy is blamed on its receiver, unless
-/// the sender is slow itself: it is blamed by another node, or finds several more nodes late. When most
-/// copies are late, the service is saturated and no node is slow.
+/// Blames each late copy on one of its ends, starting with the node that has the most. Of two such nodes, that is the
+/// one with fewer timely copies, or else the receiver. When most copies are late, the service is saturated and no node is slow.
 fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     let mut delays_ms = Vec::new();
     for candidate in candidates {
@@ -134,20 +136,30 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     }
     let threshold_ms = (find_median(&mut delays_ms).saturating_mul(SLOW_FACTOR))
         .max(SLOW_COPY_DELAY.as_millis() as u32);
-    let mut late_copies = BTreeSet::new();
+    let (mut late_copies, mut timely_copies) = (BTreeSet::new(), BTreeSet::new());
     for sender in candidates {
-        let late = (sender.copy_delays.iter()).filter(|delay| delay.1 > threshold_ms);
-        late_copies.extend(late.map(|&(receiver, _)| (sender.node, receiver)));
+        for &(receiver, delay_ms) in sender.copy_delays {
+            let copies = match delay_ms > threshold_ms {
+                true => &mut late_copies,
+                false => &mut timely_copies,
+            };
+            copies.insert([sender.node, receiver]);
+        }
     }
-    let mut slow_nodes = list_repeated(late_copies.iter().map(|&(_, receiver)| receiver));
-    late_copies.retain(|(_, receiver)| !slow_nodes.contains(receiver));
-    slow_nodes.extend(list_repeated(late_copies.iter().map(|&(sender, _)| sender)));
-    late_copies.retain(|(sender, _)| !slow_nodes.contains(sender));
-    let is_blamed = |node| late_copies.iter().any(|&(_, receiver)| receiver == node);
-    let trusted = late_copies
-        .iter()
-        .filter(|&&(sender, _)| !is_blamed(sender));
-    slow_nodes.extend(trusted.map(|&(_, receiver)| receiver));
+    let count_copies = |copies: &BTreeSet<[Principal; 2]>, node: &Principal| {
+        copies.iter().filter(|ends| ends.contains(node)).count()
+    };
+    let mut slow_nodes = BTreeSet::new();
+    while let Some(&node) = late_copies.iter().flatten().max_by_key(|&node| {
+        (
+            count_copies(&late_copies, node),
+            Reverse(count_copies(&timely_copies, node)),
+            late_copies.iter().any(|[_, receiver]| receiver == node),
+        )
+    }) {
+        slow_nodes.insert(node);
+        late_copies.retain(|ends| !ends.contains(&node));
+    }
     slow_nodes
 }
 
@@ -163,11 +175,6 @@ fn find_busy_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
 pub fn find_median(values: &mut [u32]) -> u32 {
     values.sort_unstable();
     (values.get(values.len().saturating_sub(1) / 2).copied()).unwrap_or(0)
-}
-
-fn list_repeated(nodes: impl Iterator<Item = Principal>) -> BTreeSet<Principal> {
-    let mut seen = BTreeSet::new();
-    nodes.filter(|&node| !seen.insert(node)).collect()
 }
 
 #[cfg(test)]
@@ -272,6 +279,9 @@ mod tests {
             list_slow_ids(&[(0, &[1, 5]), (2, &[1, 5]), (1, &[3])]),
             [1, 5]
         );
+        // Node 4 is late for two slow senders, and node 1 finds two slow receivers.
+        let neighbors: [(_, &[_]); 4] = [(0, &[2]), (1, &[2, 3]), (2, &[3, 4]), (3, &[4, 5])];
+        assert_eq!(list_slow_ids(&neighbors), [2, 3]);
         let saturated: [(_, &[_]); 5] = [(0, &[1]), (1, &[2]), (3, &[4]), (4, &[5]), (6, &[7])];
         assert!(list_slow_ids(&saturated).is_empty());
     }

@@ -30,6 +30,8 @@ pub const RESIGNATION_DURATION: Duration = Duration::from_secs(3);
 pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 /// A holder whose copies are behind by this much is slow, unless most are.
 pub const SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
+/// A coordinator's disk is slow if both syncs of its latest write to the log took this long.
+pub const SLOW_SYNC_DURATION: Duration = Duration::from_millis(400);
 /// A node that has been silent for this long is down, and gets no new work.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of

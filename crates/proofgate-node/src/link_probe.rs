@@ -1,4 +1,4 @@
-//! Serves the transfers with which a bank measures its link, within a budget per bank.
+//! Serves the transfers with which a bank or a node measures its link, within a budget per caller.
 
 use std::{
     collections::HashMap,
@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, Role};
 use proofgate_proto::link_probe::{
     MAX_PROBE_BYTES, NodeClock, PROBE_CHUNK, ProbeDownload, ProbeUpload, UploadRate, measure_rate,
 };
@@ -18,21 +18,27 @@ use proofgate_transport::{ChunkReader, Peer, Router, Status};
 /// The transfers of one bank on one node in a [`BUDGET_PERIOD`]. A measurement takes two.
 const MAX_TRANSFER_COUNT: u32 = 12;
 const BUDGET_PERIOD: Duration = Duration::from_secs(3_600);
+/// The period for a node, which repeats its transfer whenever its measurement has expired.
+const NODE_BUDGET_PERIOD: Duration = Duration::from_secs(60);
 
-/// The start of each bank's period, and its transfers since.
+/// The start of each caller's period, and its transfers since.
 #[derive(Default)]
 struct Budgets(Mutex<HashMap<Principal, (Instant, u32)>>);
 
 impl Budgets {
-    fn admit_transfer(&self, bank: Principal, now: Instant) -> Result<(), Status> {
-        let mut banks = self.0.lock();
-        let (start, transfer_count) = banks.entry(bank).or_insert((now, 0));
-        if now >= *start + BUDGET_PERIOD {
+    fn admit_transfer(&self, caller: Principal, now: Instant) -> Result<(), Status> {
+        let period = match caller.role {
+            Role::Bank => BUDGET_PERIOD,
+            _ => NODE_BUDGET_PERIOD,
+        };
+        let mut callers = self.0.lock();
+        let (start, transfer_count) = callers.entry(caller).or_insert((now, 0));
+        if now >= *start + period {
             (*start, *transfer_count) = (now, 0);
         }
         if *transfer_count == MAX_TRANSFER_COUNT {
             return Err(Status::resource_exhausted(format!(
-                "a node serves a bank {MAX_TRANSFER_COUNT} test transfers in {BUDGET_PERIOD:?}"
+                "a node serves a caller {MAX_TRANSFER_COUNT} test transfers in {period:?}"
             )));
         }
         *transfer_count += 1;

@@ -42,7 +42,7 @@ define_rpcs! {
     SignRevocation -> Option<Signed<RefusalNotice>>, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRoundRequirements -> RoundRequirements, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProbeDownload -> NodeClock, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    ProbeUpload -> UploadRate, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ProbeUpload -> UploadRate, [Bank, Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificate -> RoundEnd, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;

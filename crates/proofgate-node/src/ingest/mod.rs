@@ -5,6 +5,7 @@ mod admission;
 mod bank_polls;
 mod batches;
 mod header_entry;
+mod link_test;
 mod partial_sum;
 mod proof_queue;
 mod reads;
@@ -128,6 +129,7 @@ impl Ingest {
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
+        tasks.spawn(ingest.clone().test_links());
         Ok(ingest)
     }
 
@@ -159,7 +161,8 @@ impl Ingest {
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),
             write_rate: self.store.get_write_rate(),
-            is_disk_slow: self.disk_stall.is_within(replication::DELAY_WINDOW),
+            is_disk_slow: self.disk_stall.is_within(replication::DELAY_WINDOW)
+                || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
             is_disk_failing: self.store.is_disk_failing(),
         }
     }

@@ -72,12 +72,16 @@ impl Partners {
         .collect()
     }
 
+    pub fn has_delay(&self, node: Principal) -> bool {
+        self.delays.lock().contains_key(&node)
+    }
+
     fn get_delay(&self, node: Principal) -> Duration {
         (self.delays.lock().get(&node)).map_or(Duration::ZERO, |&(delay, _)| delay)
     }
 
-    /// The sample with which a copy is given up is its last, and replaces the mean.
-    fn record_delay(&self, node: Principal, delay: Duration, is_final: bool) {
+    /// A final sample replaces the mean: that of a test transfer, or the one with which a copy is given up.
+    pub fn record_delay(&self, node: Principal, delay: Duration, is_final: bool) {
         let (mut delays, now) = (self.delays.lock(), Instant::now());
         let (mean, measured_at) = delays.entry(node).or_insert((Duration::ZERO, now));
         let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
@@ -176,12 +180,6 @@ impl UploadPlan for CopyPlan {
             };
             !get_site(&node).is_some_and(are_independent)
         };
-        // Only a copy shows whether an upload is slow because of its bank or of its node.
-        let needs_measurement = |node| {
-            self.bodies.get_body_length() > BLOCK_BYTES
-                && view.find_ingest(node).is_some_and(|it| it.upload_count > 0)
-                && !partners.delays.lock().contains_key(&node)
-        };
         let target = (view.to_placement().list_successors(own).into_iter())
             .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
             .min_by_key(|&node| {
@@ -190,7 +188,6 @@ impl UploadPlan for CopyPlan {
                     partners.has_failed(node),
                     shares_verifier(node),
                     partners.count_copies(node),
-                    !needs_measurement(node),
                 )
             })?;
         let token = partners.tokens.lock().entry(target).or_default().clone();

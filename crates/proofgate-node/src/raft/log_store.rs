@@ -7,7 +7,11 @@ use std::{
     io,
     ops::RangeBounds,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -16,7 +20,7 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::RwLock;
-use proofgate_core::{Digest, protobuf::Message};
+use proofgate_core::{Digest, protobuf::Message, timeouts::SLOW_SYNC_DURATION};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{
@@ -79,6 +83,7 @@ pub(crate) struct LogStore {
     applied: Arc<AppliedState>,
     /// The hint of the file at the start. The state is behind it until Raft has replayed the log.
     initial_hint: Option<LogId>,
+    is_slow: Arc<AtomicBool>,
 }
 
 /// The intact records of a log file that is not open for writing.
@@ -134,15 +139,18 @@ impl StoredLog {
         // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
         counter.store_count(metadata.position.write_count)?;
         let (writes, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let is_slow = Arc::<AtomicBool>::default();
+        let writer_is_slow = is_slow.clone();
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(move || run_writer(file, metadata, &counter, receiver))?;
+            .spawn(move || run_writer(file, metadata, &counter, receiver, &writer_is_slow))?;
         Ok(LogStore {
             initial_hint: self.log.metadata.committed,
             applied,
             log: Arc::new(RwLock::new(self.log)),
             writes,
             appended: Arc::default(),
+            is_slow,
         })
     }
 }
@@ -174,6 +182,11 @@ impl LogStore {
         };
         let payload = schema::Record::encode_versioned(FORMAT_VERSION, &record);
         RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
+    }
+
+    /// Returns whether both syncs of the latest write were slow. One alone may have met a short stall.
+    pub(super) fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
     }
 
     /// Waits until the log reaches `index`, durably or not.
@@ -259,6 +272,7 @@ fn run_writer(
     metadata: Metadata,
     counter: &WriteCounter,
     mut receiver: mpsc::Receiver<Write>,
+    is_slow: &AtomicBool,
 ) {
     let mut record = Record {
         metadata,
@@ -270,9 +284,13 @@ fn run_writer(
             record.add_change(write.change, write.committed);
             callbacks.push(write.on_durable);
         }
-        let result = record
-            .commit(&mut file)
-            .and_then(|()| counter.store_count(record.metadata.position.write_count));
+        let start = Instant::now();
+        let result = record.commit(&mut file);
+        let log_duration = start.elapsed();
+        let result =
+            result.and_then(|()| counter.store_count(record.metadata.position.write_count));
+        let shorter_duration = log_duration.min(start.elapsed() - log_duration);
+        is_slow.store(shorter_duration > SLOW_SYNC_DURATION, Relaxed);
         for on_durable in callbacks.drain(..) {
             on_durable(
                 result

@@ -228,6 +228,10 @@ impl Replica {
         self.log.sync_applied().await.map_err(to_retry)
     }
 
+    pub fn is_disk_slow(&self) -> bool {
+        self.log.is_slow()
+    }
+
     pub fn get_raft_id(&self) -> u64 {
         self.claims.get_raft_id()
     }
