@@ -14,7 +14,7 @@ use proofgate_core::{
     state::Exclusions,
     timeouts::{
         HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
-        RoundTripFilter, STALL_ALARM_TIMEOUT, Timeouts,
+        RoundTripFilter, SLOW_COORDINATOR_DELAY, STALL_ALARM_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proof::RoundContext;
@@ -104,6 +104,8 @@ pub(crate) struct LeaderConnection {
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
     delays: DelayMeter,
+    /// Whether the latest view has this coordinator in a slow minority.
+    is_slow: watch::Sender<bool>,
 }
 
 impl LeaderConnection {
@@ -137,6 +139,7 @@ impl LeaderConnection {
             refresh: Notify::new(),
             round_trip: Mutex::default(),
             delays: DelayMeter::default(),
+            is_slow: watch::Sender::default(),
         })
     }
 
@@ -196,6 +199,22 @@ impl LeaderConnection {
     pub fn end_quiet_interval(&self) {
         if self.get_state().is_quiet() {
             self.refresh.notify_one();
+        }
+    }
+
+    /// Runs a bank's `poll`. On a slow coordinator, whose log lags, it soon fails and sends the bank to another.
+    pub async fn run_unless_slow<T>(
+        &self,
+        poll: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let wait_until_slow = async {
+            _ = self.is_slow.subscribe().wait_for(|&is_slow| is_slow).await;
+            sleep(SLOW_COORDINATOR_DELAY).await;
+        };
+        tokio::select! {
+            biased;
+            result = poll => result,
+            () = wait_until_slow => Err(Status::unavailable(format!("{} is slower than the other coordinators", self.node.principal))),
         }
     }
 
@@ -418,6 +437,8 @@ impl LeaderConnection {
             self.round_trip.lock().record_sample(duration);
         }
         let view = response.view;
+        let is_slow = view.is_slow_minority(self.node.principal);
+        (self.is_slow).send_if_modified(|known| std::mem::replace(known, is_slow) != is_slow);
         let context = self.verify_context(&view).await;
         let announcement = view.announcement.as_ref().filter(|_| context.is_some());
         let decisions = announcement.map(|announcement| {

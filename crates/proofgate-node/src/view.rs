@@ -94,6 +94,14 @@ impl View {
             .find(|ingest| ingest.endpoint.principal == node)
     }
 
+    /// Returns whether `coordinator` is slow, while a majority of the coordinators is up and is not.
+    pub(crate) fn is_slow_minority(&self, coordinator: Principal) -> bool {
+        let is_slow = |node| self.find_live_ingest(node).map(|it| it.is_slow);
+        let healthy = (self.coordinators.iter()).filter(|it| is_slow(it.principal) == Some(false));
+        is_slow(coordinator) == Some(true)
+            && healthy.count() >= Committee::compute_majority(self.coordinators.len())
+    }
+
     /// Moves the nodes that are up to the front, and otherwise keeps the order.
     pub(crate) fn sort_live_first(&self, endpoints: &mut [Endpoint]) {
         endpoints.sort_by_key(|endpoint| self.find_live_ingest(endpoint.principal).is_none());

@@ -12,6 +12,7 @@ use super::{ClusterHealth, RoundAlarm};
 use crate::{
     Principal,
     state::{ExtensionCause, Round},
+    timeouts::NODE_LOST_TIMEOUT,
 };
 
 /// A coordinator counts toward an overloaded majority for this long after it reported an overload.
@@ -34,6 +35,8 @@ pub enum FlushReply {
 pub(super) struct DeadlineGuard {
     last_overload_at: BTreeMap<Principal, Duration>,
     minority_overload_time: BTreeMap<Principal, Duration>,
+    /// The time for which each coordinator has been slow or down, less the time for which it has not.
+    slow_time: BTreeMap<Principal, Duration>,
     /// The coordinators that did not confirm their latest flush.
     unconfirmed: BTreeMap<Principal, ExtensionCause>,
 }
@@ -55,6 +58,13 @@ impl DeadlineGuard {
         (now, elapsed): (Duration, Duration),
         alarms: &mut Vec<RoundAlarm>,
     ) -> bool {
+        for node in list_coordinators(round) {
+            let time = self.slow_time.entry(node).or_default();
+            *time = match health.is_slow_or_down(node) {
+                true => (*time + elapsed).min(NODE_LOST_TIMEOUT * 2),
+                false => time.saturating_sub(elapsed),
+            };
+        }
         let overloaded: Vec<_> = health
             .list_live_nodes()
             .filter(|node| node.is_overloaded)
@@ -78,15 +88,19 @@ impl DeadlineGuard {
     }
 
     /// Lists the coordinators to flush at the deadline. It omits those that are known to be down, and
-    /// a minority that failed its latest flush and can cause no further extension.
+    /// a minority that failed its latest flush and can cause no further extension, or has long been slow.
     pub fn list_flush_targets(&self, round: &Round, health: &ClusterHealth) -> Vec<Principal> {
         let is_exhausted = |node| {
             let cause = self.unconfirmed.get(&node);
             cause.is_some_and(|&cause| round.clock.compute_window_ms(cause) == 0)
         };
+        // Its banks have moved to other coordinators, as from one that is lost.
+        let is_bypassed = |node| {
+            health.is_slow_or_down(node) && self.slow_time.get(&node) >= Some(&NODE_LOST_TIMEOUT)
+        };
         let reachable = list_coordinators(round).filter(|&node| !health.is_lost(node));
         let (exhausted, mut targets): (Vec<_>, Vec<_>) =
-            reachable.partition(|&node| is_exhausted(node));
+            reachable.partition(|&node| is_exhausted(node) || is_bypassed(node));
         if targets.len() < round.committee.get_subset_size() {
             targets.extend(exhausted);
         }

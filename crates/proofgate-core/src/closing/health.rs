@@ -31,6 +31,8 @@ pub struct NodeHealth {
     pub silence: Duration,
     /// Whether banks' connections or headers wait for the node.
     pub is_overloaded: bool,
+    /// Whether it answers much later than the other coordinators, or its disk is slow.
+    pub is_slow: bool,
     /// Whether uploads wait for the service.
     pub is_backlogged: bool,
     /// Whether placement sends it new bodies: it is not drained, slow or a spare coordinator.
@@ -77,6 +79,10 @@ impl ClusterHealth {
     /// Returns whether `node` has sent a heartbeat within [`NODE_DOWN_TIMEOUT`].
     pub fn is_up(&self, node: Principal) -> bool {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
+    }
+
+    pub(super) fn is_slow_or_down(&self, node: Principal) -> bool {
+        !self.is_up(node) || (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
     }
 
     /// Returns whether `node` has missed several heartbeats.

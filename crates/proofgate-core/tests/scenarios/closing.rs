@@ -83,6 +83,19 @@ fn coordinator_that_is_known_to_be_down_costs_nothing() {
 }
 
 #[test]
+fn coordinator_that_has_long_been_slow_costs_nothing() {
+    let coordinator = get_coordinator(3);
+    for (slow_ms, expected_ms) in [(8_000, 0), (2_000, 1_000)] {
+        let (closed_at_ms, _) = close_round(|leader, now_ms| {
+            let node = leader.get_node(coordinator);
+            node.is_slow = now_ms + slow_ms >= DURATION_MS;
+            node.is_overloaded = node.is_slow;
+        });
+        assert_eq!(closed_at_ms - DURATION_MS, expected_ms);
+    }
+}
+
+#[test]
 fn impaired_majority_keeps_the_round_open_until_it_recovers_or_the_limit_is_reached() {
     for (recovery_ms, expected_ms) in [(25_000, 25_800), (u64::MAX, 2 * DURATION_MS)] {
         for is_one_down in [false, true] {

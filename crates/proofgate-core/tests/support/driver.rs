@@ -13,6 +13,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         incarnation: 0,
         silence: Duration::ZERO,
         is_overloaded: false,
+        is_slow: false,
         is_backlogged: false,
         is_upload_target: true,
         uploads: Vec::new(),

@@ -173,6 +173,15 @@ async fn await_certificate(
     peer: Peer,
     request: AwaitCertificate,
 ) -> Result<RoundEnd, Status> {
+    let answer = wait_for_round_end(coordinator.clone(), peer, request);
+    coordinator.leader_connection.run_unless_slow(answer).await
+}
+
+async fn wait_for_round_end(
+    coordinator: Arc<Coordinator>,
+    peer: Peer,
+    request: AwaitCertificate,
+) -> Result<RoundEnd, Status> {
     let wait_end = get_wait_end(request.wait_ms);
     let applied = &coordinator.applied;
     let bank = BankId(peer.principal.id);

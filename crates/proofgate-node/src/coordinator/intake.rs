@@ -63,6 +63,19 @@ pub(super) async fn handle_submit(
     peer: Peer,
     submit: Submit,
 ) -> Result<Progress, Status> {
+    let is_poll = submit.wait_ms > 0 && submit.commitment.is_none();
+    let answer = answer_submit(&coordinator, peer, submit);
+    match is_poll {
+        true => coordinator.leader_connection.run_unless_slow(answer).await,
+        false => answer.await,
+    }
+}
+
+async fn answer_submit(
+    coordinator: &Coordinator,
+    peer: Peer,
+    submit: Submit,
+) -> Result<Progress, Status> {
     let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
     let round = submit.header.statement.round;
     let id = submit.header.statement.compute_id();

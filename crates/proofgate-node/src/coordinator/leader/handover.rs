@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use proofgate_core::{Committee, responsiveness::Handover, timeouts::HEARTBEAT_INTERVAL};
+use proofgate_core::{responsiveness::Handover, timeouts::HEARTBEAT_INTERVAL};
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
@@ -16,13 +16,7 @@ impl Leader {
         loop {
             coordinator.leader_connection.sleep_while_quiet().await;
             sleep(HEARTBEAT_INTERVAL).await;
-            let view = self.build_view();
-            let is_slow = |node| view.find_live_ingest(node).map(|it| it.is_slow);
-            let members = view.coordinators.iter();
-            let healthy = members.filter(|it| is_slow(it.principal) == Some(false));
-            let is_replaceable =
-                healthy.count() >= Committee::compute_majority(view.coordinators.len());
-            let is_due = is_replaceable && is_slow(coordinator.node.principal) == Some(true);
+            let is_due = (self.build_view()).is_slow_minority(coordinator.node.principal);
             if handover.step(is_due, origin.elapsed()) {
                 tracing::warn!("resigning: this coordinator is much slower than the others");
                 coordinator.replica.resign().await;

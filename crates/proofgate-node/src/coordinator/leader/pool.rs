@@ -111,7 +111,11 @@ impl Pool {
         }
     }
 
-    fn list_ingest_roles(&self, upload_targets: &[Principal]) -> impl Iterator<Item = NodeHealth> {
+    fn list_ingest_roles(
+        &self,
+        view: &View,
+        upload_targets: &[Principal],
+    ) -> impl Iterator<Item = NodeHealth> {
         let nodes = self.nodes.iter();
         nodes.filter_map(|(&(node, _), (silent_since, heartbeat))| {
             let load = heartbeat.ingest.as_ref()?;
@@ -120,6 +124,7 @@ impl Pool {
                 incarnation: heartbeat.incarnation,
                 silence: silent_since.elapsed(),
                 is_overloaded: heartbeat.is_overloaded,
+                is_slow: view.find_ingest(node).is_some_and(|it| it.is_slow),
                 is_backlogged: load.is_backlogged,
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
@@ -232,7 +237,7 @@ impl Leader {
             .collect();
         let pool = self.pool.lock();
         let listed = pool
-            .list_ingest_roles(&targets)
+            .list_ingest_roles(&view, &targets)
             .filter(|health| view.find_ingest(health.node).is_some());
         ClusterHealth {
             timeouts: view.get_timeouts(),
@@ -267,7 +272,9 @@ mod tests {
                 ..Heartbeat::default()
             };
             pool.record_heartbeat(Principal { role, id: 1 }, heartbeat);
-            let is_backlogged = pool.list_ingest_roles(&[]).any(|node| node.is_backlogged);
+            let is_backlogged = pool
+                .list_ingest_roles(&View::default(), &[])
+                .any(|node| node.is_backlogged);
             assert_eq!(is_backlogged, expected, "{role:?}");
         }
     }
