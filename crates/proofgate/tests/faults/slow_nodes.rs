@@ -3,7 +3,7 @@
 use proofgate_core::{BankId, Principal, Role, timeouts::MIN_LEADERSHIP_DURATION};
 use tokio::time::sleep;
 
-use crate::support::{Cluster, Setup, run_with_timeout, wait_until};
+use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
 
 /// A body has over 3 bytes for each coordinate.
 const BODY_DIMENSION: usize = 1_000_000;
@@ -37,20 +37,49 @@ async fn leader_on_a_full_link_resigns() {
 async fn lagging_copy_is_replaced_and_its_node_gets_no_uploads() {
     let cluster = start_cluster(BODY_DIMENSION).await;
     cluster.open_round().await;
-    let list_targets = async || {
-        let info = cluster.get_session(1).get_round().await.unwrap();
-        Vec::from_iter(info.upload_targets.iter().map(|it| it.principal))
-    };
     // The first partner of a node is its successor in the ring.
-    let slow_node = Principal::new(Role::Ingest, list_targets().await[0].id % 4 + 1);
+    let slow_node = Principal::new(
+        Role::Ingest,
+        list_upload_targets(&cluster).await[0].id % 4 + 1,
+    );
     cluster.arm_failpoint(slow_node, "replica_stored", "fail");
     cluster.nodes.throttle_node(slow_node, Some(2.0));
+    submit_update(&cluster).await;
+    assert!(!cluster.has_fired(slow_node, "replica_stored"));
+    wait_until_left_out(&cluster, slow_node).await;
+    cluster.assert_no_exits();
+}
+
+/// The throttled node gets neither the upload nor its copy, so only a test transfer can show its link.
+#[tokio::test]
+async fn thin_link_is_found_at_the_first_upload_to_another_node() {
+    let cluster = start_cluster(BODY_DIMENSION).await;
+    cluster.open_round().await;
+    let target = list_upload_targets(&cluster).await[0];
+    let slow_node = Principal::new(Role::Ingest, (target.id + 1) % 4 + 1);
+    cluster.nodes.throttle_node(slow_node, Some(2.0));
+    cluster.arm_failpoint(ANY_NODE, "body_received", "fail");
+    let release_upload = async {
+        wait_until_left_out(&cluster, slow_node).await;
+        cluster.disarm_failpoint(ANY_NODE, "body_received");
+    };
+    tokio::join!(submit_update(&cluster), release_upload);
+    cluster.assert_no_exits();
+}
+
+async fn list_upload_targets(cluster: &Cluster) -> Vec<Principal> {
+    let info = cluster.get_session(1).get_round().await.unwrap();
+    Vec::from_iter(info.upload_targets.iter().map(|it| it.principal))
+}
+
+async fn wait_until_left_out(cluster: &Cluster, node: Principal) {
+    let is_left_out = async || !list_upload_targets(cluster).await.contains(&node);
+    wait_until("a placement without the slow node", is_left_out).await;
+}
+
+async fn submit_update(cluster: &Cluster) {
     let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
     let round = bank.await_next_round().await.unwrap();
     let submit = bank.submit(&round, vec![1_i16; round.model.get_dimension()]);
     run_with_timeout("a receipt", submit).await.unwrap();
-    assert!(!cluster.has_fired(slow_node, "replica_stored"));
-    let is_left_out = async || !list_targets().await.contains(&slow_node);
-    wait_until("a placement without the slow node", is_left_out).await;
-    cluster.assert_no_exits();
 }
