@@ -181,7 +181,30 @@ impl Session {
         request: R,
         schedule: Schedule<'_>,
     ) -> Result<R::Response, Error> {
-        let (coordinators, request) = (self.list_coordinators(None), &request);
+        loop {
+            // A replaced member stops, and the others of its committee may then be no majority.
+            tokio::select! {
+                response = Box::pin(self.collect_majority(&request, schedule)) => return response,
+                () = Box::pin(self.wait_for_committee_change()) => {}
+            }
+        }
+    }
+
+    async fn wait_for_committee_change(&self) {
+        let get_version = || self.get_committees().get_latest().version;
+        let known_version = get_version();
+        while get_version() == known_version {
+            sleep(SHORT_POLL).await;
+            _ = self.get_round().await;
+        }
+    }
+
+    async fn collect_majority<R: Request<Response: PartialEq>>(
+        &self,
+        request: &R,
+        schedule: Schedule<'_>,
+    ) -> Result<R::Response, Error> {
+        let coordinators = self.list_coordinators(None);
         let majority = Committee::compute_majority(coordinators.len());
         let polls = coordinators.iter().map(|(index, endpoint)| {
             let poll = move |attempt_count: u32| async move {
