@@ -106,6 +106,8 @@ pub(crate) struct LeaderConnection {
     delays: DelayMeter,
     /// Whether the latest view has this coordinator in a slow minority.
     is_slow: watch::Sender<bool>,
+    /// Whether its placement leaves this node out for being slow.
+    is_left_out: watch::Sender<bool>,
 }
 
 impl LeaderConnection {
@@ -140,6 +142,7 @@ impl LeaderConnection {
             round_trip: Mutex::default(),
             delays: DelayMeter::default(),
             is_slow: watch::Sender::default(),
+            is_left_out: watch::Sender::default(),
         })
     }
 
@@ -200,6 +203,10 @@ impl LeaderConnection {
         if self.get_state().is_quiet() {
             self.refresh.notify_one();
         }
+    }
+
+    pub fn subscribe_to_left_out(&self) -> watch::Receiver<bool> {
+        self.is_left_out.subscribe()
     }
 
     /// Runs a bank's `poll`. On a slow coordinator, whose log lags, it soon fails and sends the bank to another.
@@ -437,8 +444,13 @@ impl LeaderConnection {
             self.round_trip.lock().record_sample(duration);
         }
         let view = response.view;
-        let is_slow = view.is_slow_minority(self.node.principal);
-        (self.is_slow).send_if_modified(|known| std::mem::replace(known, is_slow) != is_slow);
+        let own = self.node.principal;
+        for (flag, value) in [
+            (&self.is_slow, view.is_slow_minority(own)),
+            (&self.is_left_out, view.to_placement().is_slow(own)),
+        ] {
+            flag.send_if_modified(|known| std::mem::replace(known, value) != value);
+        }
         let context = self.verify_context(&view).await;
         let announcement = view.announcement.as_ref().filter(|_| context.is_some());
         let decisions = announcement.map(|announcement| {

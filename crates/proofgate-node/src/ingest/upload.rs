@@ -21,7 +21,7 @@ use proofgate_core::{
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
 use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, Status};
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use super::{
     Ingest,
@@ -155,8 +155,9 @@ impl OpenUpload {
     /// Shows the sender that this node can make progress, and returns why the sender should go elsewhere.
     async fn send_statuses(&self) -> Status {
         let (ingest, round) = (&self.ingest, self.upload.header.statement.round);
+        let mut is_left_out = ingest.leader_connection.subscribe_to_left_out();
         loop {
-            sleep(STATUS_INTERVAL).await;
+            _ = timeout(STATUS_INTERVAL, is_left_out.changed()).await;
             ingest.leader_connection.end_quiet_interval();
             let view = &ingest.leader_connection.get_state().view;
             if view.certified_count >= round {
@@ -164,10 +165,7 @@ impl OpenUpload {
             }
             let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
             let has_alternative = self.upload.unreachable_nodes.is_empty();
-            if is_unfinished
-                && has_alternative
-                && view.to_placement().is_slow(ingest.node.principal)
-            {
+            if is_unfinished && has_alternative && *is_left_out.borrow() {
                 return to_retry("this node is slower than the others");
             }
             match ingest.store.is_disk_stalled() {
