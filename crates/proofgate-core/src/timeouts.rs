@@ -74,9 +74,8 @@ pub const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The mean time between the batches of one step of a node, under load.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(4);
-/// The mean time between the log entries that carry submissions, under load and while a round is open.
-/// Each entry costs every coordinator two syncs.
-pub const ENTRY_INTERVAL: Duration = Duration::from_millis(12);
+/// The mean time between the read barriers of a coordinator, under load.
+pub const READ_INTERVAL: Duration = Duration::from_millis(12);
 /// The most submissions in one batch of a node.
 pub const MAX_BATCH_SUBMISSIONS: usize = 64;
 /// A verifier's poll for proofs returns empty after this long.
@@ -382,6 +381,12 @@ pub fn compute_storage_outage_timeout(settings: &RoundSettings) -> Duration {
 pub fn count_batch_submissions(body_length: usize) -> usize {
     const MAX_BODY_BYTES: usize = 64 << 20;
     (MAX_BODY_BYTES / body_length).clamp(1, MAX_BATCH_SUBMISSIONS)
+}
+
+/// Returns the mean time between the log entries that carry submissions, under load and while a round is open.
+/// Each entry costs every coordinator two syncs, and a receipt waits for one and a half intervals.
+pub fn compute_entry_interval(commit_duration: Duration) -> Duration {
+    (commit_duration / 2).clamp(Duration::from_millis(6), Duration::from_millis(12))
 }
 
 /// Returns the time after which a batch of proofs counts as hung: over 300 times what it needs on a free core.

@@ -1,12 +1,16 @@
 //! The leader's group commit of submissions and of the signatures on their receipts.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use proofgate_core::{
     decision::SubmissionBatch,
     encoding::count_bytes,
     state::{Command, Phase},
-    timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL},
+    timeouts::{BATCH_INTERVAL, compute_entry_interval},
 };
 
 use super::{AppliedState, Raft, forwarder::commit_as_leader};
@@ -20,19 +24,22 @@ pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
 
 pub(super) fn start_entry_queue(raft: Raft, applied: Arc<AppliedState>) -> EntryQueue {
+    let commit_duration = Arc::<Mutex<Duration>>::default();
+    let latest_duration = commit_duration.clone();
     // After the deadline, every bank waits for the last entries.
     let get_interval = move || match applied.read().round.as_ref().map(|round| round.phase) {
-        Some(Phase::Open) => ENTRY_INTERVAL,
+        Some(Phase::Open) => compute_entry_interval(*latest_duration.lock()),
         _ => BATCH_INTERVAL / 2,
     };
     let commit = move |proposals: Vec<Vec<_>>| {
         let commands = SubmissionBatch::merge_commands(proposals.into_iter().flatten());
-        let raft = raft.clone();
+        let (raft, commit_duration) = (raft.clone(), commit_duration.clone());
         async move {
-            let mut log_index = 0;
+            let (mut log_index, start) = (0, Instant::now());
             for entry in split_commands(commands) {
                 log_index = commit_as_leader(raft.clone(), entry).await?;
             }
+            *commit_duration.lock() = start.elapsed();
             Ok(log_index)
         }
     };

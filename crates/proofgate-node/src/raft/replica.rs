@@ -9,7 +9,7 @@ use proofgate_core::{
     CoordinatorId, Principal,
     decision::BatchBudget,
     state::{ClusterState, Command},
-    timeouts::{BATCH_INTERVAL, ENTRY_INTERVAL, TICK_INTERVAL},
+    timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Client, Router, Status};
@@ -118,7 +118,7 @@ impl Replica {
         let read = move |_| {
             (read_forwarder.clone()).run_on_leader(GetReadIndex, |raft, _| get_read_index(raft))
         };
-        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || ENTRY_INTERVAL, read);
+        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || READ_INTERVAL, read);
         Ok(Arc::new(Self {
             applied,
             raft,
