@@ -8,13 +8,14 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    Announcement, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal, Statement,
+    Announcement, Committee, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal,
+    Statement,
     decision::{DecisionContext, VerifierSites},
     retention::Retention,
     state::Exclusions,
     timeouts::{
         HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
-        RoundTripFilter, SLOW_COORDINATOR_DELAY, STALL_ALARM_TIMEOUT, Timeouts,
+        RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proof::RoundContext;
@@ -202,6 +203,26 @@ impl LeaderConnection {
     pub fn end_quiet_interval(&self) {
         if self.get_state().is_quiet() {
             self.refresh.notify_one();
+        }
+    }
+
+    /// Returns once this node gets timely answers from no majority of the coordinators. A view that calls
+    /// it slow waits on the same full link.
+    pub async fn wait_until_answers_are_late(&self) {
+        loop {
+            sleep(SLOW_COORDINATOR_DELAY).await;
+            let (state, delays) = (self.get_state(), self.delays.list_delays());
+            let coordinators = &state.view.coordinators;
+            let is_late = |member: &&Endpoint| {
+                delays.iter().any(|&(id, delay_ms)| {
+                    member.principal == id.into()
+                        && Duration::from_millis(delay_ms.into()) > SLOW_COPY_DELAY
+                })
+            };
+            let timely_count = coordinators.len() - coordinators.iter().filter(is_late).count();
+            if timely_count < Committee::compute_majority(coordinators.len()) {
+                return;
+            }
         }
     }
 

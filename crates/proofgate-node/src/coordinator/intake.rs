@@ -65,9 +65,14 @@ pub(super) async fn handle_submit(
 ) -> Result<Progress, Status> {
     let is_poll = submit.wait_ms > 0 && submit.commitment.is_none();
     let answer = answer_submit(&coordinator, peer, submit);
-    match is_poll {
-        true => coordinator.leader_connection.run_unless_slow(answer).await,
-        false => answer.await,
+    let leader_connection = &coordinator.leader_connection;
+    if !is_poll {
+        return answer.await;
+    }
+    tokio::select! {
+        biased;
+        result = leader_connection.run_unless_slow(answer) => result,
+        () = leader_connection.wait_until_answers_are_late() => Err(to_retry("no majority answers this coordinator in time")),
     }
 }
 
