@@ -75,6 +75,7 @@ their time; [docs/](../docs) has the current ones.
 | [diagnostics.md](diagnostics.md) | How every refusal gets signatures, which file systems a bank accepts, and how `doctor` measures |
 | [bank-networks.md](bank-networks.md) | How an upload survives outages, and how long a round waits for a silent bank |
 | [slow-nodes.md](slow-nodes.md) | How slow holders and leaders are found, and why a slow leader resigns |
+| [idle-cluster.md](idle-cluster.md) | What an idle cluster and a small update cost in wake-ups, and the interval between log entries |
 | [retention.md](retention.md) | How aborted rounds stopped expiring models, and how checkpoints are chosen without a clock |
 | [model-replacement.md](model-replacement.md) | How a rollback becomes a certified link of the chain |
 | [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
