@@ -13,8 +13,13 @@ use crate::view::View;
 /// of its link, its followers would miss Raft's heartbeats and elect another.
 pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
     let upload_targets = view.list_upload_targets();
+    // A coordinator's link shows no delay until it carries a model, but its site's ingest nodes have been tested.
+    let slow_sites = view.list_slow_sites();
+    let is_at_slow_site =
+        |node| (view.registry.get_site(node)).is_some_and(|site| slow_sites.contains(&site));
     let is_healthy = |endpoint: &Endpoint| match endpoint.principal.role {
         Role::Coordinator if Some(endpoint.principal) == view.leader => false,
+        Role::Coordinator if is_at_slow_site(endpoint.principal) => false,
         Role::Coordinator => (view.find_ingest(endpoint.principal))
             .is_some_and(|own| !own.is_drained && !own.is_slow),
         _ => upload_targets
