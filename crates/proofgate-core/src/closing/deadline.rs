@@ -35,7 +35,7 @@ pub enum FlushReply {
 pub(super) struct DeadlineGuard {
     last_overload_at: BTreeMap<Principal, Duration>,
     minority_overload_time: BTreeMap<Principal, Duration>,
-    /// The time for which each coordinator has been slow or down, less the time for which it has not.
+    /// The time for which each coordinator has been slow, less the time for which it has not.
     slow_time: BTreeMap<Principal, Duration>,
     /// The coordinators that did not confirm their latest flush.
     unconfirmed: BTreeMap<Principal, ExtensionCause>,
@@ -60,7 +60,7 @@ impl DeadlineGuard {
     ) -> bool {
         for node in list_coordinators(round) {
             let time = self.slow_time.entry(node).or_default();
-            *time = match health.is_slow_or_down(node) {
+            *time = match health.is_slow(node) {
                 true => (*time + elapsed).min(NODE_LOST_TIMEOUT * 2),
                 false => time.saturating_sub(elapsed),
             };
@@ -95,9 +95,8 @@ impl DeadlineGuard {
             cause.is_some_and(|&cause| round.clock.compute_window_ms(cause) == 0)
         };
         // Its banks have moved to other coordinators, as from one that is lost.
-        let is_bypassed = |node| {
-            health.is_slow_or_down(node) && self.slow_time.get(&node) >= Some(&NODE_LOST_TIMEOUT)
-        };
+        let is_bypassed =
+            |node| health.is_slow(node) && self.slow_time.get(&node) >= Some(&NODE_LOST_TIMEOUT);
         let reachable = list_coordinators(round).filter(|&node| !health.is_lost(node));
         let (exhausted, mut targets): (Vec<_>, Vec<_>) =
             reachable.partition(|&node| is_exhausted(node) || is_bypassed(node));

@@ -81,8 +81,8 @@ impl ClusterHealth {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
     }
 
-    pub(super) fn is_slow_or_down(&self, node: Principal) -> bool {
-        !self.is_up(node) || (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
+    pub(super) fn is_slow(&self, node: Principal) -> bool {
+        (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
     }
 
     /// Returns whether `node` has missed several heartbeats.
