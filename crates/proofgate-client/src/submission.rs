@@ -1,6 +1,6 @@
 //! Sends a submission until it has an outcome.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
@@ -89,6 +89,17 @@ impl Outgoing {
 
     fn has_small_body(&self) -> bool {
         matches!(&self.body, BodySource::Memory(body) if body.len() <= EAGER_BYTES)
+    }
+}
+
+/// Returns once this task has not run for [`STALL_TIMEOUT`].
+async fn wait_for_suspension() {
+    loop {
+        let start = Instant::now();
+        tokio::time::sleep(STALL_TIMEOUT / 4).await;
+        if start.elapsed() >= STALL_TIMEOUT {
+            return;
+        }
     }
 }
 
@@ -258,7 +269,14 @@ impl Session {
         let mut body_request_count = 0;
         // The time from which a stall of the upload counts. It is `None` while `call` is one that does not wait.
         let mut probed_at = None;
+        // The answers and statuses that a suspended process finds in its sockets are stale.
+        let (mut suspension, mut was_suspended) = (pin!(wait_for_suspension()), false);
         loop {
+            let wait_for_probe = move |time| async move {
+                if !was_suspended {
+                    outgoing.wait_for_stall(time).await;
+                }
+            };
             tokio::select! {
                 biased;
                 mut progress = &mut call => {
@@ -302,12 +320,17 @@ impl Session {
                 }
                 // These polls show the leader that the bank is up. A long poll would find a coordinator that the
                 // bank can reach only after the silence limit.
-                Some(()) = OptionFuture::from(probed_at.map(|time| outgoing.wait_for_stall(time))), if upload.is_some() || log_index == 0 => {
+                Some(()) = OptionFuture::from(probed_at.map(wait_for_probe)), if upload.is_some() || log_index == 0 => {
                     let request = self.create_poll(outgoing, log_index, upload.is_some(), Schedule::IMMEDIATE);
                     let check = |progress: &Progress| self.check_progress(outgoing, progress);
                     let schedule = Schedule { is_urgent: true, ..Schedule::IMMEDIATE };
                     call = self.call_coordinators(request, schedule, check).boxed();
-                    probed_at = None;
+                    (probed_at, was_suspended) = (None, false);
+                    continue;
+                }
+                () = &mut suspension => {
+                    suspension.set(wait_for_suspension());
+                    was_suspended = true;
                     continue;
                 }
             }

@@ -6,8 +6,10 @@ use std::{
 };
 
 use futures::future::join_all;
-use proofgate_client::{Answer, Bank, Error, PreparedSubmission, Round, SendOptions};
-use proofgate_core::{Refusal, Role, state::Phase};
+use proofgate_client::{
+    Answer, Bank, ClientConfig, Error, PreparedSubmission, Round, SendOptions, Session,
+};
+use proofgate_core::{BankId, Refusal, Role, state::Phase};
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -360,6 +362,39 @@ async fn bank_that_polls_is_awaited_although_no_byte_of_its_body_arrives() {
     }
     bank.expect_receipt().await;
     cluster.assert_no_exits();
+}
+
+/// The statuses that have arrived during the pause do not show that their node is still reachable.
+#[tokio::test]
+async fn bank_polls_every_coordinator_after_a_pause_in_mid_upload() {
+    let mut setup = create_setup(60_000, 600);
+    setup.topology = Setup::new(5, 3).topology;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let bank = LinkedBank::prepare(&cluster, 1).await;
+    // The link runs on this thread, so a bank behind it would receive nothing during the pause.
+    let path = (cluster.nodes.get_directory()).get_bank_config_path(BankId(1));
+    let session = Session::open(&ClientConfig::load(&path).unwrap()).unwrap();
+    session.get_round().await.unwrap();
+    let submission = bank.prepared.load_submission().await.unwrap();
+    let options = SendOptions {
+        upload_duration: Duration::from_secs(4),
+        ..SendOptions::default()
+    };
+    let pause = async {
+        sleep(Duration::from_secs(1)).await;
+        std::thread::sleep(Duration::from_millis(1_500));
+    };
+    join!(session.send(&submission, options), pause).0.unwrap();
+    let is_connected = |node| {
+        let endpoint = cluster.get_endpoint(node);
+        session
+            .get_client()
+            .find_min_round_trip(&endpoint)
+            .is_some()
+    };
+    let are_all_connected = async || cluster.list_coordinators().into_iter().all(is_connected);
+    wait_until("a call to every coordinator", are_all_connected).await;
 }
 
 /// Keepalives would close the dropped connections after 16 s.
