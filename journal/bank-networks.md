@@ -92,3 +92,15 @@ which sends the 170% that the test forbids. That was found by reading, and the p
 
 **One refusal after a pause of 1 s.** At a load of about 300, a bank that was stopped from 1.5 to 0.5 s before the deadline was refused 2,412 ms after it. Its `upload.json` shows no status
 after the pause, so its process seems not to have run for over 3 s. Whether the machine starved it or the library hung is not known.
+A later refusal after a pause was [traced and fixed](simulated-outages.md#four-more-sweeps), but it had a second fault.
+
+## Checks on idle machines
+
+| Case | Result |
+|---|---|
+| `slow_links`, three runs on 8 cores | All 200 banks accepted, and published after 0.57 to 0.62 s |
+| `model get` of 4 MB at 2 and at 1 Mbit/s, one run each | 1.06 and 1.03 times the duration of curl |
+| Three of four ingest nodes are killed after their banks have exited, with receipts that are 11 s old or more | All 100 banks are in the model, published after 0.05 s |
+| The same, with receipts up to the kill | One body is lost. The alarm `bodies_lost` names its bank, and the round of 40 s is aborted 21 s after its deadline |
+| Packet loss for 9 s, a pause of 12 s and a restart after 8 s, each until 0.05 s before the deadline, at 4 Mbit/s | Receipts |
+| No BBR at 300 ms and 1% loss, in a round of 30 s | A warning, and `body_missing`: at the measured 116 kB/s the body needs 39 s |

@@ -101,6 +101,52 @@ In that run of 1311, one bank still got the last model 16 s after its certificat
 bank's four targets. Otherwise the upload can return to the unreachable coordinator, and each probe that another coordinator wins restarts its timeout of 2 s.
 The library now sends such a body to the coordinator that requested it. In two runs of 1607, no receipt of that round then took over 1.8 s.
 
+## Four more sweeps
+
+Each ran fresh seeds on idle machines with 8 cores, and kept the banks' debug logs of every run that failed or delivered a model late. A sweep followed each group of fixes.
+
+| Seeds | Clusters per machine | Rounds | Seeds with a violation | Invalid seeds |
+|--:|--:|--:|---|--:|
+| 320, from 19,050 | 4 | 788 | None | 2 |
+| 388, from 39,050 | 4 | 944 | 39463: two banks were `late` | 0 |
+| 476, from 101,650 | 3 | 1,194 | 109971: one bank was `body_missing` | 0 |
+| **420, from 313,050** | 3 | **1,056** | **None** | 0 |
+
+The last had 62, 140, 66, 79 and 73 seeds with 3 to 7 coordinators. Its build had every fix below and the silence limit of `028a442`, but not the changes from `a44e5be` to `5c0c9a2`.
+
+Random workloads have only small bodies. 97 further seeds (241 rounds) were therefore run with `dimension = 200000` and rounds that were 2.5 s longer, and had no violation.
+An earlier such run ended because a resend failed once its saved body was removed; the resend now returns the outcome.
+
+**The invalid seeds were faults of the library**, not of slow machines. Nearly all late starts were in a later round, and those that we traced followed a model that had come late behind a NAT.
+
+| Cause | Delay | Fix |
+|---|--:|---|
+| A download did not monitor its connections, and every source's had been dropped | 16 s | Downloads replace a silent connection, like calls. This fits seed 1311, which did not show the delay again |
+| After a replacement, a download went on to the next source, whose connection was dropped too | 3 to 9 s | It first repeats the request on the new connection |
+| One response that the bank's own outage had delayed added 2 s to every later hedge and check of a poll | 2 s each | A poll that ends early bounds that extension |
+| A dropped connection was replaced by an idle one from the broadcast time, which was dropped too | 3 s | A successor that has been silent for 1 s is renewed |
+| A poll on an idle connection waited its whole duration before the check | 1 s or more | The check starts after 200 ms |
+| A handshake and its only successor both stalled, at a paused node behind a NAT | 15 s | Further successors follow after 4 and 8 s |
+
+A scheduled bank can still start a second late after a NAT of 1 s has dropped its connection, as in seed 1424. A refused bank that reaches only one coordinator waits for a second signature.
+
+**Seed 39463.** Four clusters saturated the machine, and receipts took 1 s without any fault. Two banks sent on dropped connections 0.58 s before the deadline, and by their logs a new connection took 0.4 s. That is longer than
+the 300 ms of the broadcast, and too short to count as an overload. A bank now pings its coordinator every 500 ms from its check on, so its header needs no handshake. The seed was not repeated.
+The gap remains for a bank whose coordinator becomes unreachable in the last 2 s, while all others are that slow.
+
+**Seed 109971.** A bank was paused until the deadline, and its coordinator became unreachable meanwhile. The answer in its socket made it wait another second before it polled the others, so the leader never saw it.
+
+| Library | Runs with the violation |
+|---|--:|
+| Before | 33 of 48 |
+| The stall timer precedes the stale statuses. This was a wrong guess: the pause had begun before the header's answer, so no timer was set | 15 of 32 |
+| **A task that has not run for 1 s polls all coordinators** | 0 of 20 |
+
+**Seed 1716** had no fault of a node, and its cause is still not known. By its times, the bank was refused after 3 s without a byte, which [polls now prevent](bank-networks.md#a-bank-that-calls-failed-nodes-in-turn).
+
+**The coordinator that exited at every start.** Occupying its monitor port gives the same mix of exit status 1 and SIGABRT. A local cluster now keeps a socket bound to each port, which no outgoing connection can then take.
+The SIGABRT came in 3 to 10% of such starts, and only with running peers. The backtrace was in the entropy source of the TLS library, during a handshake and after `main` had returned. A node now ends without the C library's exit handlers.
+
 ## Open files
 
 With 3,000 banks in one process, a shaped bank took about 10 files: a listener, and three sockets for each connection. The relays of a throttled site took another 17,900 in the simulator.
@@ -113,6 +159,8 @@ With 3,000 banks in one process, a shaped bank took about 10 files: a listener, 
 | Proxies in child processes (chosen) | Links move there only if they do not fit. Each node's relay shares the node's rate limiters with the simulator through a mapped file, so traffic between nodes takes no further hop |
 
 3,000 banks in one process, at 25 Mbit/s and with a throttled site, ended with "Too many open files" before, as did `bench floor local`. Now all 3,000 are in the aggregate, and the floor completes.
+With a round trip of 60 ms, that process then missed its start-up timeout, since it connected four banks at a time. It now connects them in 20 waves.
+Under a limit of 20,000 files, all 3,000 such banks were in the aggregate, both in 1 process and in 16.
 
 ## Slow syncs
 
