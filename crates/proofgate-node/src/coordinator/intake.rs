@@ -223,6 +223,7 @@ impl Coordinator {
         id: SubmissionId,
     ) -> Result<Result<(), Refusal>, Status> {
         let queued = self.headers.enqueue_header().await;
+        let term = self.replica.get_term();
         let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
         trace_stage("received", round, [id.bank]);
@@ -244,13 +245,11 @@ impl Coordinator {
         }
         let logged = self.log_command(is_logged, command).await?;
         failpoint::trigger("header_logged");
-        queued.record_logged(
-            self.leader_connection
-                .get_state()
-                .view
-                .get_timeouts()
-                .slow_header,
-        );
+        // The wait for an election is no overload, and has extended the deadline already.
+        if self.replica.get_term() == term {
+            let timeouts = self.leader_connection.get_state().view.get_timeouts();
+            queued.record_logged(timeouts.slow_header);
+        }
         Ok(logged)
     }
 

@@ -11,11 +11,14 @@ use super::{Raft, Replica, Vote};
 pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
+    pub fn get_term(&self) -> u64 {
+        self.raft.metrics().borrow_watched().current_term
+    }
+
     /// Returns the term, and the leader if one is known.
     pub fn get_leadership(&self) -> (u64, Option<CoordinatorId>) {
-        let term = self.raft.metrics().borrow_watched().current_term;
         (
-            term,
+            self.get_term(),
             find_leader(&self.raft).map(|(_, endpoint)| CoordinatorId(endpoint.principal.id)),
         )
     }
