@@ -49,8 +49,34 @@ The slowest receipt, 4.0 s, took as long as the whole body needs at the throttle
 only from the first, at a rate that it could follow. A node now prefers a partner that has an upload and that it has not measured. A transfer only for measuring would find such a node before
 the burst, at the cost of steady traffic between sites; that was not built.
 
+## On idle machines
+
+Each run had its own virtual machine with 8 cores. Cells are receipt p99 and turnaround in seconds: one run for the designs above, and the range of three for the others. The leader's two cases share one dead twin.
+
+| Case | The designs above | Now | Dead | Within 1 s |
+|---|---|---|---|---|
+| `disk` | 1.90, 1.05 | 1.24-1.32, 0.68-0.79 | 0.65-0.79, 0.55-0.66 | Yes |
+| `ingest_nodes` | 3.77, 1.58 | 1.63-1.67, 1.12-1.19 | 0.77-0.78, 0.66-0.75 | Yes |
+| `leader_site_40` | 1.20, 1.85 | 1.21-1.38, 1.58-1.74 | 0.79-0.81, 1.47-1.69 | Yes |
+| `follower_site` | 2.13, 1.61 | 1.57, 1.73-2.38 | 0.73-0.84, 0.62-0.72 | The receipts only |
+| `leader_site_2` | 3.15, 3.17 | 1.57-1.77, 2.39-3.34 | The same | The receipts, and one turnaround |
+
+No run raised `bodies_lost`. The only elections were those of `leader_site_2` and of a dead leader. The changes were mostly timed together, but each addresses another case:
+
+| Cause | Change | Effect |
+|---|---|---|
+| A thin link showed only once a fast node copied to it | Test transfers to two partners when the burst begins. They replace the preference for unmeasured partners | p99 of `ingest_nodes` 3.77 to 1.75 s; of `follower_site` 2.13 to 1.65 s |
+| With two slow neighbors, their common partner would be late for two senders, and be blamed | Late transfers are blamed on the node that has the most | Found on paper |
+| A node noticed that it was left out at an upload's next status | It reacts to the view | About 0.1 s in both cases |
+| A slow disk showed only after 750 ms of a body's sync | A coordinator reports slow syncs of its log, which ticks cause before the burst | p99 of `disk` 1.90 to 1.48 s |
+| Banks polled a deposed leader, whose log lagged, and its slow answer had raised their hedge delay | A slow coordinator ends polls | p99 of `leader_site_2` 3.15 to 1.65 s |
+| With three coordinators, the view that calls one slow waited seconds on its own link | It also ends a receipt's poll when no majority answers its own | p99 of `thin_site` 4.47 to 4.07-4.12 s |
+| Banks downloaded from the coordinator of the slow site | It is a spare source | Worst turnaround of `follower_site` 3.01 to 2.38 s; the best rose from 1.53 to 1.73 s |
+
+Periodic test transfers would find a thin link before the first bank does. They were not built: every 3 s, sixteen nodes would send 500 Mbit/s between the sites.
+
 ## What is left
 
-- A slow coordinator still extends the deadline by 1 to 2 s, and one that has been dead for 3 s does not. Banks of this release would not need that, since they send a late header to all coordinators, but those of 0.2 do.
-- A leader on 40 Mbit/s answers its polls in time until a fold or a model fills its link. In one run it resigned only 7 s after the deadline.
-- The first bodies of a burst pay for the detection: about 1 s for a holder, and 2.5 s for the leader.
+- A coordinator that has been slow for 3 s no longer extends the deadline. But the former leader on 2 Mbit/s still extended it in two runs of three. Probably only its connection from the new leader is full, and the median of the sites hides that.
+- In `follower_site`, publication often takes 0.85 s instead of 0.3 s. The site's coordinator is not known to be slow, and is probably asked for a mask sum. Marking a whole site for one slow ingest node would depose healthy leaders.
+- The first bodies of a burst pay about 0.8 s for the detection.
