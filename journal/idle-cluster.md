@@ -17,6 +17,8 @@ once to move to the finest wheel and once to fire, so a probe every 100 ms was 2
 | The same with 1 worker | 0.065 | 254 |
 | All changes | 0.125 | 542 |
 
+On a quieter host, three alternating runs gave 0.063 to 0.076 cores and 460 switches, against 0.23 to 0.25 cores and 1,870 for release 0.2.
+
 The changes were timed together. The thread names show the probes' own gain, 0.031 to 0.008 cores, and that of the verifiers' heartbeats, polls and pings, 0.039 to 0.010.
 
 | Source | Before | Now |
@@ -60,6 +62,11 @@ Two thirds of a receipt's latency were its two log entries, since it waits half 
 | 6 ms | 22, 24, 24, 32, 34, 47 | 56.5 |
 
 The p99 followed the host, from 50 to 204 ms. The interval is now half of the latest commit's duration, between 6 and 12 ms, so distant sites and a saturated log keep the larger batches.
+
+## The leader's death near the deadline
+
+`standard_failover` with 1,200 banks had a turnaround of 1.48 to 1.61 s, against 1.10 to 1.20 s for 0.2, although the election took as long. A header that shares its batch's entry outlasts the election, and so counted as slow.
+With one coordinator dead, that made a majority impaired for 0.4 s more. A header whose wait spans a new term no longer counts, and the turnaround is 1.15 to 1.25 s.
 
 ## The spike
 

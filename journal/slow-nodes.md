@@ -51,7 +51,7 @@ the burst, at the cost of steady traffic between sites; that was not built.
 
 ## On idle machines
 
-Each run had its own virtual machine with 8 cores. Cells are receipt p99 and turnaround in seconds: one run for the designs above, and the range of three for the others. The leader's two cases share one dead twin.
+Each run had its own virtual machine with 8 cores. Cells are receipt p99 and turnaround in seconds: one run for the designs above, and the range of three for the others. The dead twins of the leader's two cases differ only in their seed, so one serves for both.
 
 | Case | The designs above | Now | Dead | Within 1 s |
 |---|---|---|---|---|
