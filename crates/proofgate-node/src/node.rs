@@ -4,7 +4,7 @@ use std::{convert::Infallible, fmt::Display, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
-use proofgate_core::{Consortium, Principal, Role, state::Exclusions};
+use proofgate_core::{Consortium, CoordinatorId, Principal, Role, state::Exclusions};
 pub(crate) use proofgate_dataplane::run_blocking;
 use proofgate_proto::{
     bank::{GetRevocation, SignRefusal, SignRevocation},
@@ -71,6 +71,11 @@ impl Node {
 
     pub fn load_file(config_path: &Path, role: Role) -> anyhow::Result<Arc<Self>> {
         Self::load(NodeConfig::load(config_path)?, role)
+    }
+
+    /// Returns the id of this node, which must be a coordinator.
+    pub fn get_coordinator_id(&self) -> CoordinatorId {
+        CoordinatorId(self.principal.id)
     }
 
     pub fn bind_listener(&self) -> anyhow::Result<TcpListener> {

@@ -2,50 +2,68 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
     derive_parameters, timeouts::compute_body_window,
 };
-use proofgate_proto::bank::{
-    AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
-    MAX_CERTIFICATE_COUNT, RoundEnd, RoundInfo,
+use proofgate_proto::{
+    bank::{
+        AwaitCertificate, CurrentRound, GetAnnouncement, GetOutcomes, GetRound, ListCertificates,
+        MAX_CERTIFICATE_COUNT, RoundEnd, RoundInfo,
+    },
+    link_probe::{GetRoundRequirements, RoundRequirements},
 };
-use proofgate_proto::link_probe::{GetRoundRequirements, RoundRequirements};
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::timeout_at;
 
-use super::{Coordinator, delivery::get_roster_rank, intake::get_wait_end};
+use super::{
+    blobs::BlobStore,
+    distributor::ResultDistributor,
+    enrollment::{RosterIndex, check_enrolled},
+    intake::{Intake, get_wait_end},
+    round_reads::RoundReads,
+};
 use crate::{
     delivery::{is_streamed, list_live_sources, list_sources},
+    leader_connection::LeaderConnection,
     node::to_retry,
+    raft::{AppliedState, Replica},
 };
 
-pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router
-        .route(coordinator, get_round)
-        .route(coordinator, get_round_requirements)
-        .route(coordinator, get_outcomes)
-        .route(coordinator, super::revocation::get_revocation)
-        .route(coordinator, super::revocation::sign_revocation)
-        .route(coordinator, get_announcement)
-        .route(coordinator, await_certificate)
-        .route(coordinator, list_certificates)
+pub(super) struct BankApi {
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub round_reads: Arc<RoundReads>,
+    pub distributor: Arc<ResultDistributor>,
+    pub blobs: Arc<BlobStore>,
+    pub intake: Arc<Intake>,
+    pub roster_index: Mutex<RosterIndex>,
 }
 
-async fn get_round(
-    coordinator: Arc<Coordinator>,
-    peer: Peer,
-    request: GetRound,
-) -> Result<RoundInfo, Status> {
-    coordinator.check_member(&peer).await?;
-    let announced = coordinator
+impl BankApi {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, get_round)
+            .route(self, get_round_requirements)
+            .route(self, get_outcomes)
+            .route(self, get_announcement)
+            .route(self, await_certificate)
+            .route(self, list_certificates)
+    }
+}
+
+async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<RoundInfo, Status> {
+    check_enrolled(&api.replica, &peer).await?;
+    let announced = api
         .applied
         .wait_for_round_numbers(|round_numbers| round_numbers.announced >= request.min_round);
     _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
-    coordinator.round_reads.catch_up().await?;
-    let rank = get_roster_rank(&coordinator, &peer);
-    let sources = list_sources(&coordinator.leader_connection.get_state().view, rank);
-    let state = coordinator.applied.read();
+    api.round_reads.catch_up().await?;
+    let rank = get_roster_rank(&api, &peer);
+    let sources = list_sources(&api.leader_connection.get_state().view, rank);
+    let state = api.applied.read();
     let enrollment = state
         .roster
         .find_bank(BankId(peer.principal.id), peer.public_key);
@@ -56,7 +74,7 @@ async fn get_round(
         .map(|round| CurrentRound {
             announcement: round.announcement.clone(),
             phase: round.phase,
-            remaining_ms: coordinator.applied.get_remaining_ms(round),
+            remaining_ms: api.applied.get_remaining_ms(round),
             extension_ms: round.clock.get_extension_ms(),
             min_upload_rate: round.settings.min_upload_rate,
             silence_timeout_ms: round.settings.get_silence_timeout().as_millis() as u64,
@@ -84,19 +102,19 @@ async fn get_round(
             .to_vec(),
         current,
         latest_certificate: state.certificates.last().cloned(),
-        upload_targets: (coordinator.leader_connection.get_state().view)
+        upload_targets: (api.leader_connection.get_state().view)
             .list_upload_targets_for(BankId(peer.principal.id)),
         sources,
     })
 }
 
 async fn get_round_requirements(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     _: GetRoundRequirements,
 ) -> Result<RoundRequirements, Status> {
-    coordinator.check_member(&peer).await?;
-    let state = coordinator.applied.read();
+    check_enrolled(&api.replica, &peer).await?;
+    let state = api.applied.read();
     let subset_count = state.committees.get_latest().count_subsets();
     let total_weight = (state.roster).compute_max_total_weight(state.resolve_next_sizes().as_ref());
     let body_length = (state.resolve_current_plan())
@@ -115,32 +133,28 @@ async fn get_round_requirements(
 }
 
 async fn get_outcomes(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     request: GetOutcomes,
 ) -> Result<Result<Vec<(Digest, Option<Outcome>)>, Refusal>, Status> {
-    coordinator.replica.catch_up().await?;
-    Ok(coordinator
-        .applied
-        .read()
-        .get_round(request.round)
-        .map(|round| {
-            let attempts = round.ledger.get_attempts(BankId(peer.principal.id));
-            attempts
-                .iter()
-                .map(|attempt| (attempt.id.digest, round.ledger.get_outcome(attempt)))
-                .collect()
-        }))
+    api.replica.catch_up().await?;
+    Ok(api.applied.read().get_round(request.round).map(|round| {
+        let attempts = round.ledger.get_attempts(BankId(peer.principal.id));
+        attempts
+            .iter()
+            .map(|attempt| (attempt.id.digest, round.ledger.get_outcome(attempt)))
+            .collect()
+    }))
 }
 
 async fn get_announcement(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     request: GetAnnouncement,
 ) -> Result<Result<Arc<Endorsed<Announcement>>, Refusal>, Status> {
-    coordinator.check_member(&peer).await?;
-    coordinator.replica.catch_up().await?;
-    let state = coordinator.applied.read();
+    check_enrolled(&api.replica, &peer).await?;
+    api.replica.catch_up().await?;
+    let state = api.applied.read();
     match state.get_round(request.round) {
         Ok(round) if !round.is_endorsed(&round.announcement) => {
             Err(to_retry("a majority has not signed the announcement yet"))
@@ -150,14 +164,14 @@ async fn get_announcement(
 }
 
 async fn list_certificates(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     request: ListCertificates,
 ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
-    coordinator.check_member(&peer).await?;
-    coordinator.round_reads.catch_up().await?;
+    check_enrolled(&api.replica, &peer).await?;
+    api.round_reads.catch_up().await?;
     let skipped_count = request.first_round.saturating_sub(1) as usize;
-    Ok(coordinator
+    Ok(api
         .applied
         .read()
         .certificates
@@ -169,43 +183,40 @@ async fn list_certificates(
 }
 
 async fn await_certificate(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     request: AwaitCertificate,
 ) -> Result<RoundEnd, Status> {
-    let answer = wait_for_round_end(coordinator.clone(), peer, request);
-    coordinator.leader_connection.run_unless_slow(answer).await
+    let answer = wait_for_round_end(api.clone(), peer, request);
+    api.leader_connection.run_unless_slow(answer).await
 }
 
 async fn wait_for_round_end(
-    coordinator: Arc<Coordinator>,
+    api: Arc<BankApi>,
     peer: Peer,
     request: AwaitCertificate,
 ) -> Result<RoundEnd, Status> {
     let wait_end = get_wait_end(request.wait_ms);
-    let applied = &coordinator.applied;
+    let applied = &api.applied;
     let bank = BankId(peer.principal.id);
-    coordinator.check_member(&peer).await?;
-    coordinator
-        .replica
-        .wait_for_barrier(request.min_log_index)
-        .await?;
+    check_enrolled(&api.replica, &peer).await?;
+    api.replica.wait_for_barrier(request.min_log_index).await?;
     let list_own_sources = || {
         list_live_sources(
-            &coordinator.leader_connection.get_state().view,
-            get_roster_rank(&coordinator, &peer),
+            &api.leader_connection.get_state().view,
+            get_roster_rank(&api, &peer),
         )
     };
     if peer.principal.role != Role::Bank {
         // An operator goes on to read the status, which follows the log.
         let logged = applied.wait_for_round_numbers(|numbers| numbers.certified >= request.round);
         if timeout_at(wait_end, logged).await.is_err() {
-            coordinator.round_reads.catch_up().await?;
+            api.round_reads.catch_up().await?;
         }
     }
     let certificate = loop {
         let changed = applied.watch_bank(bank);
-        if let Some(certificate) = coordinator.distributor.find_certificate(request.round) {
+        if let Some(certificate) = api.distributor.find_certificate(request.round) {
             break certificate;
         }
         let upload_targets = applied.inspect_round(request.round, |round| {
@@ -213,28 +224,26 @@ async fn wait_for_round_end(
                 .ledger
                 .find_accepted(bank)
                 .filter(|_| peer.principal.role == Role::Bank)?;
-            coordinator.request_upload(round, attempt).ok()?
+            api.intake.request_upload(round, attempt).ok()?
         });
         if let Some(targets) = upload_targets.flatten() {
             return Ok(RoundEnd::NeedsBody(targets));
         }
-        let certified = coordinator
-            .distributor
-            .wait_for_certificate(request.round.max(1));
+        let certified = api.distributor.wait_for_certificate(request.round.max(1));
         tokio::select! {
             () = changed => {}
             certified = timeout_at(wait_end, certified) => {
                 if certified.is_err() || request.round == 0 {
                     // A coordinator that is cut off must send the bank to another one.
-                    return coordinator.replica.catch_up().await.map(|()| RoundEnd::Pending(list_own_sources()));
+                    return api.replica.catch_up().await.map(|()| RoundEnd::Pending(list_own_sources()));
                 }
             }
         }
     };
     let model = certificate.statement.state.model;
-    let is_inline = !is_streamed(model) && coordinator.distributor.is_public(model);
+    let is_inline = !is_streamed(model) && api.distributor.is_public(model);
     let model = if is_inline {
-        coordinator.blobs.get_blob(model).await.ok()
+        api.blobs.get_blob(model).await.ok()
     } else {
         None
     };
@@ -252,26 +261,8 @@ async fn wait_for_round_end(
     })
 }
 
-impl Coordinator {
-    /// Denies a bank that has a certificate but is not enrolled.
-    pub(super) async fn check_member(&self, peer: &Peer) -> Result<(), Status> {
-        let is_member = || {
-            peer.principal.role != Role::Bank
-                || self
-                    .applied
-                    .read()
-                    .roster
-                    .find_bank(BankId(peer.principal.id), peer.public_key)
-                    .is_some()
-        };
-        if !is_member() {
-            self.replica.catch_up().await?;
-        }
-        is_member().then_some(()).ok_or_else(|| {
-            Status::permission_denied(format!(
-                "{} with key {} is not enrolled",
-                peer.principal, peer.public_key
-            ))
-        })
-    }
+/// Returns the number of enrolled banks whose id is lower than that of `peer`.
+fn get_roster_rank(api: &BankApi, peer: &Peer) -> usize {
+    let roster = api.applied.read().roster.clone();
+    (api.roster_index.lock()).find_rank(&roster, BankId(peer.principal.id))
 }

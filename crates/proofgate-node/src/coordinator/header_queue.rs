@@ -2,13 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_transport::{Peer, Status};
+use proofgate_transport::Router;
 use tokio::{
     sync::{RwLock, RwLockReadGuard},
     time::Instant,
 };
 
-use super::Coordinator;
 use crate::{
     recent_event::RecentEvent,
     rpc::FlushHeaders,
@@ -20,7 +19,7 @@ pub(super) struct HeaderQueue {
     /// Held shared by each header, so that taking it exclusively flushes them all.
     in_flight: RwLock<()>,
     last_slow_header: RecentEvent,
-    pub probes: BankRuntimeProbes,
+    probes: BankRuntimeProbes,
 }
 
 /// One header in the queue. It leaves on drop.
@@ -37,6 +36,12 @@ impl HeaderQueue {
             _in_flight: self.in_flight.read().await,
             started_at: Instant::now(),
         }
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        let flush =
+            |queue: Arc<Self>, _, _: FlushHeaders| async move { Ok(queue.flush_headers().await) };
+        self.probes.add_tasks(router).route(self, flush)
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -57,12 +62,4 @@ impl QueuedHeader<'_> {
             self.queue.last_slow_header.record_occurrence();
         }
     }
-}
-
-pub(super) async fn handle_flush(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    _: FlushHeaders,
-) -> Result<bool, Status> {
-    Ok(coordinator.headers.flush_headers().await)
 }

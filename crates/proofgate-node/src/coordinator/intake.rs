@@ -11,33 +11,41 @@ use proofgate_proto::{
     bank::{Commit, MAX_WAIT_MS, Progress, SignRefusal, Submit},
     upload::EAGER_BYTES,
 };
-use proofgate_transport::{Endpoint, Peer, Status};
+use proofgate_transport::{Endpoint, Peer, Router, Status};
 use tokio::time::{Instant, timeout_at};
 
-use super::Coordinator;
+use super::header_queue::HeaderQueue;
 use crate::{
     failpoint,
-    ingest::{check_admission, needs_upload},
-    node::to_retry,
+    history::History,
+    ingest::{Ingest, check_admission, needs_upload},
+    leader_connection::LeaderConnection,
+    node::{Node, to_retry},
+    raft::{AppliedState, Replica},
     rpc::{Admission, AdmitUpload},
     stage::trace_stage,
 };
 
-pub(super) async fn handle_admission(
-    coordinator: Arc<Coordinator>,
+pub(super) struct Intake {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub headers: Arc<HeaderQueue>,
+    pub history: Arc<History>,
+    pub ingest: Arc<Ingest>,
+}
+
+async fn handle_admission(
+    intake: Arc<Intake>,
     _: Peer,
     request: AdmitUpload,
 ) -> Result<Admission, Status> {
-    check_admission(
-        &coordinator.replica,
-        &coordinator.leader_connection,
-        &request,
-    )
-    .await
+    check_admission(&intake.replica, &intake.leader_connection, &request).await
 }
 
-pub(super) async fn handle_commit(
-    coordinator: Arc<Coordinator>,
+async fn handle_commit(
+    intake: Arc<Intake>,
     peer: Peer,
     Commit(commitment): Commit,
 ) -> Result<Result<(), Refusal>, Status> {
@@ -53,19 +61,19 @@ pub(super) async fn handle_commit(
             .get_commitment_digest(statement.bank)
             == Some(digest))
     };
-    coordinator
+    intake
         .log_command(is_logged, Command::Commit(commitment.clone()))
         .await
 }
 
-pub(super) async fn handle_submit(
-    coordinator: Arc<Coordinator>,
+async fn handle_submit(
+    intake: Arc<Intake>,
     peer: Peer,
     submit: Submit,
 ) -> Result<Progress, Status> {
     let is_poll = submit.wait_ms > 0 && submit.commitment.is_none();
-    let answer = answer_submit(&coordinator, peer, submit);
-    let leader_connection = &coordinator.leader_connection;
+    let answer = answer_submit(&intake, peer, submit);
+    let leader_connection = &intake.leader_connection;
     if !is_poll {
         return answer.await;
     }
@@ -76,15 +84,11 @@ pub(super) async fn handle_submit(
     }
 }
 
-async fn answer_submit(
-    coordinator: &Coordinator,
-    peer: Peer,
-    submit: Submit,
-) -> Result<Progress, Status> {
+async fn answer_submit(intake: &Intake, peer: Peer, submit: Submit) -> Result<Progress, Status> {
     let (wait_end, is_long_poll) = (get_wait_end(submit.wait_ms), submit.wait_ms > 0);
     let round = submit.header.statement.round;
     let id = submit.header.statement.compute_id();
-    coordinator
+    intake
         .replica
         .wait_for_barrier(submit.min_log_index)
         .await?;
@@ -95,34 +99,31 @@ async fn answer_submit(
     }
     let find_header = || {
         Principal::from(id.bank) == peer.principal
-            && find_attempt(&coordinator.applied.read(), round, id).is_some()
+            && find_attempt(&intake.applied.read(), round, id).is_some()
     };
     if !find_header() && submit.header.key != peer.public_key {
         // A bank whose key was rotated may resend a header that this coordinator has not applied yet.
-        coordinator.replica.catch_up().await?;
+        intake.replica.catch_up().await?;
     }
     let (is_known, is_uploading) = (find_header(), submit.is_uploading);
     let round_trip_ms = submit.round_trip_ms;
-    if !is_known && let Err(refusal) = coordinator.log_header(&peer, submit, id).await? {
-        coordinator.node.monitor.metrics.record_refusal(&refusal);
-        coordinator.history.record_refusal(round, &peer, &refusal);
+    if !is_known && let Err(refusal) = intake.log_header(&peer, submit, id).await? {
+        intake.node.monitor.metrics.record_refusal(&refusal);
+        intake.history.record_refusal(round, &peer, &refusal);
         return Ok(Progress::Decided(Outcome::Refused(refusal)));
     }
-    (coordinator.ingest.bank_polls).record_poll(id, round_trip_ms);
-    let progress = timeout_at(
-        wait_end,
-        coordinator.wait_for_progress(round, id, is_uploading),
-    )
-    .await
-    .unwrap_or(Ok(Progress::Pending))?;
+    (intake.ingest.bank_polls).record_poll(id, round_trip_ms);
+    let progress = timeout_at(wait_end, intake.wait_for_progress(round, id, is_uploading))
+        .await
+        .unwrap_or(Ok(Progress::Pending))?;
     if is_known && is_long_poll && matches!(progress, Progress::Pending) {
         // A coordinator that is cut off must send the bank to another one.
-        coordinator.replica.catch_up().await?;
+        intake.replica.catch_up().await?;
     }
     if matches!(progress, Progress::Decided(_)) {
         trace_stage("answered", round, [id.bank]);
     }
-    coordinator.node.monitor.metrics.record_progress(&progress);
+    intake.node.monitor.metrics.record_progress(&progress);
     Ok(progress)
 }
 
@@ -135,15 +136,15 @@ fn find_attempt(state: &ClusterState, round: u64, id: SubmissionId) -> Option<(&
     Some((round, round.ledger.find_attempt(id)?))
 }
 
-pub(super) async fn handle_sign_refusal(
-    coordinator: Arc<Coordinator>,
+async fn handle_sign_refusal(
+    intake: Arc<Intake>,
     peer: Peer,
     SignRefusal { header, commitment }: SignRefusal,
 ) -> Result<Option<Signed<RefusalNotice>>, Status> {
-    coordinator.replica.catch_up().await?;
+    intake.replica.catch_up().await?;
     let (round, id) = (header.statement.round, header.statement.compute_id());
     let checked = check_signers(&header, commitment.as_deref(), &peer);
-    let state = coordinator.applied.read();
+    let state = intake.applied.read();
     // A revoked key learns nothing about the headers of its successor, and changes no record of it.
     let is_revoked = super::revocation::is_revoked(&state, &peer);
     if is_revoked && checked.is_err() {
@@ -158,14 +159,14 @@ pub(super) async fn handle_sign_refusal(
             // Two coordinators sign, so the record of the refusal survives the loss of one.
             .inspect(|refusal| {
                 if !is_revoked {
-                    coordinator.history.record_refusal(round, &peer, refusal)
+                    intake.history.record_refusal(round, &peer, refusal)
                 }
             }),
     };
     drop(state);
     Ok(refusal.map(|refusal| {
-        coordinator.node.sign(RefusalNotice {
-            cluster_id: coordinator.node.consortium.cluster_id,
+        intake.node.sign(RefusalNotice {
+            cluster_id: intake.node.consortium.cluster_id,
             round,
             bank: id.bank,
             subject: id.digest,
@@ -210,7 +211,15 @@ fn check_signer<T: Statement>(
     signed.verify().map_err(Refusal::from_malformed)
 }
 
-impl Coordinator {
+impl Intake {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, handle_admission)
+            .route(self, handle_commit)
+            .route(self, handle_sign_refusal)
+            .route(self, handle_submit)
+    }
+
     async fn log_header(
         &self,
         peer: &Peer,

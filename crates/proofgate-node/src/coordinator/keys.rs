@@ -5,16 +5,28 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use proofgate_core::{
     Committee, Member,
     state::{ClusterState, Command},
+    timeouts::TASK_RETRY_INTERVAL,
 };
 use proofgate_proof::SecretKey;
 use tokio::time::{sleep, timeout};
 
-use super::{Coordinator, RETRY_DELAY};
+use super::signing::LocalSigner;
+use crate::{
+    node::Node,
+    raft::{AppliedState, Replica},
+};
 
 /// A subset's first member generates its key; the others do if it is still missing after this long.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
 
-impl Coordinator {
+pub(super) struct SubsetKeyGenerator {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub signer: LocalSigner,
+}
+
+impl SubsetKeyGenerator {
     pub(super) async fn offer_subset_keys(self: Arc<Self>) -> Infallible {
         loop {
             let find_incomplete = |state: &ClusterState| {
@@ -23,8 +35,10 @@ impl Coordinator {
                     .then(|| (committee.clone(), state.get_next_round_number()))
             };
             let (committee, round) = self.applied.wait_for(find_incomplete).await;
-            self.offer_missing_keys(&committee, round, |members| members[0].id == self.id)
-                .await;
+            self.offer_missing_keys(&committee, round, |members| {
+                members[0].id == self.node.get_coordinator_id()
+            })
+            .await;
             let is_complete = self.applied.wait_for(|state| {
                 find_incomplete(state)
                     .is_none_or(|(_, next_round)| next_round != round)
@@ -32,10 +46,12 @@ impl Coordinator {
             });
             if timeout(TAKEOVER_DELAY, is_complete).await.is_err() {
                 self.offer_missing_keys(&committee, round, |members| {
-                    members.iter().any(|member| member.id == self.id)
+                    members
+                        .iter()
+                        .any(|member| member.id == self.node.get_coordinator_id())
                 })
                 .await;
-                sleep(RETRY_DELAY).await;
+                sleep(TASK_RETRY_INTERVAL).await;
             }
         }
     }

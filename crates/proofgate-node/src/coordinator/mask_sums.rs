@@ -8,7 +8,7 @@ use proofgate_core::{
     Endorsed, Principal,
     signer::{AdditionError, ReleaseKey, RoundKeys, RunningSums, Seal, SealedSums},
     state::{ClusterState, Phase},
-    timeouts::POLL_DURATION,
+    timeouts::{POLL_DURATION, TASK_RETRY_INTERVAL},
 };
 use proofgate_proof::prepare_verifier;
 use proofgate_transport::{Peer, Status};
@@ -17,7 +17,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{RETRY_DELAY, signing::LocalSigner};
+use super::signing::LocalSigner;
 use crate::{
     failpoint,
     node::{Node, run_blocking, to_retry},
@@ -202,7 +202,7 @@ impl MaskSums {
                 .run_step(|signer, state| signer.get_round_keys(state))
             {
                 Ok(keys) => return keys,
-                Err(_) => sleep(RETRY_DELAY).await,
+                Err(_) => sleep(TASK_RETRY_INTERVAL).await,
             }
         }
     }
@@ -263,7 +263,7 @@ impl MaskSums {
                     let add = move || Arc::unwrap_or_clone(sums).add_participants(additions);
                     sums = Arc::new(run_blocking(add).await?);
                 }
-                Err(_) => sleep(RETRY_DELAY).await,
+                Err(_) => sleep(TASK_RETRY_INTERVAL).await,
             }
             if is_open {
                 let find_close = |state: &ClusterState| {

@@ -8,6 +8,7 @@ mod claim_checks;
 mod claim_review;
 mod delivery;
 mod distributor;
+mod enrollment;
 mod eviction;
 mod exchange;
 mod fallback_verifier;
@@ -26,27 +27,34 @@ mod round_reads;
 mod signing;
 mod status;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::FutureExt;
-use parking_lot::RwLock;
-use proofgate_core::{CoordinatorId, Member, PublicKey, Role};
-use proofgate_transport::{Endpoint, Router};
+use proofgate_core::Role;
+use proofgate_transport::Router;
 use tokio::sync::watch;
 
 use self::{
+    bank_api::BankApi,
     blobs::BlobStore,
     claim_checks::KeyHolder,
+    delivery::BankDelivery,
     distributor::ResultDistributor,
     exchange::OwnSignatures,
-    finalizer::{AuditFailures, Components, FinalizerDriver},
+    finalizer::{Components, FinalizerDriver},
     folds::FoldStore,
     header_queue::HeaderQueue,
-    leader::Leader,
+    intake::Intake,
+    keys::SubsetKeyGenerator,
+    leader::{Leadership, LocalCoordinator},
     mask_sums::MaskSums,
+    operator_api::OperatorApi,
+    rejoin::{Rejoiner, check_own_keys},
+    revocation::RevocationApi,
     round_reads::RoundReads,
     signing::{LocalSigner, StoredSigner},
+    status::StatusReporter,
 };
 pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
@@ -55,11 +63,8 @@ use crate::{
     ingest::Ingest,
     leader_connection::LeaderConnection,
     node::{Node, Tasks},
-    raft::{AppliedState, Replica, format_disk},
+    raft::{Replica, format_disk},
 };
-
-/// The pause before a task repeats a step that failed.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Creates the storage of a founding coordinator. Call it once, before the first start.
 pub fn format_coordinator(config: &NodeConfig) -> anyhow::Result<()> {
@@ -69,7 +74,7 @@ pub fn format_coordinator(config: &NodeConfig) -> anyhow::Result<()> {
 /// Runs a coordinator until SIGTERM or SIGINT, after which a leader hands over, or a fatal error.
 pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Coordinator)?;
-    let id = CoordinatorId(node.principal.id);
+    let id = node.get_coordinator_id();
     let signer = StoredSigner::open(&node)?;
     let founder = node
         .consortium
@@ -101,75 +106,162 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         move |request| (local_key_holder.clone().check_claims(id.into(), request)).boxed();
     _ = ingest.claim_client.local.set(Box::new(check_claims));
     let finalizer = create_finalizer(&node, &replica, &leader_connection, &signer)?;
-    let coordinator = Arc::new(Coordinator {
+    let applied = replica.applied.clone();
+    let headers = Arc::new(HeaderQueue::default());
+    let history = History::new(node.clone(), replica.clone(), leader_connection.clone());
+    let components = &finalizer.components;
+    let status = Arc::new(StatusReporter {
+        node: node.clone(),
+        replica: replica.clone(),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        history: history.clone(),
+    });
+    _ = node.monitor.cluster.set(Arc::downgrade(&status) as _);
+    let leadership = Leadership::new(LocalCoordinator {
         id,
         node: node.clone(),
-        leader_connection: leader_connection.clone(),
-        applied: replica.applied.clone(),
         replica: replica.clone(),
-        blobs: finalizer.components.blobs.clone(),
-        distributor: finalizer.components.distributor.clone(),
-        headers: HeaderQueue::default(),
-        roster_index: Default::default(),
-        history: History::new(node.clone(), replica.clone(), leader_connection.clone()),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        signer: signer.clone(),
+        headers: headers.clone(),
         ingest: ingest.clone(),
-        round_reads: RoundReads {
-            node: node.clone(),
-            replica: replica.clone(),
-            signatures: finalizer.components.signatures.clone(),
-        },
-        signer,
         audit_failures: finalizer.audit_failures.subscribe(),
-        leader: RwLock::default(),
     });
-    let monitored = Arc::downgrade(&coordinator);
-    _ = node
-        .monitor
-        .status_source
-        .set(Box::new(move || Some(monitored.upgrade()?.get_status())));
-    _ = (node.monitor.history).set(Arc::downgrade(&coordinator.history));
+    let intake = Arc::new(Intake {
+        node: node.clone(),
+        replica: replica.clone(),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        headers: headers.clone(),
+        history: history.clone(),
+        ingest: ingest.clone(),
+    });
 
     tasks.spawn_fallible(replica.clone().wait_for_failure());
-    tasks.spawn_fallible(coordinator.clone().maintain_vote());
-    tasks.spawn_fallible(coordinator.clone().lead_when_elected());
+    tasks.spawn_fallible(leadership.clone().lead_when_elected());
     tasks.spawn(replica.clone().watch_leader());
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
-    tasks.spawn(coordinator.clone().offer_subset_keys());
-    tasks.spawn(coordinator.clone().supervise_fallback_verifier());
-    tasks.spawn(coordinator.history.clone().record_rounds());
+    tasks.spawn(history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),
         leader_connection.clone(),
-        coordinator.audit_failures.clone(),
+        finalizer.audit_failures.subscribe(),
     ));
-    let router = start_finalizer(finalizer, &mut tasks)
+    start_member_tasks(components, &mut tasks);
+    let router = Router::new()
         .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
             holder.check_claims(peer.principal, request)
-        });
-    let router = coordinator.headers.probes.add_tasks(router);
-    let router = coordinator.add_routes(replica.add_routes(ingest.add_routes(router)));
-    let applied = replica.applied.clone();
-    let evictor = eviction::Evictor::start(
-        &node,
-        &applied,
-        coordinator.signer.clone(),
-        false,
-        &mut tasks,
-    )?;
+        })
+        .route(&applied, rejoin::handle_committee_changes)
+        .route(&history, History::handle_sync);
+    let router = add_client_routes(router, components, intake, status);
+    let router = start_finalizer(router, finalizer, &mut tasks);
+    let router = leadership.add_routes(signer.add_routes(headers.add_routes(router)));
+    let router = replica.add_routes(ingest.add_routes(router));
+    let evictor = eviction::Evictor::start(&node, &applied, signer, false, &mut tasks)?;
     let router = evictor.add_routes(router);
     tasks.serve(&node, listener, router, move |peer| {
         evictor.authorize_peer(peer)
     });
     tasks.spawn(
-        leader_connection.send_heartbeats(move || {
-            (Some(ingest.get_load()), coordinator.headers.is_overloaded())
-        }),
+        leader_connection
+            .send_heartbeats(move || (Some(ingest.get_load()), headers.is_overloaded())),
     );
 
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
     Ok(())
+}
+
+/// Starts what each member does by itself: it keeps its vote, offers subset keys, and verifies if no verifier does.
+fn start_member_tasks(components: &Components, tasks: &mut Tasks) {
+    let Components {
+        node,
+        replica,
+        leader_connection,
+        signer,
+        blobs,
+        ..
+    } = components;
+    let applied = &replica.applied;
+    let rejoiner = Arc::new(Rejoiner {
+        node: node.clone(),
+        replica: replica.clone(),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        signer: signer.clone(),
+        blobs: blobs.clone(),
+    });
+    let key_generator = Arc::new(SubsetKeyGenerator {
+        node: node.clone(),
+        replica: replica.clone(),
+        applied: applied.clone(),
+        signer: signer.clone(),
+    });
+    tasks.spawn_fallible(rejoiner.maintain_vote());
+    tasks.spawn(key_generator.offer_subset_keys());
+    tasks.spawn(fallback_verifier::supervise_fallback_verifier(
+        node.clone(),
+        leader_connection.clone(),
+    ));
+}
+
+/// Adds the RPCs of banks and operators.
+fn add_client_routes(
+    router: Router,
+    components: &Components,
+    intake: Arc<Intake>,
+    status: Arc<StatusReporter>,
+) -> Router {
+    let Components {
+        node,
+        replica,
+        leader_connection,
+        signatures,
+        distributor,
+        blobs,
+        ..
+    } = components;
+    let applied = &replica.applied;
+    let round_reads = Arc::new(RoundReads {
+        node: node.clone(),
+        replica: replica.clone(),
+        signatures: signatures.clone(),
+    });
+    let delivery = Arc::new(BankDelivery {
+        node: node.clone(),
+        replica: replica.clone(),
+        round_reads: round_reads.clone(),
+        distributor: distributor.clone(),
+        blobs: blobs.clone(),
+    });
+    let revocation_api = Arc::new(RevocationApi {
+        node: node.clone(),
+        replica: replica.clone(),
+    });
+    let operator_api = Arc::new(OperatorApi {
+        node: node.clone(),
+        replica: replica.clone(),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        blobs: blobs.clone(),
+        status,
+    });
+    let router = revocation_api.add_routes(delivery.add_routes(intake.add_routes(router)));
+    let bank_api = Arc::new(BankApi {
+        replica: replica.clone(),
+        applied: applied.clone(),
+        leader_connection: leader_connection.clone(),
+        distributor: distributor.clone(),
+        blobs: blobs.clone(),
+        round_reads,
+        intake,
+        roster_index: Default::default(),
+    });
+    operator_api.add_routes(bank_api.add_routes(router))
 }
 
 /// Creates the components that take a round from its acceptances to its result.
@@ -210,8 +302,8 @@ fn create_finalizer(
     })
 }
 
-/// Starts the tasks of `finalizer` and of its components, and returns their routes.
-fn start_finalizer(finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
+/// Starts the tasks of `finalizer` and of its components, and adds their routes.
+fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
     let Components {
         signatures,
         blobs,
@@ -224,7 +316,7 @@ fn start_finalizer(finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
     tasks.spawn(folds.clone().delete_superseded());
     tasks.spawn(mask_sums.clone().sum_rounds());
     tasks.spawn(distributor.clone().push_certificates());
-    let router = (signatures.add_routes(Router::new()))
+    let router = (signatures.add_routes(router))
         .route(blobs, BlobStore::handle_store)
         .route(folds, FoldStore::handle_store)
         .route(mask_sums, MaskSums::encrypt_sum)
@@ -232,63 +324,4 @@ fn start_finalizer(finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
         .route(distributor, ResultDistributor::handle_push);
     tasks.spawn(finalizer.finalize_rounds());
     router
-}
-
-/// Checks that the keys of this coordinator are those that the committee lists for it.
-fn check_own_keys(node: &Node, wrapping_key: PublicKey, member: &Member) -> anyhow::Result<()> {
-    let signing_key = node.identity.get_public_key();
-    ensure!(
-        member.signing_key == signing_key,
-        "expected signing_key {}, found {signing_key}",
-        member.signing_key
-    );
-    ensure!(
-        member.wrapping_key == wrapping_key,
-        "expected wrapping_key {}, found {wrapping_key}",
-        member.wrapping_key
-    );
-    Ok(())
-}
-
-struct Coordinator {
-    id: CoordinatorId,
-    node: Arc<Node>,
-    leader_connection: Arc<LeaderConnection>,
-    replica: Arc<Replica>,
-    applied: Arc<AppliedState>,
-    blobs: Arc<BlobStore>,
-    signer: LocalSigner,
-    headers: HeaderQueue,
-    history: Arc<History>,
-    ingest: Arc<Ingest>,
-    round_reads: RoundReads,
-    roster_index: parking_lot::Mutex<delivery::RosterIndex>,
-    distributor: Arc<ResultDistributor>,
-    audit_failures: watch::Receiver<AuditFailures>,
-    /// Set while this coordinator leads.
-    leader: RwLock<Option<Arc<Leader>>>,
-}
-
-impl Coordinator {
-    fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        let router = router
-            .route(self, rejoin::handle_committee_changes)
-            .route(self, intake::handle_admission)
-            .route(self, intake::handle_commit)
-            .route(self, intake::handle_sign_refusal)
-            .route(self, intake::handle_submit)
-            .route(self, header_queue::handle_flush)
-            .route(&self.history, History::handle_sync)
-            .route_download(self, delivery::handle_read)
-            .route_download(self, delivery::handle_subscription);
-        let router = self.signer.add_routes(router);
-        let router = bank_api::add_routes(router, self);
-        let router = operator_api::add_routes(router, self);
-        leader::add_routes(router, self)
-    }
-
-    /// Lists the other members of the latest committee.
-    fn list_peers(&self) -> Vec<Endpoint> {
-        self.applied.list_peers(self.node.principal)
-    }
 }

@@ -19,80 +19,76 @@ use proofgate_proto::{
 };
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
-use super::Coordinator;
-use crate::node::run_blocking;
+use super::{blobs::BlobStore, status::StatusReporter};
+use crate::{
+    leader_connection::LeaderConnection,
+    monitor::ClusterSource,
+    node::{Node, run_blocking},
+    raft::{AppliedState, Replica},
+};
 
-pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router
-        .route(coordinator, get_chain_head)
-        .route(coordinator, find_order)
-        .route(coordinator, list_orders)
-        .route(coordinator, sign_charter)
-        .route(coordinator, operate)
-        .route_upload(coordinator, load_model)
-        .route(coordinator, get_administration)
-        .route(coordinator, get_status)
-        .route(coordinator, get_round_detail)
-        .route(coordinator, list_bank_outcomes)
+pub(super) struct OperatorApi {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub blobs: Arc<BlobStore>,
+    pub status: Arc<StatusReporter>,
 }
 
 async fn get_round_detail(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     GetRoundDetail(round): GetRoundDetail,
 ) -> Result<Option<RoundDetail>, Status> {
-    Ok(run_blocking(move || coordinator.history.get_round_detail(round)).await)
+    Ok(run_blocking(move || api.status.get_round_detail(round)).await)
 }
 
 async fn list_bank_outcomes(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     ListBankOutcomes { bank, round }: ListBankOutcomes,
 ) -> Result<Vec<BankOutcome>, Status> {
-    Ok(run_blocking(move || coordinator.history.list_bank_outcomes(bank, round)).await)
+    Ok(run_blocking(move || api.status.list_bank_outcomes(bank, round)).await)
 }
 
-async fn get_status(
-    coordinator: Arc<Coordinator>,
-    _: Peer,
-    _: GetStatus,
-) -> Result<ClusterStatus, Status> {
-    Ok(coordinator.get_status())
+async fn get_status(api: Arc<OperatorApi>, _: Peer, _: GetStatus) -> Result<ClusterStatus, Status> {
+    Ok(api.status.get_status())
 }
 
 async fn get_chain_head(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     _: GetChainHead,
 ) -> Result<Option<Digest>, Status> {
-    coordinator.replica.catch_up().await?;
-    let chain = &coordinator.applied.read().operator_chain;
+    api.replica.catch_up().await?;
+    let chain = &api.applied.read().operator_chain;
     Ok(chain.get_charter().map(|_| chain.get_head()))
 }
 
 async fn find_order(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     FindOrder(id): FindOrder,
 ) -> Result<bool, Status> {
-    coordinator.replica.catch_up().await?;
-    let is_applied = (coordinator.applied.read().operator_chain.get_orders())
+    api.replica.catch_up().await?;
+    let is_applied = (api.applied.read().operator_chain.get_orders())
         .iter()
         .any(|order| order.statement.id == id);
-    coordinator.replica.sync_applied().await?;
+    api.replica.sync_applied().await?;
     Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 
 async fn list_orders(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     request: ListOrders,
 ) -> Result<Vec<Arc<Signed<Order>>>, Status> {
     if crate::failpoint::trigger("list_orders") {
         return Ok(Vec::new());
     }
-    coordinator.replica.catch_up().await?;
-    let orders = (coordinator.applied.read().operator_chain.get_orders()).to_vec();
+    api.replica.catch_up().await?;
+    let orders = (api.applied.read().operator_chain.get_orders()).to_vec();
     let is_readable =
         |order: &Arc<Signed<Order>>| order.statement.operation.admits_unversioned_banks();
     if request.protocol_version == 0 && !orders.iter().all(is_readable) {
@@ -105,22 +101,16 @@ async fn list_orders(
 
 /// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.
 async fn sign_charter(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     peer: Peer,
     SignCharter(charter): SignCharter,
 ) -> Result<Signed<Charter>, Status> {
-    coordinator.replica.catch_up().await?;
-    if coordinator
-        .applied
-        .read()
-        .operator_chain
-        .get_charter()
-        .is_some()
-    {
+    api.replica.catch_up().await?;
+    if api.applied.read().operator_chain.get_charter().is_some() {
         return Err(Status::failed_precondition("the cluster has a charter"));
     }
     // The operator has this number from one coordinator. No round before it is checked for evidence.
-    let next_round = coordinator.applied.read().get_next_round_number();
+    let next_round = api.applied.read().get_next_round_number();
     if charter.first_round > next_round {
         return Err(Status::invalid_argument(format!(
             "first_round of the charter is {}; expected at most {next_round}",
@@ -131,28 +121,27 @@ async fn sign_charter(
         let message = format!("the charter lacks the key of {}", peer.principal);
         return Err(Status::invalid_argument(message));
     }
-    Ok(coordinator.node.sign(charter))
+    Ok(api.node.sign(charter))
 }
 
 async fn operate(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     Operate(order): Operate,
 ) -> Result<OrderOutcome, Status> {
     if crate::failpoint::trigger("drop_order") {
         return Ok(OrderOutcome::Applied);
     }
-    coordinator.replica.catch_up().await?;
-    let is_new = coordinator
+    api.replica.catch_up().await?;
+    let is_new = api
         .applied
         .read()
         .find_operation(order.statement.id)
         .is_none();
-    if is_new && let Err(error) = (coordinator.check_availability(&order.statement.operation)).await
-    {
+    if is_new && let Err(error) = (api.check_availability(&order.statement.operation)).await {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
-    let floor = coordinator.node.consortium.get_class_floor();
+    let floor = api.node.consortium.get_class_floor();
     // The signers would seal no further round.
     if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
         && is_new
@@ -160,22 +149,22 @@ async fn operate(
     {
         return Ok(OrderOutcome::Refused(format!(
             "class_floor is {class_floor}; consortium.toml of coordinator {} requires at least {floor}",
-            coordinator.id
+            api.node.principal.id
         )));
     }
     match (
-        log_order(&coordinator, order.clone()).await?,
+        log_order(&api, order.clone()).await?,
         &order.statement.operation,
     ) {
         (OrderOutcome::Applied, &Operation::Abort { round, .. }) => {
-            wait_for_abort(&coordinator, round).await
+            wait_for_abort(&api, round).await
         }
         (outcome, _) => Ok(outcome),
     }
 }
 
 /// Waits for the signers' vote, which the abort of a complete accepted set needs.
-async fn wait_for_abort(coordinator: &Coordinator, number: u64) -> Result<OrderOutcome, Status> {
+async fn wait_for_abort(api: &OperatorApi, number: u64) -> Result<OrderOutcome, Status> {
     let find_outcome = |state: &ClusterState| match state.get_round(number) {
         Ok(round) if round.abort_request.is_some() => None,
         Ok(round) => Some(round.phase == Phase::Aborted),
@@ -187,7 +176,7 @@ async fn wait_for_abort(coordinator: &Coordinator, number: u64) -> Result<OrderO
                 .is_none(),
         ),
     };
-    Ok(match coordinator.applied.wait_for(find_outcome).await {
+    Ok(match api.applied.wait_for(find_outcome).await {
         true => OrderOutcome::Applied,
         false => OrderOutcome::Refused(format!(
             "round {number} was not aborted: a coordinator has already signed its model"
@@ -196,7 +185,7 @@ async fn wait_for_abort(coordinator: &Coordinator, number: u64) -> Result<OrderO
 }
 
 async fn load_model(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     LoadModel(order): LoadModel,
     mut chunks: ChunkReader,
@@ -242,11 +231,11 @@ async fn load_model(
         Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
     }
     tokio::try_join!(
-        coordinator.blobs.replicate_blob(model_bytes),
-        coordinator.blobs.replicate_blob(state_bytes)
+        api.blobs.replicate_blob(model_bytes),
+        api.blobs.replicate_blob(state_bytes)
     )?;
-    coordinator.replica.catch_up().await?;
-    log_order(&coordinator, order).await
+    api.replica.catch_up().await?;
+    log_order(&api, order).await
 }
 
 /// Reads the chunks of `blob`, without checking their hash.
@@ -272,15 +261,12 @@ async fn receive_blob(chunks: &mut ChunkReader, blob: BlobRef) -> Result<Bytes, 
     Ok(bytes.into())
 }
 
-async fn log_order(
-    coordinator: &Coordinator,
-    order: Arc<Signed<Order>>,
-) -> Result<OrderOutcome, Status> {
+async fn log_order(api: &OperatorApi, order: Arc<Signed<Order>>) -> Result<OrderOutcome, Status> {
     let (id, operator) = (order.statement.id, order.signer);
     let command = Command::Operate(order);
-    let checked = coordinator.applied.read().check_command(&command);
+    let checked = api.applied.read().check_command(&command);
     match checked {
-        Ok(()) => _ = coordinator.replica.propose([command]).await?,
+        Ok(()) => _ = api.replica.propose([command]).await?,
         Err(Violation::UnknownSigner(_)) => {
             return Ok(OrderOutcome::Refused(format!(
                 "the key of {operator} is not pinned; an operator whose key is must run `proofgate operator add-operator`"
@@ -288,7 +274,7 @@ async fn log_order(
         }
         Err(violation) => return Ok(OrderOutcome::Refused(violation.to_string())),
     }
-    let state = coordinator.applied.read();
+    let state = api.applied.read();
     let Some(record) = state.find_operation(id) else {
         return Ok(OrderOutcome::Superseded);
     };
@@ -298,12 +284,12 @@ async fn log_order(
 }
 
 async fn get_administration(
-    coordinator: Arc<Coordinator>,
+    api: Arc<OperatorApi>,
     _: Peer,
     _: GetAdministration,
 ) -> Result<Administration, Status> {
-    coordinator.replica.catch_up().await?;
-    let state = coordinator.applied.read();
+    api.replica.catch_up().await?;
+    let state = api.applied.read();
     let mut settings = state.get_operator_settings();
     if crate::failpoint::trigger("false_settings") {
         settings.retained_rounds = 1;
@@ -333,7 +319,21 @@ enum AvailabilityError {
     },
 }
 
-impl Coordinator {
+impl OperatorApi {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, get_chain_head)
+            .route(self, find_order)
+            .route(self, list_orders)
+            .route(self, sign_charter)
+            .route(self, operate)
+            .route_upload(self, load_model)
+            .route(self, get_administration)
+            .route(self, get_status)
+            .route(self, get_round_detail)
+            .route(self, list_bank_outcomes)
+    }
+
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
     async fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
         use Operation::{Drain, ReplaceCoordinator, Revoke};

@@ -4,21 +4,21 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use futures::FutureExt;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use proofgate_core::{
-    CoordinatorId, Role,
+    CoordinatorId, Member, PublicKey, Role,
     retention::Retention,
-    state::ClusterState,
-    state::{Command, Readiness},
+    state::{ClusterState, Command, Readiness},
 };
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::{Coordinator, check_own_keys};
+use super::{blobs::BlobStore, signing::LocalSigner};
 use crate::{
     failpoint,
-    leader_connection::ReceivedView,
+    leader_connection::{LeaderConnection, ReceivedView},
+    node::Node,
+    raft::{AppliedState, Replica},
     rpc::{CommitteeNews, GetCommitteeChanges, Join},
 };
 
@@ -26,12 +26,21 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
+pub(super) struct Rejoiner {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub signer: LocalSigner,
+    pub blobs: Arc<BlobStore>,
+}
+
 pub(super) async fn handle_committee_changes(
-    coordinator: Arc<Coordinator>,
+    applied: Arc<AppliedState>,
     _: Peer,
     GetCommitteeChanges(version): GetCommitteeChanges,
 ) -> Result<CommitteeNews, Status> {
-    let state = coordinator.applied.read();
+    let state = applied.read();
     let revoked = state.roster.exclusions.revoked_principals.iter();
     let revoked = revoked.filter(|principal| principal.role == Role::Coordinator);
     let retention = Retention::from(&*state);
@@ -45,12 +54,14 @@ pub(super) async fn handle_committee_changes(
     })
 }
 
-impl Coordinator {
+impl Rejoiner {
     /// Joins whenever the leader does not count this disk as a voter. Returns once the coordinator must stop.
     pub(super) async fn maintain_vote(self: Arc<Self>) -> anyhow::Result<()> {
         let find_removal = |state: &ClusterState| {
             let is_revoked = state.roster.is_revoked(self.node.principal);
-            let is_leaving = state.list_leavers().any(|member| member.id == self.id);
+            let is_leaving = state
+                .list_leavers()
+                .any(|member| member.id == self.node.get_coordinator_id());
             (is_revoked || is_leaving).then_some(is_revoked)
         };
         let mut states = self.leader_connection.subscribe();
@@ -66,7 +77,7 @@ impl Coordinator {
                     ensure!(
                         !is_revoked && !self.is_denied_by_committee().await,
                         "coordinator {} was revoked or replaced",
-                        self.id
+                        self.node.get_coordinator_id()
                     );
                 }
                 () = states.wait_for(lacks_vote).map(drop) => self.request_vote().await?,
@@ -76,7 +87,10 @@ impl Coordinator {
 
     /// Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
     async fn is_denied_by_committee(&self) -> bool {
-        let (peers, request) = (self.list_peers(), GetCommitteeChanges(u32::MAX));
+        let (peers, request) = (
+            self.applied.list_peers(self.node.principal),
+            GetCommitteeChanges(u32::MAX),
+        );
         let call = |peer| self.node.client.call(peer, request.clone(), PROBE_TIMEOUT);
         let mut errors = join_all(peers.iter().map(call))
             .await
@@ -93,12 +107,17 @@ impl Coordinator {
                 .is_ok_and(|result| result.is_ok());
         let (member, is_newcomer, is_awaited) = {
             let state = self.applied.read();
-            let newcomer = state.list_newcomers().find(|member| member.id == self.id);
-            let member = newcomer.or(state.committees.get_latest().find_member(self.id));
+            let newcomer = state
+                .list_newcomers()
+                .find(|member| member.id == self.node.get_coordinator_id());
+            let member = newcomer.or(state
+                .committees
+                .get_latest()
+                .find_member(self.node.get_coordinator_id()));
             (
                 member.cloned(),
                 newcomer.is_some(),
-                state.awaited_newcomer == Some(self.id),
+                state.awaited_newcomer == Some(self.node.get_coordinator_id()),
             )
         };
         if has_log && let Some(member) = member {
@@ -106,7 +125,7 @@ impl Coordinator {
                 || {
                     format!(
                         "coordinator {} differs from its entry in the committee",
-                        self.id
+                        self.node.get_coordinator_id()
                     )
                 },
             )?;
@@ -143,4 +162,24 @@ impl Coordinator {
         }
         Ok(())
     }
+}
+
+/// Checks that the keys of this coordinator are those that the committee lists for it.
+pub(super) fn check_own_keys(
+    node: &Node,
+    wrapping_key: PublicKey,
+    member: &Member,
+) -> anyhow::Result<()> {
+    let signing_key = node.identity.get_public_key();
+    ensure!(
+        member.signing_key == signing_key,
+        "expected signing_key {}, found {signing_key}",
+        member.signing_key
+    );
+    ensure!(
+        member.wrapping_key == wrapping_key,
+        "expected wrapping_key {}, found {wrapping_key}",
+        member.wrapping_key
+    );
+    Ok(())
 }

@@ -4,32 +4,45 @@ use std::sync::Arc;
 
 use proofgate_core::{BankId, Outcome, Refusal, RefusalNotice, Signed, state::ClusterState};
 use proofgate_proto::bank::{GetRevocation, Revocation, SignRevocation};
-use proofgate_transport::{Peer, Status};
+use proofgate_transport::{Peer, Router, Status};
 
-use super::Coordinator;
+use crate::{node::Node, raft::Replica};
 
-pub(super) async fn get_revocation(
-    coordinator: Arc<Coordinator>,
+pub(super) struct RevocationApi {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+}
+
+impl RevocationApi {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, get_revocation)
+            .route(self, sign_revocation)
+    }
+}
+
+async fn get_revocation(
+    api: Arc<RevocationApi>,
     peer: Peer,
     request: GetRevocation,
 ) -> Result<Revocation, Status> {
-    coordinator.replica.catch_up().await?;
+    api.replica.catch_up().await?;
     Ok(find_revocation(
-        &coordinator.applied.read(),
+        &api.replica.applied.read(),
         &peer,
         &request,
     ))
 }
 
-pub(super) async fn sign_revocation(
-    coordinator: Arc<Coordinator>,
+async fn sign_revocation(
+    api: Arc<RevocationApi>,
     peer: Peer,
     _: SignRevocation,
 ) -> Result<Option<Signed<RefusalNotice>>, Status> {
-    coordinator.replica.catch_up().await?;
-    let (node, bank) = (&coordinator.node, BankId(peer.principal.id));
+    api.replica.catch_up().await?;
+    let (node, bank) = (&api.node, BankId(peer.principal.id));
     let notice = RefusalNotice::from_revocation(node.consortium.cluster_id, bank, peer.public_key);
-    let is_revoked = is_revoked(&coordinator.applied.read(), &peer);
+    let is_revoked = is_revoked(&api.replica.applied.read(), &peer);
     Ok(is_revoked.then(|| node.sign(notice)))
 }
 

@@ -1,16 +1,32 @@
 //! Builds this coordinator's view of the cluster for operators.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::{Principal, Role, state::ClusterState};
-use proofgate_proto::status::{ClusterStatus, NewcomerStatus, NodeStatus};
-use proofgate_proto::weights::WeightSummary;
+use proofgate_core::{BankId, Principal, Role, state::ClusterState};
+use proofgate_proto::{
+    status::{BankOutcome, ClusterStatus, NewcomerStatus, NodeStatus, RoundDetail, RoundStatus},
+    weights::WeightSummary,
+};
 
-use super::Coordinator;
-use crate::{leader_connection::ReceivedView, view::is_up};
+use crate::{
+    history::History,
+    leader_connection::{LeaderConnection, ReceivedView},
+    monitor::ClusterSource,
+    node::Node,
+    raft::{AppliedState, Replica},
+    view::is_up,
+};
 
-impl Coordinator {
-    pub(super) fn get_status(&self) -> ClusterStatus {
+pub(super) struct StatusReporter {
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub history: Arc<History>,
+}
+
+impl ClusterSource for StatusReporter {
+    fn get_status(&self) -> ClusterStatus {
         let received = self.leader_connection.get_state();
         let (view, has_leader) = (&received.view, received.is_fresh());
         let ((term, leader), voters) = (self.replica.get_leadership(), self.replica.list_voters());
@@ -25,7 +41,7 @@ impl Coordinator {
             crate::evidence::list_registry_alarms(self.node.principal, &state, &nodes);
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
-            coordinator: self.id,
+            coordinator: self.node.get_coordinator_id(),
             leader: leader.filter(|_| has_leader),
             term,
             applied_index: self.applied.get_index(),
@@ -69,6 +85,20 @@ impl Coordinator {
         }
     }
 
+    fn list_rounds(&self) -> Vec<RoundStatus> {
+        self.history.list_rounds()
+    }
+
+    fn get_round_detail(&self, round: u64) -> Option<RoundDetail> {
+        self.history.get_round_detail(round)
+    }
+
+    fn list_bank_outcomes(&self, bank: BankId, round: Option<u64>) -> Vec<BankOutcome> {
+        self.history.list_bank_outcomes(bank, round)
+    }
+}
+
+impl StatusReporter {
     /// Lists the nodes that should run, which the log names, and any others that the leader hears from.
     fn list_nodes(&self, state: &ClusterState, received: &ReceivedView) -> Vec<NodeStatus> {
         let (view, has_leader) = (&received.view, received.is_fresh());

@@ -11,8 +11,8 @@ use axum::{
 use proofgate_core::BankId;
 use serde::Deserialize;
 
-use super::{Monitor, server::MonitorState};
-use crate::{config::MonitorAudience, history::History, node::run_blocking};
+use super::{ClusterSource, Monitor, MonitorState};
+use crate::{config::MonitorAudience, node::run_blocking};
 
 type Answer<T> = Result<Json<T>, (StatusCode, &'static str)>;
 
@@ -34,7 +34,7 @@ pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monito
     let get_round = move |State(monitor): MonitorState,
                           client: ConnectInfo<SocketAddr>,
                           query: Query<RoundQuery>| async move {
-        let read = move |history: &History| {
+        let read = move |history: &dyn ClusterSource| {
             let mut detail = history.get_round_detail(query.round)?;
             if !bank_audience.includes(client.ip()) {
                 detail.groups.clear();
@@ -52,8 +52,9 @@ pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monito
                 "monitor_bank_outcomes hides single banks from this client; use `proofgate status --bank`\n",
             ));
         }
-        let read =
-            move |history: &History| Some(history.list_bank_outcomes(query.bank, query.round));
+        let read = move |history: &dyn ClusterSource| {
+            Some(history.list_bank_outcomes(query.bank, query.round))
+        };
         read_history(&monitor, read).await
     };
     Router::new()
@@ -64,10 +65,10 @@ pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monito
 
 async fn read_history<T: Send + 'static>(
     monitor: &Monitor,
-    read: impl FnOnce(&History) -> Option<T> + Send + 'static,
+    read: impl FnOnce(&dyn ClusterSource) -> Option<T> + Send + 'static,
 ) -> Answer<T> {
-    let history = monitor.history.get().and_then(|history| history.upgrade());
+    let history = monitor.get_cluster();
     let history = history.ok_or((StatusCode::NOT_FOUND, "only a coordinator records rounds\n"))?;
-    let answer = run_blocking(move || read(&history)).await;
+    let answer = run_blocking(move || read(&*history)).await;
     (answer.map(Json)).ok_or((StatusCode::NOT_FOUND, "there is no record of this round\n"))
 }

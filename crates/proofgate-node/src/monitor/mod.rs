@@ -16,25 +16,32 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::Principal;
+use proofgate_core::{BankId, Principal};
 use proofgate_proto::{
     advice::list_advice,
     health::Health,
-    status::{Alarm, ClusterStatus},
+    status::{Alarm, BankOutcome, ClusterStatus, RoundDetail, RoundStatus},
 };
 use proofgate_transport::Identity;
 use serde::Serialize;
 
 use self::metrics::Metrics;
 pub(crate) use self::server::serve;
-use crate::history::History;
 
 /// An alarm stays raised for this long after its latest occurrence.
 const ALARM_DURATION: Duration = Duration::from_secs(900);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const EXPIRY_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
 
-type StatusSource = Box<dyn Fn() -> Option<ClusterStatus> + Send + Sync>;
+/// What only a coordinator knows: the state of the cluster, and its past rounds.
+pub(crate) trait ClusterSource: Send + Sync {
+    fn get_status(&self) -> ClusterStatus;
+    fn list_rounds(&self) -> Vec<RoundStatus>;
+    fn get_round_detail(&self, round: u64) -> Option<RoundDetail>;
+    fn list_bank_outcomes(&self, bank: BankId, round: Option<u64>) -> Vec<BankOutcome>;
+}
+
+type MonitorState = axum::extract::State<Arc<Monitor>>;
 
 pub(crate) struct Monitor {
     identity: Identity,
@@ -43,9 +50,7 @@ pub(crate) struct Monitor {
     pub metrics: Metrics,
     pub started_at: Instant,
     /// Set on coordinators.
-    pub status_source: OnceLock<StatusSource>,
-    /// Set on coordinators.
-    pub history: OnceLock<Weak<History>>,
+    pub cluster: OnceLock<Weak<dyn ClusterSource>>,
 }
 
 /// The contents of `/status.json`.
@@ -74,8 +79,7 @@ impl Monitor {
             is_connected: AtomicBool::new(false),
             metrics: Metrics::new(),
             started_at: Instant::now(),
-            status_source: OnceLock::new(),
-            history: OnceLock::new(),
+            cluster: OnceLock::new(),
         }
     }
 
@@ -137,8 +141,12 @@ impl Monitor {
         }
     }
 
+    fn get_cluster(&self) -> Option<Arc<dyn ClusterSource>> {
+        self.cluster.get()?.upgrade()
+    }
+
     fn build_report(&self) -> NodeReport {
-        let cluster = self.status_source.get().and_then(|get_status| get_status());
+        let cluster = self.get_cluster().map(|source| source.get_status());
         let (is_ready, alarms) = match &cluster {
             Some(cluster) => (cluster.is_ready, cluster.alarms.clone()),
             None => (

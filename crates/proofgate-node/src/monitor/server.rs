@@ -10,12 +10,13 @@ use axum::{
     Json, Router,
     extract::{Request, State},
     http::{StatusCode, header, uri::Authority},
-    middleware::{self, Next},
+    middleware,
+    middleware::Next,
     response::{IntoResponse, Response},
     routing::get,
 };
 
-use super::{Monitor, history_routes};
+use super::{Monitor, MonitorState, history_routes};
 use crate::config::MonitorAudience;
 
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -50,8 +51,6 @@ const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (header::CACHE_CONTROL, "no-store"),
 ];
-
-pub(super) type MonitorState = State<Arc<Monitor>>;
 
 /// Serves `monitor` on `address`, and the outcomes of single banks only to `bank_audience`.
 pub(crate) async fn serve(

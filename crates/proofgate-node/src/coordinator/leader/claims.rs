@@ -6,10 +6,11 @@ use proofgate_core::{
     Refusal,
     decision::{Agreement, Decisions, MAX_CLAIM_SUBMISSIONS},
     state::{Round, RoundCommand},
+    timeouts::TASK_RETRY_INTERVAL,
 };
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
-use super::{Leader, RETRY_DELAY};
+use super::Leader;
 use crate::{failpoint, stage::trace_stage};
 
 const CONCURRENT_BATCHES: usize = 32;
@@ -65,7 +66,7 @@ impl Leader {
             let is_exhausted = run.run_wave().await;
             match run.tally.take_decisions(is_exhausted) {
                 Some(decisions) => self.log_decisions(number, decisions).await,
-                None if is_exhausted => sleep(RETRY_DELAY).await,
+                None if is_exhausted => sleep(TASK_RETRY_INTERVAL).await,
                 None => {}
             }
         }

@@ -7,19 +7,20 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Member,
     state::{ClusterState, Command, Subject},
+    timeouts::TASK_RETRY_INTERVAL,
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{Coordinator, RETRY_DELAY};
+use super::LocalCoordinator;
 use crate::{batcher::PIPELINE_DEPTH, node::to_retry, rpc::SignLogged};
 
 const SIGN_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Response = (CoordinatorId, Vec<(Subject, Signature)>);
 
-pub(super) async fn collect_signatures(coordinator: Arc<Coordinator>) -> Infallible {
+pub(super) async fn collect_signatures(coordinator: Arc<LocalCoordinator>) -> Infallible {
     let mut running = JoinSet::new();
     // The statements that a running attempt covers.
     let mut covered = BTreeSet::new();
@@ -39,7 +40,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<Coordinator>) -> Infalli
                 let coordinator = coordinator.clone();
                 running.spawn(async move {
                     if !endorse_subjects(&coordinator, &subjects).await {
-                        sleep(RETRY_DELAY).await;
+                        sleep(TASK_RETRY_INTERVAL).await;
                     }
                     subjects
                 });
@@ -54,7 +55,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<Coordinator>) -> Infalli
 
 /// Asks every member at once, and logs the first signatures that complete `subjects`, or else those
 /// that it got. Returns whether `subjects` are complete.
-async fn endorse_subjects(coordinator: &Coordinator, subjects: &BTreeSet<Subject>) -> bool {
+async fn endorse_subjects(coordinator: &LocalCoordinator, subjects: &BTreeSet<Subject>) -> bool {
     let applied = &coordinator.applied;
     let request = SignLogged {
         min_log_index: applied.get_index(),
@@ -124,7 +125,7 @@ fn is_completed_by(
 
 /// Returns the valid signatures of `member`.
 async fn ask_signer(
-    coordinator: &Coordinator,
+    coordinator: &LocalCoordinator,
     member: &Member,
     request: SignLogged,
 ) -> Result<Response, Status> {

@@ -4,48 +4,39 @@
 mod claims;
 mod endorsements;
 mod handover;
+mod lease_state;
 mod pool;
 mod sealing;
+mod state;
 mod ticker;
 mod verification;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofgate_core::{
-    closing::RoundWait,
-    state::{Command, RoundCommand},
-};
+use proofgate_core::timeouts::TASK_RETRY_INTERVAL;
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::sleep;
 
-use self::{pool::Pool, verification::Verification};
-use super::{Coordinator, RETRY_DELAY};
+pub use self::state::{Leadership, LocalCoordinator};
+use self::{lease_state::Verification, pool::Pool, state::Leader};
 use crate::{
     failpoint,
     ingest::log_batches,
-    node::{Tasks, to_retry},
+    node::Tasks,
     rpc::{Heartbeat, HeartbeatResponse, ProposeBatches},
 };
 
-pub(super) struct Leader {
-    coordinator: Arc<Coordinator>,
-    pool: Mutex<Pool>,
-    /// What the closed round waits for.
-    waits: Mutex<Vec<RoundWait>>,
-    verification: Verification,
-}
+impl Leadership {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, handle_heartbeat)
+            .route(self, handle_batches)
+            .route(self, verification::handle_lease)
+            .route(self, verification::handle_verdicts)
+    }
 
-pub(super) fn add_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router
-        .route(coordinator, handle_heartbeat)
-        .route(coordinator, handle_batches)
-        .route(coordinator, verification::handle_lease)
-        .route(coordinator, verification::handle_verdicts)
-}
-
-impl Coordinator {
-    pub(super) async fn lead_when_elected(self: Arc<Self>) -> anyhow::Result<()> {
+    pub async fn lead_when_elected(self: Arc<Self>) -> anyhow::Result<()> {
         let mut vote = None;
         loop {
             let lead = async {
@@ -56,7 +47,7 @@ impl Coordinator {
                 }
             };
             vote = tokio::select! {
-                vote = self.replica.wait_for_leadership(vote) => vote,
+                vote = self.coordinator.replica.wait_for_leadership(vote) => vote,
                 error = lead => return Err(error),
             };
             *self.leader.write() = None;
@@ -64,14 +55,19 @@ impl Coordinator {
     }
 
     async fn run_leader(self: Arc<Self>) -> anyhow::Error {
-        while self.replica.catch_up().await.is_err() {
-            sleep(RETRY_DELAY).await;
+        while self.coordinator.replica.catch_up().await.is_err() {
+            sleep(TASK_RETRY_INTERVAL).await;
         }
-        tracing::info!(term = self.replica.get_leadership().0, "leading");
+        tracing::info!(
+            term = self.coordinator.replica.get_leadership().0,
+            "leading"
+        );
         let (verification, agreements) = Verification::new();
-        let pool = Mutex::new(Pool::from_view(&self.leader_connection.get_state()));
+        let pool = Mutex::new(Pool::from_view(
+            &self.coordinator.leader_connection.get_state(),
+        ));
         let leader = Arc::new(Leader {
-            coordinator: self.clone(),
+            coordinator: self.coordinator.clone(),
             pool,
             waits: Mutex::default(),
             verification,
@@ -81,44 +77,19 @@ impl Coordinator {
         tasks.spawn(leader.clone().hand_over_when_slow());
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
-        tasks.spawn(endorsements::collect_signatures(self.clone()));
+        tasks.spawn(endorsements::collect_signatures(self.coordinator.clone()));
         tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);
         tasks.wait_for_failure().await
     }
-
-    /// Returns the leader's state if this coordinator leads and is not cut off.
-    fn get_leader(&self) -> Result<Arc<Leader>, Status> {
-        let leader = self
-            .leader
-            .read()
-            .clone()
-            .filter(|_| self.replica.has_quorum());
-        leader.ok_or_else(|| to_retry(format!("coordinator {} is not the leader", self.id)))
-    }
-}
-
-impl Leader {
-    /// Commits `command` of round `number`, and retries until it has or the round has ended.
-    async fn commit_persistently(&self, number: u64, command: RoundCommand) {
-        let coordinator = &self.coordinator;
-        let commit = || {
-            let commands = vec![Command::Round(number, command.clone())];
-            coordinator.replica.commit_as_leader(commands)
-        };
-        let is_in_progress = || coordinator.applied.inspect_round(number, |_| ()).is_some();
-        while commit().await.is_err() && is_in_progress() {
-            sleep(RETRY_DELAY).await;
-        }
-    }
 }
 
 async fn handle_heartbeat(
-    coordinator: Arc<Coordinator>,
+    leadership: Arc<Leadership>,
     peer: Peer,
     heartbeat: Heartbeat,
 ) -> Result<HeartbeatResponse, Status> {
-    let leader = coordinator.get_leader()?;
+    let leader = leadership.get_leader()?;
     let known_version = heartbeat.exclusions_version;
     leader
         .pool
@@ -136,7 +107,7 @@ async fn handle_heartbeat(
             Arc::make_mut(announcement).statement.bank_count += 1;
         }
     }
-    let state = coordinator.applied.read();
+    let state = leader.coordinator.applied.read();
     // Only operator actions and committee changes alter the exclusions.
     let version =
         1 + state.operations.len() as u64 + u64::from(state.committees.get_latest().version);
@@ -147,10 +118,10 @@ async fn handle_heartbeat(
 }
 
 async fn handle_batches(
-    coordinator: Arc<Coordinator>,
+    leadership: Arc<Leadership>,
     peer: Peer,
     request: ProposeBatches,
 ) -> Result<u64, Status> {
-    coordinator.get_leader()?;
-    log_batches(&coordinator.replica, peer.principal, request).await
+    leadership.get_leader()?;
+    log_batches(&leadership.coordinator.replica, peer.principal, request).await
 }

@@ -11,11 +11,12 @@ use proofgate_core::{
     BlobRef,
     closing::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler},
     state::{ClusterState, Command, Round, RoundCommand},
+    timeouts::TASK_RETRY_INTERVAL,
 };
 use proofgate_proto::get_endpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Leader, RETRY_DELAY};
+use super::Leader;
 use crate::{
     failpoint,
     sums::{FoldJob, StoreFold, select_error},
@@ -85,7 +86,7 @@ impl Leader {
         let commands = vec![Command::Round(number, command)];
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands).await.is_err() {
-            sleep(RETRY_DELAY).await;
+            sleep(TASK_RETRY_INTERVAL).await;
         }
     }
 

@@ -7,11 +7,11 @@ use proofgate_core::{
     Principal,
     closing::{DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, find_opening_stall},
     state::{ClusterState, Command, Round, RoundCommand},
-    timeouts::STALL_ALARM_TIMEOUT,
+    timeouts::{STALL_ALARM_TIMEOUT, TASK_RETRY_INTERVAL},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Leader, RETRY_DELAY};
+use super::Leader;
 use crate::{failpoint, rpc::FlushHeaders};
 
 /// Returns the round whose time is running.
@@ -96,14 +96,14 @@ impl Leader {
         let commands = commands.map(|command| Command::Round(number, command));
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands.collect()).await.is_err() {
-            sleep(RETRY_DELAY).await;
+            sleep(TASK_RETRY_INTERVAL).await;
         }
     }
 
     /// Has coordinator `node` log the headers that it holds.
     async fn flush_headers(&self, node: Principal, limit: Duration) -> (Principal, FlushReply) {
         let coordinator = &self.coordinator;
-        let peers = coordinator.list_peers();
+        let peers = coordinator.applied.list_peers(coordinator.node.principal);
         let is_overloaded = match peers.iter().find(|peer| peer.principal == node) {
             Some(peer) => {
                 let client = &coordinator.node.client;

@@ -2,24 +2,19 @@
 
 use std::{cell::RefCell, convert::Infallible, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use proofgate_core::{
-    Body, Principal, SubmissionId,
-    decision::{Agreement, LeaseQueue, LeaseRequest, VerifierId},
+    Body, Principal,
+    decision::{LeaseQueue, LeaseRequest, VerifierId},
     state::{AttemptStatus, ClusterState, Round},
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Peer, Status};
-use tokio::{
-    sync::{Notify, mpsc},
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Coordinator, Leader};
+use super::{Leader, Leadership};
 use crate::{
     evidence::to_rejection,
     failpoint,
-    recent_event::RecentEvent,
     rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},
 };
 
@@ -27,53 +22,6 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A lease lasts this long, plus the time to process its bodies at `MIN_VERIFY_RATE` bytes per second.
 const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
-/// After a disagreement, fallback verifiers run for this long, in case the pool cannot settle it.
-const DISPUTE_WINDOW: Duration = Duration::from_secs(60);
-
-pub(super) struct Verification {
-    started_at: Instant,
-    /// The queue, with its round.
-    queue: Mutex<(u64, LeaseQueue)>,
-    work_added: Notify,
-    /// Holds one agreement per pending submission at most, as the queue does.
-    agreements: mpsc::UnboundedSender<(u64, Agreement)>,
-    last_dispute: RecentEvent,
-}
-
-impl Verification {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<(u64, Agreement)>) {
-        let (agreements, receiver) = mpsc::unbounded_channel();
-        let queue = Mutex::new((0, LeaseQueue::new(proofgate_core::MIN_VERDICT_SITES)));
-        (
-            Self {
-                started_at: Instant::now(),
-                queue,
-                work_added: Notify::new(),
-                agreements,
-                last_dispute: RecentEvent::default(),
-            },
-            receiver,
-        )
-    }
-
-    /// Queues those of `submissions` that their decision has left pending, after a revocation.
-    pub fn requeue_pending(&self, round: &Round, submissions: &[SubmissionId]) {
-        let (number, queue) = &mut *self.queue.lock();
-        let attempts = submissions
-            .iter()
-            .filter_map(|&id| round.ledger.find_attempt(id));
-        attempts
-            .filter(|attempt| {
-                attempt.status == AttemptStatus::Pending && *number == round.get_number()
-            })
-            .for_each(|attempt| queue.push(attempt.id));
-        self.work_added.notify_waiters();
-    }
-
-    pub fn has_unsettled_dispute(&self) -> bool {
-        self.last_dispute.is_within(DISPUTE_WINDOW)
-    }
-}
 
 impl Leader {
     /// Queues each pending submission when its body is stored.
@@ -196,7 +144,7 @@ impl Leader {
 }
 
 pub(super) async fn handle_lease(
-    coordinator: Arc<Coordinator>,
+    leadership: Arc<Leadership>,
     peer: Peer,
     LeaseWork {
         incarnation,
@@ -204,7 +152,7 @@ pub(super) async fn handle_lease(
     }: LeaseWork,
 ) -> Result<Option<Lease>, Status> {
     failpoint::wait_while_armed("grant_lease").await;
-    let (leader, start) = (coordinator.get_leader()?, Instant::now());
+    let (leader, start) = (leadership.get_leader()?, Instant::now());
     loop {
         // A lease that expires costs seconds, so a slow site gets only what the others have left.
         if leader.should_defer_lease(peer.principal) {
@@ -232,11 +180,12 @@ pub(super) async fn handle_lease(
 }
 
 pub(super) async fn handle_verdicts(
-    coordinator: Arc<Coordinator>,
+    leadership: Arc<Leadership>,
     peer: Peer,
     ReportVerdicts(round, report): ReportVerdicts,
 ) -> Result<(), Status> {
-    let (leader, node) = (coordinator.get_leader()?, peer.principal);
+    let (leader, node) = (leadership.get_leader()?, peer.principal);
+    let coordinator = &leader.coordinator;
     let registry = coordinator.applied.read().registry.clone();
     let describe = |round: &Round| round.to_decision_context(&registry);
     let Some(context) = coordinator.applied.inspect_round(round, describe) else {

@@ -1,0 +1,90 @@
+//! The leader's state, and the components that it uses.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{
+    CoordinatorId,
+    closing::RoundWait,
+    state::{Command, RoundCommand},
+    timeouts::TASK_RETRY_INTERVAL,
+};
+use proofgate_transport::Status;
+use tokio::{sync::watch, time::sleep};
+
+use super::{lease_state::Verification, pool::Pool};
+use crate::{
+    coordinator::{finalizer::AuditFailures, header_queue::HeaderQueue, signing::LocalSigner},
+    ingest::Ingest,
+    leader_connection::LeaderConnection,
+    node::{Node, to_retry},
+    raft::{AppliedState, Replica},
+};
+
+/// The components of this coordinator that a leader uses.
+pub struct LocalCoordinator {
+    pub id: CoordinatorId,
+    pub node: Arc<Node>,
+    pub replica: Arc<Replica>,
+    pub applied: Arc<AppliedState>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub signer: LocalSigner,
+    pub headers: Arc<HeaderQueue>,
+    pub ingest: Arc<Ingest>,
+    pub audit_failures: watch::Receiver<AuditFailures>,
+}
+
+/// Starts a [`Leader`] whenever this coordinator is elected.
+pub struct Leadership {
+    pub(super) coordinator: Arc<LocalCoordinator>,
+    /// Set while this coordinator leads.
+    pub(super) leader: RwLock<Option<Arc<Leader>>>,
+}
+
+impl Leadership {
+    pub fn new(coordinator: LocalCoordinator) -> Arc<Self> {
+        Arc::new(Self {
+            coordinator: Arc::new(coordinator),
+            leader: RwLock::default(),
+        })
+    }
+
+    /// Returns the leader's state if this coordinator leads and is not cut off.
+    pub(super) fn get_leader(&self) -> Result<Arc<Leader>, Status> {
+        let leader = self
+            .leader
+            .read()
+            .clone()
+            .filter(|_| self.coordinator.replica.has_quorum());
+        leader.ok_or_else(|| {
+            to_retry(format!(
+                "coordinator {} is not the leader",
+                self.coordinator.id
+            ))
+        })
+    }
+}
+
+/// The state of one term.
+pub(super) struct Leader {
+    pub(super) coordinator: Arc<LocalCoordinator>,
+    pub(super) pool: Mutex<Pool>,
+    /// What the closed round waits for.
+    pub(super) waits: Mutex<Vec<RoundWait>>,
+    pub(super) verification: Verification,
+}
+
+impl Leader {
+    /// Commits `command` of round `number`, and retries until it has or the round has ended.
+    pub(super) async fn commit_persistently(&self, number: u64, command: RoundCommand) {
+        let coordinator = &self.coordinator;
+        let commit = || {
+            let commands = vec![Command::Round(number, command.clone())];
+            coordinator.replica.commit_as_leader(commands)
+        };
+        let is_in_progress = || coordinator.applied.inspect_round(number, |_| ()).is_some();
+        while commit().await.is_err() && is_in_progress() {
+            sleep(TASK_RETRY_INTERVAL).await;
+        }
+    }
+}
