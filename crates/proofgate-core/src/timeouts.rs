@@ -1,8 +1,11 @@
 //! The timeouts of round time, liveness and closing, derived from the settings and from the measured
 //! round trip between coordinators. Their relations are asserted here.
 
+mod calls;
+
 use std::{collections::VecDeque, time::Duration};
 
+pub use self::calls::*;
 use crate::RoundSettings;
 
 /// The interval between ticks, unless a commit takes longer.
@@ -66,8 +69,6 @@ pub const POLL_DURATION: Duration = Duration::from_secs(2);
 pub const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_mul(2);
 /// The timeout of one shard of a mask sum, or of its key. Other holders are asked long before.
 pub const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The least time between two starts of a finalizer's task.
-pub const TASK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// After a failed audit, the next one starts when the leader has replaced the sum, or after this long.
 pub const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The interval at which each coordinator compares round time with its own clock.

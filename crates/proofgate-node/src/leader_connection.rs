@@ -14,8 +14,9 @@ use proofgate_core::{
     retention::Retention,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
-        RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, Timeouts,
+        HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL,
+        QUIET_POLL_INTERVAL, RETRY_DELAY, RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY,
+        STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proof::RoundContext;
@@ -35,10 +36,6 @@ use crate::{
 
 /// The least time between heartbeats, however often a fresh view is requested.
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause before a coordinator that does not lead is asked again.
-const LEADER_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
-const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The latest view, with what follows from it.
 #[derive(Default)]
@@ -181,7 +178,7 @@ impl LeaderConnection {
             self.refresh.notify_one();
         }
         Some(
-            timeout(VIEW_TIMEOUT, states.wait_for(|state| is_recent(state)))
+            timeout(STATE_LAG_TIMEOUT, states.wait_for(|state| is_recent(state)))
                 .await
                 .ok()?
                 .ok()?
@@ -393,7 +390,7 @@ impl LeaderConnection {
             if let Ok(answer) = call(endpoint.clone()).await {
                 break answer;
             }
-            sleep(LEADER_SEARCH_INTERVAL).await;
+            sleep(RETRY_DELAY).await;
         };
         let search = async {
             _ = timeout(self.get_search_delay(), has_leader_failed.notified()).await;

@@ -14,7 +14,7 @@ use crate::{
     BlobRef, Certificate, CoordinatorId, Endorsed,
     signer::Seal,
     state::{Fold, Phase, Round},
-    timeouts::{AUDIT_RETRY_DELAY, TASK_RETRY_INTERVAL, Timeouts, compute_prefetch_delay},
+    timeouts::{AUDIT_RETRY_DELAY, RETRY_DELAY, Timeouts, compute_prefetch_delay},
 };
 
 /// The polls start this long before the deadline, so that each waits at its signer for the signature.
@@ -170,7 +170,7 @@ impl Finalizer {
         let state = match event {
             TaskEvent::Received(_) => return,
             TaskEvent::Failed | TaskEvent::AuditFailed(_) => {
-                TaskState::Failed(started_at + TASK_RETRY_INTERVAL)
+                TaskState::Failed(started_at + RETRY_DELAY)
             }
             _ => TaskState::Completed,
         };
@@ -214,7 +214,7 @@ impl Finalizer {
                 });
             }
             (TaskEvent::Failed, &Task::ComputeResult { masked_sum, .. }) => {
-                self.rejected_sum = Some((masked_sum, now + TASK_RETRY_INTERVAL));
+                self.rejected_sum = Some((masked_sum, now + RETRY_DELAY));
             }
             _ => {}
         }

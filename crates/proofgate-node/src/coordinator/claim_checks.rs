@@ -6,6 +6,7 @@ use proofgate_core::{
     Principal, Signed,
     decision::{ClaimChecks, MAX_CLAIM_SUBMISSIONS},
     signer::{Denial, RoundKeys},
+    timeouts::STATE_LAG_TIMEOUT,
 };
 use proofgate_transport::Status;
 use tokio::time::timeout;
@@ -21,7 +22,6 @@ use crate::{
 
 /// A decapsulation takes about as long as processing this many bytes.
 const DECAPSULATION_BYTES: usize = 48 << 10;
-const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct KeyHolder {
     pub node: Arc<Node>,
@@ -50,7 +50,7 @@ impl KeyHolder {
     ) -> Result<Signed<ClaimChecks>, Status> {
         let is_announced =
             (self.applied).wait_for_round_numbers(|round_numbers| round_numbers.announced >= round);
-        _ = timeout(ROUND_TIMEOUT, is_announced).await;
+        _ = timeout(STATE_LAG_TIMEOUT, is_announced).await;
         failpoint::trigger("claims_requested");
         let keys = self.get_round_keys(round)?;
         let subset_count = self

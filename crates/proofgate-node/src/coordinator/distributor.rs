@@ -5,7 +5,9 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use proofgate_core::{BlobRef, Certificate, Endorsed, Principal, Role, state::Round};
+use proofgate_core::{
+    BlobRef, Certificate, Endorsed, Principal, Role, state::Round, timeouts::CALL_TIMEOUT,
+};
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::{sync::watch, task::JoinHandle, time::sleep};
 
@@ -18,8 +20,6 @@ use crate::{
     rpc::PushResult,
 };
 
-/// A push is not repeated: every coordinator sends it, and a bank soon leaves a silent node.
-const PUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that banks wait, after the certificate, for this coordinator to supply the other nodes.
 /// Among the banks' streams, a node's copy would take as long as the whole delivery.
 const MAX_DISTRIBUTION_DELAY: Duration = Duration::from_millis(200);
@@ -214,7 +214,7 @@ impl ResultDistributor {
             let (client, push) = (self.node.client.clone(), push.clone());
             let receiver = node.principal;
             let call = tokio::spawn(async move {
-                if let Err(status) = client.call(&node, push, PUSH_TIMEOUT).await {
+                if let Err(status) = client.call(&node, push, CALL_TIMEOUT).await {
                     tracing::debug!(%node, cause = status.message(), "cannot push a result");
                 }
             });

@@ -25,7 +25,7 @@ use proofgate_core::{
     protobuf::Message,
     signer::{Report, SealProgress, SignedSettlement},
     state::{ClusterState, Exclusions, Restart, RestartOrder},
-    timeouts::SEAL_LIMIT_TIMEOUT,
+    timeouts::{CALL_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
 use proofgate_proto::{
     get_endpoint,
@@ -55,7 +55,6 @@ use crate::{
 const SUSPENSION_FILE_NAME: &str = "suspended-state";
 const FORMAT_VERSION: u8 = 1;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Evictor {
@@ -356,7 +355,7 @@ impl Evictor {
             let peers = (committee.members.iter()).filter(|member| !is_revoked(member.id.into()));
             let mut polls = FuturesUnordered::from_iter(peers.map(async |member| {
                 let (client, endpoint) = (&self.node.client, get_endpoint(member));
-                let response = (client.call(&endpoint, GetRestartOrder(epoch), POLL_TIMEOUT)).await;
+                let response = (client.call(&endpoint, GetRestartOrder(epoch), CALL_TIMEOUT)).await;
                 (endpoint, response)
             }));
             let mut orders = Vec::new();

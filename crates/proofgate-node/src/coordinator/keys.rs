@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use proofgate_core::{
     Committee, Member,
     state::{ClusterState, Command},
-    timeouts::TASK_RETRY_INTERVAL,
+    timeouts::RETRY_DELAY,
 };
 use proofgate_proof::SecretKey;
 use tokio::time::{sleep, timeout};
@@ -51,7 +51,7 @@ impl SubsetKeyGenerator {
                         .any(|member| member.id == self.node.get_coordinator_id())
                 })
                 .await;
-                sleep(TASK_RETRY_INTERVAL).await;
+                sleep(RETRY_DELAY).await;
             }
         }
     }

@@ -8,7 +8,7 @@ use proofgate_core::{
     Endorsed, Principal,
     signer::{AdditionError, ReleaseKey, RoundKeys, RunningSums, Seal, SealedSums},
     state::{ClusterState, Phase},
-    timeouts::{POLL_DURATION, TASK_RETRY_INTERVAL},
+    timeouts::{CALL_TIMEOUT, POLL_DURATION, RETRY_DELAY},
 };
 use proofgate_proof::prepare_verifier;
 use proofgate_transport::{Peer, Status};
@@ -28,8 +28,6 @@ use crate::{
 /// While a round is open, acceptances are added this often. Each batch is one pass over the sums.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-/// How long a holder waits for its own sums before it answers "retry".
-const SUMS_TIMEOUT: Duration = Duration::from_secs(10);
 const UNSHARING_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const UNSHARING_TIMEOUT: Duration = Duration::from_millis(500);
 const MISSING_KEY: &str = "this coordinator lacks the key of a subset";
@@ -117,7 +115,7 @@ impl MaskSums {
         seal: &Endorsed<Seal>,
     ) -> Result<SealedSums, Status> {
         let round = seal.statement.round;
-        let sums = timeout(SUMS_TIMEOUT, self.wait_for_complete(round)).await;
+        let sums = timeout(CALL_TIMEOUT, self.wait_for_complete(round)).await;
         let principal = self.node.principal;
         let sums =
             sums.map_err(|_| to_retry(format!("{principal} has no sums of round {round}")))?;
@@ -138,7 +136,7 @@ impl MaskSums {
     ) -> Result<Bytes, Status> {
         let has_caught_up =
             |closed: &ClosedSums| closed.sums.to_seal().head.batch_count >= seal.head.batch_count;
-        let sums = timeout(SUMS_TIMEOUT, self.wait_for_sums(seal.round, has_caught_up)).await;
+        let sums = timeout(CALL_TIMEOUT, self.wait_for_sums(seal.round, has_caught_up)).await;
         let sums = (sums.ok().filter(|sums| sums.to_seal() == seal))
             .ok_or_else(|| to_retry("this coordinator has no sums of that set"))?;
         let ciphertext = run_blocking(move || sums.encrypt_release(&subsets, shard as usize)).await;
@@ -202,7 +200,7 @@ impl MaskSums {
                 .run_step(|signer, state| signer.get_round_keys(state))
             {
                 Ok(keys) => return keys,
-                Err(_) => sleep(TASK_RETRY_INTERVAL).await,
+                Err(_) => sleep(RETRY_DELAY).await,
             }
         }
     }
@@ -263,7 +261,7 @@ impl MaskSums {
                     let add = move || Arc::unwrap_or_clone(sums).add_participants(additions);
                     sums = Arc::new(run_blocking(add).await?);
                 }
-                Err(_) => sleep(TASK_RETRY_INTERVAL).await,
+                Err(_) => sleep(RETRY_DELAY).await,
             }
             if is_open {
                 let find_close = |state: &ClusterState| {

@@ -9,6 +9,7 @@ use proofgate_core::{
     CoordinatorId, Member, PublicKey, Role,
     retention::Retention,
     state::{ClusterState, Command, Readiness},
+    timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
 };
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
@@ -23,8 +24,6 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Rejoiner {
     pub node: Arc<Node>,
@@ -102,7 +101,7 @@ impl Rejoiner {
     /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.
     async fn request_vote(&self) -> anyhow::Result<()> {
         let has_log = self.applied.get_index() > 0
-            && timeout(JOIN_TIMEOUT, self.replica.catch_up())
+            && timeout(CALL_TIMEOUT, self.replica.catch_up())
                 .await
                 .is_ok_and(|result| result.is_ok());
         let (member, is_newcomer, is_awaited) = {
@@ -152,7 +151,7 @@ impl Rejoiner {
                 has_caught_up,
                 epoch: (self.applied.get_index() > 0).then(|| self.applied.read().get_epoch()),
             };
-            self.leader_connection.call_leader(join, JOIN_TIMEOUT).await
+            self.leader_connection.call_leader(join, CALL_TIMEOUT).await
         };
         match result {
             // The operator has not named this coordinator yet.

@@ -6,12 +6,12 @@ use proofgate_core::{
     closing::RoundWait,
     history::{ArrivalSample, DelayCounter, LedgerSummary},
     state::{ClusterState, Phase, Round},
+    timeouts::RETRY_DELAY,
 };
 use tokio::time::{Instant, sleep};
 
 use super::{History, get_unix_ms, store::RecordStore};
 
-const CATCH_UP_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The first entry after this long is sampled. Ticks provide one.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const DELAY_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,7 +59,7 @@ impl History {
         // Until then the log is replayed, and its changes happened at unknown times.
         let catch_up = async {
             while self.replica.catch_up().await.is_err() {
-                sleep(CATCH_UP_RETRY_DELAY).await;
+                sleep(RETRY_DELAY).await;
             }
         };
         tokio::select! {

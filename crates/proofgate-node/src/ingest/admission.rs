@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use proofgate_core::state::{Attempt, AttemptStatus, ClusterState, Holder, Round};
+use proofgate_core::{
+    state::{Attempt, AttemptStatus, ClusterState, Holder, Round},
+    timeouts::{LEADER_CHANGE_TIMEOUT, RETRY_DELAY, STATE_LAG_TIMEOUT},
+};
 use proofgate_transport::{Status, call_hedged};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,13 +21,8 @@ use crate::{
     view::View,
 };
 
-/// An upload waits this long for its header, which outlasts an election.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
-/// One check waits this long for the header.
-const HEADER_WAIT: Duration = Duration::from_secs(1);
 /// Any coordinator can answer, and the others are asked when that of the same site takes this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Returns whether the round needs the body of `attempt` from its bank: no node that is up stores it.
 pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> bool {
@@ -55,7 +53,7 @@ pub(crate) async fn check_admission(
             }
         }
     };
-    let admission = timeout(HEADER_WAIT, wait_for_header).await;
+    let admission = timeout(STATE_LAG_TIMEOUT, wait_for_header).await;
     Ok(admission.unwrap_or(Admission::NotLogged))
 }
 
@@ -118,7 +116,7 @@ impl Ingest {
                     Status::unavailable(format!("cannot read the log: {}", status.message()))
                 }
             };
-            if start.elapsed() >= ADMISSION_TIMEOUT {
+            if start.elapsed() >= LEADER_CHANGE_TIMEOUT {
                 return Err(status);
             }
         }
@@ -135,7 +133,8 @@ impl Ingest {
                 .count_sites([self.node.principal, coordinator.principal]);
             (ingest.is_none_or(|ingest| ingest.is_slow), site_count)
         });
-        let call = |endpoint| (self.node.client).call(endpoint, request.clone(), ADMISSION_TIMEOUT);
+        let call =
+            |endpoint| (self.node.client).call(endpoint, request.clone(), LEADER_CHANGE_TIMEOUT);
         let attempts: Vec<_> = coordinators.iter().map(call).collect();
         Ok(call_hedged(attempts, 1, HEDGE_DELAY).await?.remove(0))
     }

@@ -8,6 +8,7 @@ use proofgate_core::{
     decision::SubmissionBatch,
     encoding::count_bytes,
     state::{BodyReport, BodyReports, Command},
+    timeouts::{LEADER_CHANGE_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
@@ -16,9 +17,6 @@ use tokio::time::{Instant, sleep};
 use super::Ingest;
 use crate::{raft::Replica, rpc::ProposeBatches};
 
-/// A proposal outlasts an election, so that a leader change does not make banks upload again.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// One signature covers this many lost bodies at most.
 const MAX_LOSSES_PER_STATEMENT: usize = 256;
 
@@ -68,13 +66,13 @@ impl Ingest {
                 Some(replica) => log_batches(replica, self.node.principal, request.clone()).await,
                 None => {
                     self.leader_connection
-                        .call_leader(request.clone(), PROPOSAL_TIMEOUT)
+                        .call_leader(request.clone(), LEADER_CHANGE_TIMEOUT)
                         .await
                 }
             };
             match result {
                 Ok(log_index) => return Ok(log_index),
-                Err(_) if start.elapsed() < PROPOSAL_TIMEOUT => sleep(RETRY_DELAY).await,
+                Err(_) if start.elapsed() < LEADER_CHANGE_TIMEOUT => sleep(RETRY_DELAY).await,
                 Err(status) => {
                     let message = format!("cannot reach the leader: {}", status.message());
                     return Err(Status::unavailable(message));

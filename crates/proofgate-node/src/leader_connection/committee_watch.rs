@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
-    timeouts::COORDINATOR_POLL_INTERVAL,
+    timeouts::{COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{HEARTBEAT_TIMEOUT, LEADER_SEARCH_INTERVAL, LeaderConnection};
+use super::LeaderConnection;
 use crate::rpc::{CommitteeNews, GetCommitteeChanges};
 
 /// For each coordinator, the members that have said that it is revoked.
@@ -99,7 +99,7 @@ impl LeaderConnection {
                         Ok(news) => return (member.id, news),
                         Err(status) => record_error(status),
                     }
-                    sleep(LEADER_SEARCH_INTERVAL).await;
+                    sleep(RETRY_DELAY).await;
                 }
             });
             let mut responses = FuturesUnordered::from_iter(calls).take(committee.get_majority());

@@ -10,7 +10,7 @@ use proofgate_core::{
     BankId, CoordinatorId, Principal,
     closing::TickTotals,
     state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
-    timeouts::Timeouts,
+    timeouts::{CATCH_UP_TIMEOUT, Timeouts},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Status};
@@ -23,7 +23,6 @@ use crate::monitor::Monitor;
 
 /// Thousands of banks wait at once, so an entry wakes only the shards of the banks that it concerns.
 const BANK_SHARD_COUNT: usize = 1 << 15;
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The numbers of the latest announced round and of the latest certified round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

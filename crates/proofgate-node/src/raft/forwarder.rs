@@ -7,17 +7,16 @@ use openraft::{
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, LinearizableReadError, RaftError},
 };
-use proofgate_core::state::Command;
+use proofgate_core::{
+    state::Command,
+    timeouts::{COMMIT_TIMEOUT, LEADER_TIMEOUT},
+};
 use proofgate_transport::{Client, Endpoint, Rpc, Status};
 use tokio::time::timeout;
 
-use super::{
-    AppliedState, CommandBatch, Raft, RaftTypes,
-    leadership::{LEADER_TIMEOUT, find_leader},
-};
+use super::{AppliedState, CommandBatch, Raft, RaftTypes, leadership::find_leader};
 use crate::node::{relay_status, to_retry};
 
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const NOT_LEADER: &str = "this coordinator is not the leader";
 const NO_MAJORITY: &str = "no majority confirmed the leader in time";
 

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
-use proofgate_core::CoordinatorId;
+use proofgate_core::{CoordinatorId, timeouts::LEADER_TIMEOUT};
 use proofgate_transport::Endpoint;
 
 use super::{Raft, Replica, Vote};
-
-pub(super) const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     pub fn get_term(&self) -> u64 {

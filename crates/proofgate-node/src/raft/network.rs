@@ -3,11 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, Stream, StreamExt,
-    future::{self, BoxFuture},
-    stream::BoxStream,
-};
+use futures::{FutureExt, Stream, StreamExt, future, future::BoxFuture, stream::BoxStream};
 use openraft::{
     RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -17,6 +13,7 @@ use openraft::{
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
+use proofgate_core::timeouts::COMMIT_TIMEOUT;
 use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
 use tokio::sync::Semaphore;
 
@@ -33,7 +30,6 @@ use crate::{
 
 /// Bounds what a follower that catches up has on its link at once, and so the delay of each call.
 const MAX_BYTES_IN_FLIGHT: usize = 2 * MAX_APPEND_BYTES;
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
 type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
@@ -129,7 +125,7 @@ impl Connection {
     ) -> Result<T, RPCError<RaftTypes>> {
         Ok(self.open_response(
             self.client
-                .call(&self.endpoint, request, CALL_TIMEOUT)
+                .call(&self.endpoint, request, COMMIT_TIMEOUT)
                 .await,
         )?)
     }
@@ -197,7 +193,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         let request = RaftTransfer(self.create_envelope(), request);
         let call = self
             .election_client
-            .call(&self.endpoint, request, CALL_TIMEOUT);
+            .call(&self.endpoint, request, COMMIT_TIMEOUT);
         Ok(self.open_response(call.await)?)
     }
 

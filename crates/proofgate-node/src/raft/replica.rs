@@ -9,7 +9,7 @@ use proofgate_core::{
     CoordinatorId, Principal,
     decision::BatchBudget,
     state::{ClusterState, Command},
-    timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
+    timeouts::{BATCH_INTERVAL, PROBE_TIMEOUT, READ_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Client, Router, Status};
@@ -36,7 +36,6 @@ use crate::{
     rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
 };
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BATCH_PROPOSALS: usize = 256;
 /// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
 pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;

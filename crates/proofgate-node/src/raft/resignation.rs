@@ -14,11 +14,14 @@ use openraft::{
     network::{RPCOption, RaftNetworkV2},
     raft::TransferLeaderRequest,
 };
-use proofgate_core::{Principal, timeouts::RESIGNATION_DURATION};
+use proofgate_core::{
+    Principal,
+    timeouts::{COMMIT_TIMEOUT, RESIGNATION_DURATION},
+};
 use proofgate_transport::Status;
 use tokio::time::{Instant, sleep};
 
-use super::{RaftTypes, Replica, Vote, network::CALL_TIMEOUT};
+use super::{RaftTypes, Replica, Vote};
 use crate::node::to_retry;
 
 /// The delay before a follower's election, which makes it unlikely that two run at once.
@@ -58,7 +61,7 @@ impl Replica {
                 .into_iter()
                 .map(|(raft_id, owner, request)| async move {
                     let mut connection = self.network.clone().new_client(raft_id, &owner).await;
-                    _ = (connection.transfer_leader(request, RPCOption::new(CALL_TIMEOUT))).await;
+                    _ = (connection.transfer_leader(request, RPCOption::new(COMMIT_TIMEOUT))).await;
                 }),
         )
         .await;

@@ -9,14 +9,13 @@ use openraft::{
         AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse,
     },
 };
-use proofgate_core::{Principal, state::StateError, v1::Upgrade};
+use proofgate_core::{Principal, state::StateError, timeouts::COMMIT_TIMEOUT, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 use tokio::time::timeout;
 
 use super::{
     LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
-    network::CALL_TIMEOUT,
     snapshot::{StoredState, decode_received_snapshot},
     write_claims::ClaimVerdict,
 };
@@ -69,7 +68,7 @@ async fn handle_append(
     }
     // Calls on one connection can overtake each other, and Raft would take the gap for a conflict.
     if let Some(previous) = request.prev_log_id.filter(|_| is_pipelined) {
-        _ = timeout(CALL_TIMEOUT, replica.log.wait_for_index(previous.index)).await;
+        _ = timeout(COMMIT_TIMEOUT, replica.log.wait_for_index(previous.index)).await;
     }
     let _shared = replica.snapshot_install.read().await;
     replica.check_not_resigned(peer.principal)?;

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::join_all};
-use proofgate_core::{Body, Header, Principal};
+use proofgate_core::{Body, Header, Principal, timeouts::CALL_TIMEOUT};
 use proofgate_proof::RoundContext;
 use proofgate_transport::{Endpoint, Status, call_hedged};
 
-use super::{CALL_TIMEOUT, check::Proof};
+use super::check::Proof;
 use crate::{
     node::{Node, run_computation},
     rpc::{FetchProofs, FetchedProof, LeasedSubmission, ReadBody},

@@ -4,12 +4,12 @@ use std::{collections::HashMap, convert::Infallible, sync::Arc};
 
 use proofgate_core::{
     Body,
-    timeouts::{HEARTBEAT_INTERVAL, VERIFIER_POLL_TIMEOUT, count_batch_submissions},
+    timeouts::{CALL_TIMEOUT, HEARTBEAT_INTERVAL, VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Endpoint, Status};
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{CALL_TIMEOUT, Verifier, fetch::check_projected};
+use super::{Verifier, fetch::check_projected};
 use crate::{
     failpoint,
     rpc::{OfferedProofs, ProofVerdicts, TakeProofs},

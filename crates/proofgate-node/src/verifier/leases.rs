@@ -2,11 +2,11 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use proofgate_core::timeouts::VERIFIER_POLL_TIMEOUT;
+use proofgate_core::timeouts::{CALL_TIMEOUT, RETRY_DELAY, VERIFIER_POLL_TIMEOUT};
 use proofgate_transport::Status;
 use tokio::time::sleep;
 
-use super::{CALL_TIMEOUT, Checked, RETRY_DELAY, Verifier, fetch::Fetcher};
+use super::{Checked, Verifier, fetch::Fetcher};
 use crate::{
     failpoint,
     rpc::{Lease, LeaseWork, LeasedSubmission, ReportVerdicts},

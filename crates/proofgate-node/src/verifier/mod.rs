@@ -19,6 +19,7 @@ pub use child::run_fallback_verifier;
 use proofgate_core::{
     Principal, Role, SubmissionId,
     decision::{Finding, Verdict, Verdicts, Verification},
+    timeouts::{CALL_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_transport::Status;
 use tokio::sync::Notify;
@@ -31,9 +32,6 @@ use crate::{
     rpc::ProofVerdicts,
     stage::trace_stage,
 };
-
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Once an upgrade has replaced the file, `current_exe` returns a path that does not exist.
 pub(crate) static BINARY: LazyLock<PathBuf> =

@@ -6,7 +6,7 @@ use proofgate_core::{
     Refusal,
     decision::{Agreement, Decisions, MAX_CLAIM_SUBMISSIONS},
     state::{Round, RoundCommand},
-    timeouts::TASK_RETRY_INTERVAL,
+    timeouts::RETRY_DELAY,
 };
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
@@ -66,7 +66,7 @@ impl Leader {
             let is_exhausted = run.run_wave().await;
             match run.tally.take_decisions(is_exhausted) {
                 Some(decisions) => self.log_decisions(number, decisions).await,
-                None if is_exhausted => sleep(TASK_RETRY_INTERVAL).await,
+                None if is_exhausted => sleep(RETRY_DELAY).await,
                 None => {}
             }
         }

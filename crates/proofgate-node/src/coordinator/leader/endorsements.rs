@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Member,
     state::{ClusterState, Command, Subject},
-    timeouts::TASK_RETRY_INTERVAL,
+    timeouts::{COMMIT_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
@@ -15,8 +15,6 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::LocalCoordinator;
 use crate::{batcher::PIPELINE_DEPTH, node::to_retry, rpc::SignLogged};
-
-const SIGN_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Response = (CoordinatorId, Vec<(Subject, Signature)>);
 
@@ -40,7 +38,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<LocalCoordinator>) -> In
                 let coordinator = coordinator.clone();
                 running.spawn(async move {
                     if !endorse_subjects(&coordinator, &subjects).await {
-                        sleep(TASK_RETRY_INTERVAL).await;
+                        sleep(RETRY_DELAY).await;
                     }
                     subjects
                 });
@@ -134,7 +132,7 @@ async fn ask_signer(
         coordinator.signer.sign_logged(request).await?
     } else {
         let endpoint = get_endpoint(member);
-        node.client.call(&endpoint, request, SIGN_TIMEOUT).await?
+        node.client.call(&endpoint, request, COMMIT_TIMEOUT).await?
     };
     let mut valid = Vec::new();
     for signed in signatures {

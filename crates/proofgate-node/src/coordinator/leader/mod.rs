@@ -14,7 +14,7 @@ mod verification;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofgate_core::timeouts::TASK_RETRY_INTERVAL;
+use proofgate_core::timeouts::RETRY_DELAY;
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::sleep;
 
@@ -56,7 +56,7 @@ impl Leadership {
 
     async fn run_leader(self: Arc<Self>) -> anyhow::Error {
         while self.coordinator.replica.catch_up().await.is_err() {
-            sleep(TASK_RETRY_INTERVAL).await;
+            sleep(RETRY_DELAY).await;
         }
         tracing::info!(
             term = self.coordinator.replica.get_leadership().0,

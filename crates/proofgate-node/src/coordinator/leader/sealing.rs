@@ -11,7 +11,7 @@ use proofgate_core::{
     BlobRef,
     closing::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler},
     state::{ClusterState, Command, Round, RoundCommand},
-    timeouts::TASK_RETRY_INTERVAL,
+    timeouts::RETRY_DELAY,
 };
 use proofgate_proto::get_endpoint;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -86,7 +86,7 @@ impl Leader {
         let commands = vec![Command::Round(number, command)];
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands).await.is_err() {
-            sleep(TASK_RETRY_INTERVAL).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 

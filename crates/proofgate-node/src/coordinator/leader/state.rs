@@ -7,7 +7,7 @@ use proofgate_core::{
     CoordinatorId,
     closing::RoundWait,
     state::{Command, RoundCommand},
-    timeouts::TASK_RETRY_INTERVAL,
+    timeouts::RETRY_DELAY,
 };
 use proofgate_transport::Status;
 use tokio::{sync::watch, time::sleep};
@@ -84,7 +84,7 @@ impl Leader {
         };
         let is_in_progress = || coordinator.applied.inspect_round(number, |_| ()).is_some();
         while commit().await.is_err() && is_in_progress() {
-            sleep(TASK_RETRY_INTERVAL).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use proofgate_core::{
     Principal,
     closing::{DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, find_opening_stall},
     state::{ClusterState, Command, Round, RoundCommand},
-    timeouts::{STALL_ALARM_TIMEOUT, TASK_RETRY_INTERVAL},
+    timeouts::{RETRY_DELAY, STALL_ALARM_TIMEOUT},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -96,7 +96,7 @@ impl Leader {
         let commands = commands.map(|command| Command::Round(number, command));
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands.collect()).await.is_err() {
-            sleep(TASK_RETRY_INTERVAL).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 
