@@ -5,7 +5,10 @@ use std::{ops::RangeInclusive, time::Duration};
 use proofgate_model::{PlanInputs, SettingsError, TrainingPlan, TrainingSettings};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ModelState, ids::MAX_BANK_COUNT, timeouts::MIN_SILENCE_TIMEOUT};
+use crate::{ModelState, ids::MAX_BANK_COUNT};
+
+/// The default and the minimum of the setting `silence_timeout`.
+pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
 pub const MIN_VERDICT_SITES: usize = 2;

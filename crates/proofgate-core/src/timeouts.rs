@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 pub use self::calls::*;
 use crate::RoundSettings;
+pub use crate::settings::MIN_SILENCE_TIMEOUT;
 
 /// The interval between ticks, unless a commit takes longer.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -51,8 +52,6 @@ pub const DIAL_INTERVAL: Duration = Duration::from_millis(400);
 pub const UPLOAD_HEDGE_INTERVAL: Duration = Duration::from_millis(750);
 /// A client's longer round trip counts as this one: a busy machine or a lost packet has delayed the handshake.
 pub const MAX_CLIENT_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// The default and the minimum of the setting `silence_timeout`.
-pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new connection takes this many round trips until the first bytes of an upload arrive.
 pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
 /// The body window of an upload that has resumed after a stall is longer by this time. It covers the

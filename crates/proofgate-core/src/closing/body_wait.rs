@@ -17,11 +17,11 @@ use super::{
 };
 use crate::{
     Body, Principal, SubmissionId,
+    settings::MIN_SILENCE_TIMEOUT,
     state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
     timeouts::{
-        MAX_BACKLOG_PAUSE, MIN_SILENCE_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT,
-        RESUMPTION_ALLOWANCE, STALL_TIMEOUT, Timeouts, compute_lost_body_timeout,
-        compute_storage_outage_timeout,
+        MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, RESUMPTION_ALLOWANCE,
+        STALL_TIMEOUT, Timeouts, compute_lost_body_timeout, compute_storage_outage_timeout,
     },
 };
 

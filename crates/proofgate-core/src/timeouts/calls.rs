@@ -24,15 +24,18 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 const _: () = {
     assert!(
-        COMMIT_TIMEOUT.as_millis() + LEADER_TIMEOUT.as_millis() + RETRY_DELAY.as_millis() < LEADER_CHANGE_TIMEOUT.as_millis(),
+        COMMIT_TIMEOUT.as_millis() + LEADER_TIMEOUT.as_millis() + RETRY_DELAY.as_millis()
+            < LEADER_CHANGE_TIMEOUT.as_millis(),
         "a proposal that a failed leader has left unanswered must be repeated at its successor"
     );
     assert!(
-        STATE_LAG_TIMEOUT.as_millis() + CATCH_UP_TIMEOUT.as_millis() < LEADER_CHANGE_TIMEOUT.as_millis(),
+        STATE_LAG_TIMEOUT.as_millis() + CATCH_UP_TIMEOUT.as_millis()
+            < LEADER_CHANGE_TIMEOUT.as_millis(),
         "an upload must outlast one check of its admission at a coordinator that is behind"
     );
     assert!(
-        LEADER_TIMEOUT.as_millis() + COMMIT_TIMEOUT.as_millis() + CATCH_UP_TIMEOUT.as_millis() < CALL_TIMEOUT.as_millis(),
+        LEADER_TIMEOUT.as_millis() + COMMIT_TIMEOUT.as_millis() + CATCH_UP_TIMEOUT.as_millis()
+            < CALL_TIMEOUT.as_millis(),
         "a call must outlast one proposal of the node that answers it"
     );
 };

@@ -1,6 +1,6 @@
 //! Checks mask claims with this coordinator's subset keys, and signs the result.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use proofgate_core::{
     Principal, Signed,

@@ -12,7 +12,10 @@ use proofgate_proto::get_endpoint;
 use proofgate_transport::{Peer, Status};
 use tokio::time::{Instant, sleep};
 
-use super::History;
+use super::{
+    History,
+    messages::{RecordUpdate, RecordVersion, SyncHistory},
+};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,32 +25,6 @@ const BATCH_ROUND_COUNT: u64 = 16;
 const MAX_UNLISTED_BANK_COUNT: usize = 1_000;
 /// The longest description of a delay in an observation, which names a few hundred nodes.
 const MAX_DELAY_BYTES: usize = 4_096;
-
-/// Asks a coordinator for what the caller lacks of these rounds.
-#[derive(Clone, Debug)]
-pub struct SyncHistory(pub Vec<RecordVersion>);
-
-/// What the caller of [`SyncHistory`] holds of one round.
-#[derive(Clone, Copy, Debug)]
-pub struct RecordVersion {
-    /// The round.
-    pub round: u64,
-    /// The version of the callee's observation; 0 if the caller has none.
-    pub observation_version: u64,
-    /// Whether the round has ended, and the caller has no summary of it.
-    pub needs_ledger: bool,
-}
-
-/// What the caller of [`SyncHistory`] lacks of one round.
-#[derive(Clone, Debug)]
-pub struct RecordUpdate {
-    /// The round.
-    pub round: u64,
-    /// The callee's own observation, if it is newer.
-    pub observation: Option<Observation>,
-    /// The callee's summary, if it was asked for.
-    pub ledger: Option<LedgerSummary>,
-}
 
 impl History {
     pub async fn handle_sync(

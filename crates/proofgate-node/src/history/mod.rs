@@ -3,7 +3,9 @@
 //! It outlives the retention of the log and decides nothing, so a failure here never stops a round.
 
 mod exchange;
+mod messages;
 mod observer;
+mod persistence;
 mod queries;
 mod store;
 
@@ -17,7 +19,7 @@ use proofgate_core::{
 use proofgate_transport::Peer;
 use tokio::time::Instant;
 
-pub use self::exchange::{RecordUpdate, RecordVersion, SyncHistory};
+pub use self::messages::{RecordUpdate, RecordVersion, SyncHistory};
 use self::store::RecordStore;
 use crate::{leader_connection::LeaderConnection, node::Node, raft::Replica};
 

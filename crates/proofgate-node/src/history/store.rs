@@ -2,19 +2,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
     fs, io,
-    path::{Path, PathBuf},
+    path::Path,
     time::Duration,
 };
 
 use anyhow::ensure;
 use proofgate_core::{Digest, history::RoundRecord, protobuf::Message, schema::StoredRoundRecord};
 
-use super::History;
 use crate::{
     files::{list_file_names, prepare_directory, write_durably},
-    node::run_blocking,
     raft::verify_checksum,
 };
 
@@ -22,13 +19,13 @@ const FORMAT_VERSION: u8 = 1;
 /// Five weeks of 10-minute rounds.
 pub(super) const MAX_ROUND_COUNT: u64 = 5_040;
 const MAX_STORED_BYTES: usize = 64 << 20;
-const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct RecordStore {
     /// Each record, with the length of its file.
     records: BTreeMap<u64, (RoundRecord, usize)>,
-    unsaved_rounds: tokio::sync::watch::Sender<BTreeSet<u64>>,
+    pub(super) unsaved_rounds: tokio::sync::watch::Sender<BTreeSet<u64>>,
     /// The records of earlier rounds have been dropped, and are not fetched again.
     first_round: u64,
 }
@@ -58,7 +55,7 @@ impl RecordStore {
     }
 
     /// Encodes the unsaved records, and drops the oldest ones until both limits hold.
-    fn take_changes(&mut self, cluster_id: Digest) -> Vec<FileChange> {
+    pub(super) fn take_changes(&mut self, cluster_id: Digest) -> Vec<FileChange> {
         let mut changes = Vec::new();
         for round in self.unsaved_rounds.send_replace(BTreeSet::new()) {
             let (record, file_bytes) = self.records.entry(round).or_default();
@@ -85,7 +82,7 @@ impl RecordStore {
     }
 
     /// Reads the files in `directory`. A damaged file, or one of another cluster, is deleted.
-    fn load(directory: &Path, cluster_id: Digest) -> io::Result<Self> {
+    pub(super) fn load(directory: &Path, cluster_id: Digest) -> io::Result<Self> {
         prepare_directory(directory)?;
         let mut store = Self::default();
         let names = list_file_names(directory)?;
@@ -116,7 +113,7 @@ fn decode_record(bytes: &[u8], cluster_id: Digest, round: u64) -> anyhow::Result
     Ok(record)
 }
 
-fn write_changes(directory: &Path, changes: &[FileChange]) -> io::Result<()> {
+pub(super) fn write_changes(directory: &Path, changes: &[FileChange]) -> io::Result<()> {
     changes.iter().try_for_each(|(round, bytes)| {
         let path = directory.join(round.to_string());
         match bytes {
@@ -125,39 +122,6 @@ fn write_changes(directory: &Path, changes: &[FileChange]) -> io::Result<()> {
             None => Ok(()),
         }
     })
-}
-
-impl History {
-    pub(super) async fn load_records(&self) {
-        let (directory, cluster_id) = (self.get_directory(), self.node.consortium.cluster_id);
-        match run_blocking(move || RecordStore::load(&directory, cluster_id)).await {
-            Ok(store) => *self.store.lock() = store,
-            Err(error) => self.report_disk_error(&error),
-        }
-    }
-
-    pub(super) async fn save_records(&self) -> Infallible {
-        let mut unsaved_rounds = self.store.lock().unsaved_rounds.subscribe();
-        loop {
-            tokio::time::sleep(SAVE_INTERVAL).await;
-            _ = unsaved_rounds.wait_for(|rounds| !rounds.is_empty()).await;
-            let changes = (self.store.lock()).take_changes(self.node.consortium.cluster_id);
-            let directory = self.get_directory();
-            // After a failed write, the next start copies the record from the other coordinators.
-            if let Err(error) = run_blocking(move || write_changes(&directory, &changes)).await {
-                self.report_disk_error(&error);
-            }
-        }
-    }
-
-    fn get_directory(&self) -> PathBuf {
-        self.node.config.data_directory.join("history")
-    }
-
-    fn report_disk_error(&self, error: &io::Error) {
-        let message = format!("cannot use {}: {error}", self.get_directory().display());
-        self.node.monitor.raise_alarm("disk_error", message);
-    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Signs what this node has found about its own copies, and proposes batches to the leader.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use proofgate_core::{

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use openraft::{Config, SnapshotPolicy};
 
-use super::{network::SNAPSHOT_TIMEOUT, replica::SNAPSHOT_ENTRIES};
+use super::network::SNAPSHOT_TIMEOUT;
+
+/// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
+pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 
 pub(super) fn create_config(election_timeout: Duration) -> Config {
     // `election_timeout_max` is also the leader's lease. It counts from the sending of a heartbeat, and

@@ -8,7 +8,9 @@ use proofgate_core::{
     protobuf::{Convert, DecodeError, convert_field},
 };
 
-use super::{CommandBatch, DiskOwner, Entry, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
+use super::{
+    CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim, types::Entry,
+};
 use crate::{
     rpc::{
         AppendResponse, Envelope, GetWriteClaim, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote,

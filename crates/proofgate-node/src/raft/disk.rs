@@ -22,11 +22,13 @@ use proofgate_core::{
 };
 
 use super::{
-    LogId, OpenError,
+    LogId,
     log_store::{LogStore, StoredLog},
+    open_error::OpenError,
     restart::{derive_raft_id, load_restart, write_first_snapshot},
     snapshot::SnapshotStore,
     state_machine::StateMachine,
+    types::REJOINED_BIT,
     write_counter::WriteCounter,
 };
 use crate::{
@@ -35,8 +37,6 @@ use crate::{
     node::Node,
 };
 
-/// Founding voters use their coordinator ids as Raft ids. Every later disk has a random id with this bit set.
-pub(super) const REJOINED_BIT: u64 = 1 << 63;
 const SET_ASIDE_PREFIX: &str = "raft.set-aside-";
 
 /// A coordinator's open Raft storage.

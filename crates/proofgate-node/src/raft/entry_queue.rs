@@ -13,7 +13,7 @@ use proofgate_core::{
     timeouts::{BATCH_INTERVAL, compute_entry_interval},
 };
 
-use super::{AppliedState, Raft, forwarder::commit_as_leader};
+use super::{AppliedState, forwarder::commit_as_leader, state_machine::Raft};
 use crate::batcher::{Batcher, PIPELINE_DEPTH};
 
 const MAX_ENTRY_PROPOSALS: usize = 64;

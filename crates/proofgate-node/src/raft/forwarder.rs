@@ -1,6 +1,6 @@
 //! Proposals and linearizable reads, which run on the leader whichever coordinator starts them.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use openraft::{
     ReadPolicy,
@@ -14,7 +14,7 @@ use proofgate_core::{
 use proofgate_transport::{Client, Endpoint, Rpc, Status};
 use tokio::time::timeout;
 
-use super::{AppliedState, CommandBatch, Raft, RaftTypes, leadership::find_leader};
+use super::{AppliedState, CommandBatch, RaftTypes, state_machine::Raft};
 use crate::node::{relay_status, to_retry};
 
 const NOT_LEADER: &str = "this coordinator is not the leader";
@@ -106,4 +106,15 @@ fn describe_read_error(error: RaftError<RaftTypes, LinearizableReadError<RaftTyp
         RaftError::APIError(LinearizableReadError::QuorumNotEnough(_)) => to_retry(NO_MAJORITY),
         RaftError::Fatal(cause) => to_retry(cause),
     }
+}
+
+/// Returns the Raft id and the endpoint of the leader, if one is known.
+pub(super) fn find_leader(raft: &Raft) -> Option<(u64, Endpoint)> {
+    let metrics = raft.server_metrics();
+    let metrics = metrics.borrow_watched();
+    let leader = metrics.current_leader?;
+    Some((
+        leader,
+        metrics.membership_config.get_node(&leader)?.to_endpoint(),
+    ))
 }

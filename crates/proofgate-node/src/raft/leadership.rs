@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use proofgate_core::{CoordinatorId, timeouts::LEADER_TIMEOUT};
-use proofgate_transport::Endpoint;
 
-use super::{Raft, Replica, Vote};
+use super::{Replica, Vote, forwarder::find_leader};
 
 impl Replica {
     pub fn get_term(&self) -> u64 {
@@ -72,15 +71,4 @@ impl Replica {
                 .await;
         }
     }
-}
-
-/// Returns the Raft id and the endpoint of the leader, if one is known.
-pub(super) fn find_leader(raft: &Raft) -> Option<(u64, Endpoint)> {
-    let metrics = raft.server_metrics();
-    let metrics = metrics.borrow_watched();
-    let leader = metrics.current_leader?;
-    Some((
-        leader,
-        metrics.membership_config.get_node(&leader)?.to_endpoint(),
-    ))
 }

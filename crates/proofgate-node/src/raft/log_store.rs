@@ -24,9 +24,12 @@ use proofgate_core::{Digest, protobuf::Message, timeouts::SLOW_SYNC_DURATION};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{
-    AppliedState, DiskOwner, Entry, LogId, OpenError, RaftTypes, Vote, estimate_entry_bytes,
+    AppliedState, DiskOwner, LogId, RaftTypes, Vote,
+    log_record::{Change, Metadata, Record},
     log_v2,
+    open_error::OpenError,
     record_file::RecordFile,
+    types::{Entry, estimate_entry_bytes},
     write_counter::{DiskPosition, WriteCounter},
 };
 use crate::{failpoint, schema};
@@ -37,37 +40,10 @@ const QUEUE_CAPACITY: usize = 1_024;
 /// One AppendEntries ends with the entry that reaches this size.
 pub(super) const MAX_APPEND_BYTES: usize = 4 << 20;
 
-#[derive(Clone, Debug)]
-pub(super) struct Metadata {
-    pub cluster_id: Digest,
-    pub position: DiskPosition,
-    pub vote: Option<Vote>,
-    /// A hint that is stored with the next commit. In the file, it is an entry that has also been applied.
-    pub committed: Option<LogId>,
-    pub last_purged: Option<LogId>,
-}
-
 struct Log {
     metadata: Metadata,
     entries: BTreeMap<u64, Entry>,
 }
-
-pub(super) enum Change {
-    Append(Vec<Entry>),
-    SaveVote(Vote),
-    /// Removes the entries from this index on.
-    Truncate(u64),
-    /// Removes the entries up to this one. It holds those that remain, which start a new file.
-    Purge(LogId, Vec<Entry>),
-}
-
-/// One commit: its changes, and the metadata after them.
-pub(super) struct Record {
-    pub metadata: Metadata,
-    pub changes: Vec<Change>,
-}
-
-proofgate_core::include_conversions!("storage");
 
 struct Write {
     change: Change,

@@ -1,14 +1,12 @@
 //! Reads the records of version 2 of the log, whose entries hold version-1 commands.
 
 use openraft::{EntryPayload, Membership};
-use proofgate_core::{
-    Digest,
-    encoding::{self, DecodeError},
-    v1,
-};
+use proofgate_core::{Digest, encoding, encoding::DecodeError, v1};
 use serde::Deserialize;
 
-use super::{CommandBatch, DiskOwner, LogId, Vote, log_store, write_counter::DiskPosition};
+use super::{
+    CommandBatch, DiskOwner, LogId, Vote, log_record, types::Entry, write_counter::DiskPosition,
+};
 
 pub(super) const FORMAT_VERSION: u8 = 2;
 
@@ -40,18 +38,18 @@ enum Payload {
     Membership(Membership<u64, DiskOwner>),
 }
 
-pub(super) fn decode_record(bytes: &[u8]) -> Result<log_store::Record, DecodeError> {
+pub(super) fn decode_record(bytes: &[u8]) -> Result<log_record::Record, DecodeError> {
     let record: Record = encoding::decode_versioned(FORMAT_VERSION, bytes)?;
     let changes = record.changes.into_iter().map(|change| match change {
-        Change::Append(entries) => log_store::Change::Append(upgrade_entries(entries)),
-        Change::SaveVote(vote) => log_store::Change::SaveVote(vote),
-        Change::Truncate(first_index) => log_store::Change::Truncate(first_index),
+        Change::Append(entries) => log_record::Change::Append(upgrade_entries(entries)),
+        Change::SaveVote(vote) => log_record::Change::SaveVote(vote),
+        Change::Truncate(first_index) => log_record::Change::Truncate(first_index),
         Change::Purge(log_id, entries) => {
-            log_store::Change::Purge(log_id, upgrade_entries(entries))
+            log_record::Change::Purge(log_id, upgrade_entries(entries))
         }
     });
-    Ok(log_store::Record {
-        metadata: log_store::Metadata {
+    Ok(log_record::Record {
+        metadata: log_record::Metadata {
             cluster_id: record.cluster_id,
             position: DiskPosition {
                 raft_id: record.raft_id,
@@ -65,8 +63,8 @@ pub(super) fn decode_record(bytes: &[u8]) -> Result<log_store::Record, DecodeErr
     })
 }
 
-fn upgrade_entries(entries: Vec<(LogId, Payload)>) -> Vec<super::Entry> {
-    let upgrade_entry = |(log_id, payload)| super::Entry {
+fn upgrade_entries(entries: Vec<(LogId, Payload)>) -> Vec<Entry> {
+    let upgrade_entry = |(log_id, payload)| Entry {
         log_id,
         payload: match payload {
             Payload::Blank => EntryPayload::Blank,

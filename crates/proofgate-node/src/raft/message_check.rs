@@ -185,7 +185,7 @@ fn check_log_id(
 mod tests {
     use openraft::{entry::RaftEntry, testing::log_id};
 
-    use super::{super::Entry, MessageError::*, *};
+    use super::{super::types::Entry, MessageError::*, *};
 
     /// Checks entries from the leader of term 5, at a follower that has committed index 10 of term 3.
     fn check_entries(log_ids: &[(u64, u64)]) -> Result<(), MessageError> {

@@ -18,9 +18,10 @@ use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
 use tokio::sync::Semaphore;
 
 use super::{
-    DiskOwner, RaftTypes, Snapshot, Vote, WriteClaim, estimate_entry_bytes,
+    DiskOwner, RaftTypes, Vote, WriteClaim,
     log_store::MAX_APPEND_BYTES,
     message_check::{check_append_response, check_term},
+    types::{Snapshot, estimate_entry_bytes},
     write_claims::WriteClaims,
 };
 use crate::{

@@ -6,26 +6,25 @@ use anyhow::bail;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
-    CoordinatorId, Principal,
+    Principal,
     decision::BatchBudget,
     state::{ClusterState, Command},
     timeouts::{BATCH_INTERVAL, PROBE_TIMEOUT, READ_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_proto::get_endpoint;
-use proofgate_transport::{Client, Router, Status};
-use tokio::time::sleep;
+use proofgate_transport::{Client, Status};
+use tokio::time::{Instant, sleep};
 
 use super::{
-    AppliedState, DiskOwner, Raft,
-    config::create_config,
+    AppliedState, DiskOwner, Vote,
+    config::{SNAPSHOT_ENTRIES, create_config},
     disk::Disk,
     entry_queue::{EntryQueue, MAX_ENTRY_BYTES, start_entry_queue},
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     log_store::LogStore,
     network::Network,
-    resignation::Resignation,
-    routes,
     signatures::memoize_signatures,
+    state_machine::Raft,
     write_claims::{ClaimVerdict, WriteClaims},
 };
 use crate::{
@@ -33,12 +32,10 @@ use crate::{
     evidence::to_rejection,
     node::{Node, run_blocking, to_retry},
     peer_limiter::PeerLimiter,
-    rpc::{GetReadIndex, GetWriteClaim, Join, Propose},
+    rpc::{GetReadIndex, GetWriteClaim, Propose},
 };
 
 const MAX_BATCH_PROPOSALS: usize = 256;
-/// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
-pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 /// Keeps a snapshot out of the time in which banks download the model.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -135,25 +132,6 @@ impl Replica {
             membership_change: tokio::sync::Mutex::default(),
             snapshot_install: tokio::sync::RwLock::default(),
         }))
-    }
-
-    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        routes::add_routes(router, self)
-            .route(
-                self,
-                |replica: Arc<Self>, peer, Propose(commands)| async move {
-                    replica.check_commands(peer.principal, &commands).await?;
-                    replica.queue_as_leader(commands).await
-                },
-            )
-            .route(self, |replica: Arc<Self>, _, GetReadIndex| {
-                get_read_index(replica.raft.clone())
-            })
-            .route(self, |replica: Arc<Self>, peer, join: Join| async move {
-                replica
-                    .admit_disk(CoordinatorId(peer.principal.id), join)
-                    .await
-            })
     }
 
     /// Checks the `commands` that `sender` proposes, and raises an alarm that names it if one is
@@ -316,4 +294,12 @@ async fn open_checked_disk(node: &Arc<Node>) -> anyhow::Result<(Disk, Arc<WriteC
         }
         tracing::error!("a peer has seen newer writes than this disk holds");
     }
+}
+
+/// The latest resignation that this replica has received.
+#[derive(Clone, Copy)]
+pub(super) struct Resignation {
+    pub(super) leader: Principal,
+    pub(super) vote: Vote,
+    pub(super) received_at: Instant,
 }

@@ -21,21 +21,13 @@ use proofgate_core::{
 use proofgate_transport::Status;
 use tokio::time::{Instant, sleep};
 
-use super::{RaftTypes, Replica, Vote};
+use super::{RaftTypes, Replica, Vote, replica::Resignation};
 use crate::node::to_retry;
 
 /// The delay before a follower's election, which makes it unlikely that two run at once.
 const ELECTION_DELAY_RANGE_MS: std::ops::Range<u64> = 10..120;
 /// An election fails if a voter has a longer log or has not heard of the resignation. It is repeated after this long.
 const ELECTION_RETRY_DELAY: Duration = Duration::from_millis(250);
-
-/// The latest resignation that this replica has received.
-#[derive(Clone, Copy)]
-pub(super) struct Resignation {
-    leader: Principal,
-    vote: Vote,
-    received_at: Instant,
-}
 
 impl Replica {
     /// Opens the connections for [`Self::resign`] in the background, since a handshake on a full link is slow.

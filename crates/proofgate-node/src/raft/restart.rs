@@ -13,8 +13,8 @@ use proofgate_core::{
 
 use super::{
     DiskOwner, LogId, SnapshotMeta, Vote,
-    disk::REJOINED_BIT,
     snapshot::{SnapshotStore, StoredState, encode_snapshot},
+    types::REJOINED_BIT,
     write_counter::verify_checksum,
 };
 use crate::{files::write_durably, node::Node, schema};

@@ -9,28 +9,33 @@ use openraft::{
         AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse,
     },
 };
-use proofgate_core::{Principal, state::StateError, timeouts::COMMIT_TIMEOUT, v1::Upgrade};
+use proofgate_core::{
+    CoordinatorId, Principal, state::StateError, timeouts::COMMIT_TIMEOUT, v1::Upgrade,
+};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 use tokio::time::timeout;
 
 use super::{
-    LogId, RaftTypes, Replica, Snapshot, SnapshotMeta, Vote, WriteClaim,
+    LogId, RaftTypes, Replica, SnapshotMeta, Vote, WriteClaim,
+    forwarder::get_read_index,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
     snapshot::{StoredState, decode_received_snapshot},
+    types::Snapshot,
     write_claims::ClaimVerdict,
 };
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
     rpc::{
-        AppendResponse, Envelope, GetWriteClaim, RaftAppend, RaftSnapshot, RaftTransfer, RaftVote,
+        AppendResponse, Envelope, GetReadIndex, GetWriteClaim, Join, Propose, RaftAppend,
+        RaftSnapshot, RaftTransfer, RaftVote,
     },
 };
 
 /// Bounds the memory that a peer's snapshot can take.
 const MAX_SNAPSHOT_BYTES: usize = 2 << 30;
 
-pub(super) fn add_routes(router: Router, replica: &Arc<Replica>) -> Router {
+fn add_raft_routes(router: Router, replica: &Arc<Replica>) -> Router {
     router
         .route(
             replica,
@@ -247,5 +252,26 @@ impl Replica {
 
     fn add_claim<T>(&self, result: Result<T, impl Display>) -> Result<(T, WriteClaim), Status> {
         Ok((result.map_err(to_retry)?, self.claims.issue_claim()))
+    }
+}
+
+impl Replica {
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        add_raft_routes(router, self)
+            .route(
+                self,
+                |replica: Arc<Self>, peer, Propose(commands)| async move {
+                    replica.check_commands(peer.principal, &commands).await?;
+                    replica.queue_as_leader(commands).await
+                },
+            )
+            .route(self, |replica: Arc<Self>, _, GetReadIndex| {
+                get_read_index(replica.raft.clone())
+            })
+            .route(self, |replica: Arc<Self>, peer, join: Join| async move {
+                replica
+                    .admit_disk(CoordinatorId(peer.principal.id), join)
+                    .await
+            })
     }
 }

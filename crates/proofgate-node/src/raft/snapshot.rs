@@ -9,14 +9,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{
-    Digest,
-    encoding::{self, DecodeError},
-    protobuf::Message,
-    state::ClusterState,
-    v1,
+    Digest, encoding, encoding::DecodeError, protobuf::Message, state::ClusterState, v1,
 };
 
-use super::{LogId, SnapshotMeta, write_counter::verify_checksum};
+use super::{
+    LogId, SnapshotMeta, open_error::OpenError, types::Snapshot, write_counter::verify_checksum,
+};
 use crate::{files::write_durably, schema};
 
 const FORMAT_VERSION: u8 = 2;
@@ -74,7 +72,7 @@ impl SnapshotStore {
     }
 
     /// Reads and decodes the file at start-up.
-    pub fn load(&self) -> Result<Option<(SnapshotMeta, StoredState)>, super::OpenError> {
+    pub fn load(&self) -> Result<Option<(SnapshotMeta, StoredState)>, OpenError> {
         if !self.path.try_exists()? {
             return Ok(None);
         }
@@ -83,12 +81,12 @@ impl SnapshotStore {
         Ok(Some((meta, state)))
     }
 
-    pub fn read(&self) -> io::Result<Option<super::Snapshot>> {
+    pub fn read(&self) -> io::Result<Option<Snapshot>> {
         let stored = self.stored.lock();
         stored
             .clone()
             .map(|meta| {
-                Ok(super::Snapshot {
+                Ok(Snapshot {
                     meta,
                     snapshot: self.read_payload()?,
                 })

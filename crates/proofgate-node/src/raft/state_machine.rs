@@ -10,16 +10,14 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias::StoredMembershipOf,
 };
-use proofgate_core::{
-    Consortium,
-    state::ClusterState,
-    v1::{self, Upgrade},
-};
+use proofgate_core::{Consortium, state::ClusterState, v1, v1::Upgrade};
 
 use super::{
-    AppliedState, CommandBatch, LogId, OpenError, RaftTypes, Snapshot, SnapshotMeta,
+    AppliedState, CommandBatch, LogId, RaftTypes, SnapshotMeta,
+    open_error::OpenError,
     signatures::memoize_signatures,
     snapshot::{SnapshotStore, StoredState, decode_snapshot, encode_snapshot},
+    types::Snapshot,
 };
 use crate::{failpoint, node::run_blocking};
 
@@ -241,3 +239,5 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         .await
     }
 }
+
+pub(super) type Raft = openraft::Raft<RaftTypes, StateMachine>;

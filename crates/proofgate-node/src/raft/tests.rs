@@ -4,8 +4,10 @@ use openraft::{
     RaftLogReader, StorageError,
     entry::RaftEntry,
     storage::{RaftLogStorage, RaftLogStorageExt},
-    testing::log::{StoreBuilder, Suite},
-    testing::log_id,
+    testing::{
+        log::{StoreBuilder, Suite},
+        log_id,
+    },
 };
 use proofgate_core::{
     BankId, Consortium, Digest, SubmissionId,
@@ -15,12 +17,14 @@ use proofgate_core::{
 use tempfile::TempDir;
 
 use super::{
-    AppliedState, CommandBatch, Entry, OpenError, RaftTypes, Vote,
+    AppliedState, CommandBatch, RaftTypes, Vote,
     entry_queue::split_commands,
     log_store::{LogStore, StoredLog},
+    open_error::OpenError,
     record_file::RecordFile,
     snapshot::SnapshotStore,
     state_machine::StateMachine,
+    types::Entry,
     write_counter::WriteCounter,
 };
 

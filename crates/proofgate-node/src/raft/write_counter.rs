@@ -6,7 +6,8 @@
 //! a log that was absent for a while is still recognized as intact.
 
 use std::{
-    fs::{self, File},
+    fs,
+    fs::File,
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use proofgate_core::{Digest, encoding};
 use serde::{Deserialize, Serialize};
 
-use super::{OpenError, disk::REJOINED_BIT};
+use super::{open_error::OpenError, types::REJOINED_BIT};
 use crate::{
     failpoint,
     files::{list_file_names, write_durably},

@@ -12,14 +12,12 @@ use std::{
     convert::Infallible,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
 pub use child::run_fallback_verifier;
 use proofgate_core::{
     Principal, Role, SubmissionId,
     decision::{Finding, Verdict, Verdicts, Verification},
-    timeouts::{CALL_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_transport::Status;
 use tokio::sync::Notify;

@@ -1,6 +1,6 @@
 //! Collects a majority's signatures on the statements in the log, and logs them in one entry.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use ed25519_dalek::Signature;
 use futures::{StreamExt, stream::FuturesUnordered};

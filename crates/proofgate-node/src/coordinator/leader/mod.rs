@@ -10,6 +10,7 @@ mod sealing;
 mod state;
 mod ticker;
 mod verification;
+mod view;
 
 use std::sync::Arc;
 
@@ -98,8 +99,8 @@ async fn handle_heartbeat(
     let mut view = leader.build_view();
     if view.is_quiet {
         leader.pool.lock().expect_quiet_interval(peer.principal);
-    } else if peer.principal != coordinator.node.principal {
-        coordinator.leader_connection.end_quiet_interval();
+    } else if peer.principal != leader.coordinator.node.principal {
+        leader.coordinator.leader_connection.end_quiet_interval();
     }
     if failpoint::trigger("false_view") {
         view.certified_count = u64::MAX;

@@ -3,20 +3,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
-    CoordinatorId, Principal, Role,
-    closing::{ClusterHealth, NodeHealth},
-    responsiveness::CoordinatorDelays,
-    timeouts::{HEARTBEAT_INTERVAL, QUIET_HEARTBEAT_INTERVAL, QUIET_MARGIN, Timeouts},
+    Principal, Role,
+    closing::NodeHealth,
+    timeouts::{HEARTBEAT_INTERVAL, QUIET_HEARTBEAT_INTERVAL, Timeouts},
 };
-use proofgate_proto::get_endpoint;
-use proofgate_transport::Endpoint;
 use tokio::time::Instant;
 
-use super::Leader;
 use crate::{
     leader_connection::ReceivedView,
     rpc::{Heartbeat, IngestLoad},
-    view::{IngestView, View, is_up},
+    view::{View, is_up},
 };
 
 /// A node that has been silent for this long is no longer listed.
@@ -27,13 +23,13 @@ const MAX_DELAYS_PER_NODE: usize = 32;
 const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
-    started_at: Instant,
+    pub(super) started_at: Instant,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
-    nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
+    pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
+pub(super) enum Kind {
     Ingest,
     Verifier,
 }
@@ -111,7 +107,7 @@ impl Pool {
         }
     }
 
-    fn list_ingest_roles(
+    pub(super) fn list_ingest_roles(
         &self,
         view: &View,
         upload_targets: &[Principal],
@@ -135,117 +131,8 @@ impl Pool {
     }
 }
 
-fn get_elapsed_ms(instant: Instant) -> u64 {
+pub(super) fn get_elapsed_ms(instant: Instant) -> u64 {
     instant.elapsed().as_millis() as u64
-}
-
-impl Leader {
-    pub(super) fn build_view(&self) -> View {
-        let voters = self.coordinator.replica.list_voters().into_keys().collect();
-        let waits = self.waits.lock().clone();
-        let pool = self.pool.lock();
-        let state = self.coordinator.applied.read();
-        let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
-        let mut view = View {
-            coordinators: committee.members.iter().map(get_endpoint).collect(),
-            voters,
-            registry: state.registry.clone(),
-            announcement: state.round.as_ref().map(|round| round.announcement.clone()),
-            remaining_ms: (state.round.as_ref())
-                .map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
-            certified_count: state.certificates.len() as u64,
-            public_blobs: state.list_public_blobs().collect(),
-            leader: Some(self.coordinator.node.principal),
-            leader_uptime_ms: get_elapsed_ms(pool.started_at),
-            waits,
-            ..View::default()
-        };
-        let live = (pool.nodes.iter())
-            .filter(|(_, (silent_since, _))| is_up(get_elapsed_ms(*silent_since)));
-        let reports =
-            live.map(|((node, _), (_, heartbeat))| (*node, &heartbeat.coordinator_delays[..]));
-        let delays = CoordinatorDelays::combine(&state.registry, reports);
-        for (&(node, kind), (silent_since, heartbeat)) in pool
-            .nodes
-            .iter()
-            .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node))
-        {
-            let silent_ms = get_elapsed_ms(*silent_since);
-            view.alarms.extend(heartbeat.alarms.iter().cloned());
-            if node.role == Role::Coordinator && is_up(silent_ms) {
-                view.round_trip_ms = view.round_trip_ms.max(heartbeat.round_trip_ms);
-            }
-            let is_registered = state.registry.get_site(node).is_some();
-            match (kind, &heartbeat.ingest) {
-                (Kind::Ingest, Some(load)) => {
-                    let member = view
-                        .coordinators
-                        .iter()
-                        .find(|member| member.principal == node)
-                        .cloned();
-                    let endpoint = member.or_else(|| {
-                        load.address.clone().map(|address| Endpoint {
-                            principal: node,
-                            address,
-                        })
-                    });
-                    let is_drained = !is_registered
-                        || exclusions.drained_nodes.contains(&node)
-                        || load.is_disk_failing;
-                    view.ingest.extend(endpoint.map(|endpoint| IngestView {
-                        endpoint,
-                        incarnation: heartbeat.incarnation,
-                        upload_count: load.upload_count,
-                        copy_delays: load.copy_delays.clone(),
-                        write_rate: load.write_rate,
-                        silent_ms,
-                        is_drained,
-                        is_slow: load.is_disk_slow
-                            || (node.role == Role::Coordinator
-                                && delays.is_slow(CoordinatorId(node.id))),
-                    }));
-                }
-                _ if node.role == Role::Verifier => view.verifiers.push((node, silent_ms)),
-                _ => {}
-            }
-        }
-        // One site beyond the quorum settles a disagreement. A new leader first gives all time to report.
-        let verifiers = view.verifiers.iter().filter(|(node, silent_ms)| {
-            is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
-        });
-        let site_count = state.registry.count_sites(verifiers.map(|(node, _)| *node));
-        let quorum = state
-            .round
-            .as_ref()
-            .map_or(&state.settings, |round| &round.settings)
-            .get_verdict_site_count();
-        view.verdict_site_count = quorum as u32;
-        let needs_tie_breaker = self.verification.has_unsettled_dispute();
-        let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
-        view.is_quiet = Duration::from_millis(view.remaining_ms) > QUIET_MARGIN
-            && live.all(|ingest| ingest.upload_count == 0);
-        view.needs_stand_ins =
-            (site_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
-        view
-    }
-
-    /// Describes the ingest roles that the view lists.
-    pub(super) fn build_health(&self) -> ClusterHealth {
-        let view = self.build_view();
-        let targets: Vec<_> = (view.list_upload_targets().iter())
-            .map(|target| target.endpoint.principal)
-            .collect();
-        let pool = self.pool.lock();
-        let listed = pool
-            .list_ingest_roles(&view, &targets)
-            .filter(|health| view.find_ingest(health.node).is_some());
-        ClusterHealth {
-            timeouts: view.get_timeouts(),
-            nodes: listed.collect(),
-            unlisted_silence: pool.started_at.elapsed(),
-            can_store_bodies: targets.len() >= view.get_copy_count(),
-        }
-    }
 }
 
 #[cfg(test)]
