@@ -78,6 +78,7 @@ their time; [docs/](../docs) has the current ones.
 | [idle-cluster.md](idle-cluster.md) | What an idle cluster and a small update cost in wake-ups, and the interval between log entries |
 | [retention.md](retention.md) | How aborted rounds stopped expiring models, and how checkpoints are chosen without a clock |
 | [model-replacement.md](model-replacement.md) | How a rollback becomes a certified link of the chain |
+| [code-structure.md](code-structure.md) | How the import cycles were removed, and why the rules of version 1 stay in the service |
 | [site-review.md](site-review.md) | What an independent review of the defenses against one hacked site found |
 | [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |

@@ -76,7 +76,7 @@ fn find_median(delays_ms: impl Iterator<Item = u32>) -> Option<u32> {
     (delays_ms.len() > 1).then(|| delays_ms[(delays_ms.len() - 1) / 2])
 }
 
-/// Decides when a leader that stays slow gives way. Times count from its election.
+/// Decides when a leader that stays slow resigns. Times count from its election.
 #[derive(Default)]
 pub struct Handover {
     slow_since: Option<Duration>,

@@ -29,7 +29,7 @@ const MAX_STATUS_MESSAGE_BYTES: usize = 4096;
 /// A larger response counts against the limits of its caller until it is sent.
 const MAX_UNTRACKED_RESPONSE_BYTES: usize = 16 * 1024;
 
-/// A download queues this much at a time, so that concurrent downloads take turns on a thread.
+/// A download queues this much at a time, so that concurrent downloads are interleaved on a thread.
 const DOWNLOAD_BATCH_BYTES: usize = 256 * 1024;
 
 type Handler = dyn Fn(Peer, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;

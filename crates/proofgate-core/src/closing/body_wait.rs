@@ -74,7 +74,7 @@ struct MissingBody {
     is_lost: bool,
     /// The part of the body window that has passed.
     waited: Duration,
-    /// The time since its latest byte or poll, without the time for which the service is to blame.
+    /// The time since its latest byte or poll, without the time that the service has caused.
     silence: Duration,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,

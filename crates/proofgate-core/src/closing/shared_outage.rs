@@ -16,7 +16,7 @@ const MAX_SPREAD: Duration = Duration::from_secs(1);
 /// An outage is detected among the uploads whose last bytes are at most this old.
 const MAX_AGE: Duration = STALL_TIMEOUT.saturating_add(MAX_SPREAD.saturating_mul(2));
 
-/// The time since the latest byte of one unfinished upload, whoever is to blame.
+/// The time since the latest byte of one unfinished upload, whatever its cause.
 #[derive(Clone, Copy)]
 pub(super) struct Silence {
     /// The node that received its latest byte.

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::pace::{Pace, REPLACEMENT_FACTOR};
 
-/// A source that has failed gets another turn after this time, this often.
+/// A source that has failed is retried after this time, this often.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FAILURE_COUNT: u32 = 3;
 /// A source that has declined a probe is asked again after this time.

@@ -26,7 +26,7 @@ use crate::{pages::PAGE_BYTES, run_blocking};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same while other transfers wait for its memory.
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A bank's upload gives way to a copy of the same body after this long without a byte.
+/// A bank's upload is preempted by a copy of the same body after this long without a byte.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most blocks in one write.
 const MAX_WRITE_BLOCKS: usize = 8;

@@ -78,7 +78,7 @@ impl DiskQueue {
         OperationGuard(self)
     }
 
-    /// Runs `write` on a blocking thread when it has its turn.
+    /// Runs `write` on a blocking thread once it has a permit.
     pub async fn run_write<T: Send + 'static>(
         &self,
         write: impl FnOnce() -> T + Send + 'static,

@@ -44,7 +44,7 @@ pub(super) struct Segment {
     slots: RwLock<BTreeMap<SubmissionId, u64>>,
     next_slot: AtomicU64,
     /// Linux reports a failed writeback to one sync per descriptor, whichever record it concerns. So syncs
-    /// take turns, and a record is durable only if none has failed since before its first write.
+    /// are serialized, and a record is durable only if none has failed since before its first write.
     sync_lock: Mutex<()>,
     failed_sync_count: AtomicU64,
     observer: Arc<dyn StoreObserver>,

@@ -93,7 +93,7 @@ impl FloorPlan {
         bank.0 as usize % self.count_holders()
     }
 
-    /// Lists every bank, with its turn if it sends a whole body on time.
+    /// Lists every bank, with its schedule if it sends a whole body on time.
     fn list_banks(&self) -> Vec<(BankRole, Option<BankSchedule>)> {
         use proofgate_checker::Behavior::{AbandonUpload, CommitOnly, Late, TrickleUpload};
         let roles = self.workload.assign_roles();

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 pub(super) const MAX_CHUNK_BYTES: usize = 128 * 1_024;
 const MIN_CHUNK_BYTES: u64 = 1_500;
-/// Connections take turns in chunks of 5 ms.
+/// Connections are interleaved in chunks of 5 ms.
 const CHUNKS_PER_SECOND: u64 = 200;
 /// An idle link saves this much of its capacity, which compensates for late timers.
 const BURST_NS: u64 = 4_000_000;
