@@ -83,6 +83,8 @@ their time; [docs/](../docs) has the current ones.
 | [test-review.md](test-review.md) | Whether the tests that replaced those of 0.1 are as strict |
 | [mutants.md](mutants.md) | Which checks of the core and the client could be removed unnoticed |
 | [user-check.md](user-check.md) | What an operator's and an ML team's use of the fixes found |
+| [verification-cost.md](verification-cost.md) | How verifiers are paced, and why a batch's fixed cost stayed |
+| [large-rosters.md](large-rosters.md) | What a coordinator needs for 30,000 banks |
 | [tensor-storage.md](tensor-storage.md) | How the Python package treats offloaded, quantized, sharded and 16-bit weights |
 | [near-saturation.md](near-saturation.md) | Why eight machines collapsed with a third of their CPU idle, and what made a body cheaper |
 | [replicated-sums.md](replicated-sums.md) | What a commitment to the masked rows would cost, if sums replaced the copies |

@@ -25,6 +25,18 @@ The running sum ran alone with 300 clients and 2,000,000 parameters, on a host t
 
 The script also sets one arena, which was not measured at this size.
 
+## Three runs at 2,000,000 parameters
+
+These are of `514595d` with the 4-bit step. Cells give the turnaround in s and the CPU per update in ms, for both rounds. The last column is the time that the virtual CPUs waited for their host.
+
+| Run | proofgate | FedAvg | Running sum | SecAgg+ | Waiting, s |
+|--:|---|---|---|---|--:|
+| 1 | 0.63, 0.68; 302, 283 | 28.8, 4.9; 205, 106 | 5.3, 3.6; 56, 49 | 49.3, 51.2; 266, 293 | 891 |
+| 2 | 0.36, 0.48; 257, 234 | 5.6, 4.0; 59, 49 | 4.8, 3.8; 51, 46 | | 44 |
+| 3 | 0.40, 0.50; 261, 236 | 5.7, 4.2; 61, 52 | 4.9, 3.6; 55, 45 | | 129 |
+
+With the exact step, one earlier run on a busy machine gave proofgate 0.66 and 0.62 s, and 271 and 279 ms.
+
 ## What went wrong
 
 - Python 3.11's fork server does not preload `__main__`, so it now preloads the client's module by name. Before that, a small run took 1,950 CPU-seconds.

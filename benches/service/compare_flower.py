@@ -173,7 +173,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", type=Path)
     parser.add_argument("--binary", type=Path, default=Path("target/release/proofgate"))
-    parser.add_argument("--step-bits", type=int, help="also run proofgate with this compact step")
     parser.add_argument("--flower", nargs="+", choices=get_args(Mode), default=get_args(Mode))
     arguments = parser.parse_args()
     text = arguments.workload.read_text()
@@ -181,19 +180,14 @@ def main() -> None:
     settings = workload.get("round", {})
     if unsupported := workload.keys() & {"link", "behavior", "fault", "retries"}:
         parser.error(f"Flower's clients cannot follow {', '.join(sorted(unsupported))}")
-    if "[round]\n" not in text or not settings.keys() >= {"dimension", "duration_s"}:
+    if not settings.keys() >= {"dimension", "duration_s"}:
         parser.error("the workload needs a [round] table with dimension and duration_s")
     if workload["banks"].get("participation", 1) != 1:
         parser.error("Flower's clients need banks.participation = 1")
 
-    variants = {"proofgate": text}
-    if bits := arguments.step_bits:
-        compact = text.replace("[round]\n", f"[round]\nstep_bits = {bits}\n")
-        variants[f"proofgate {bits} bits"] = compact
-    for name, variant in variants.items():
-        with tempfile.TemporaryDirectory() as directory:
-            figures, offsets = run_proofgate(arguments.binary, variant, Path(directory))
-        print_figures(name, figures)
+    with tempfile.TemporaryDirectory() as directory:
+        figures, offsets = run_proofgate(arguments.binary, text, Path(directory))
+    print_figures("proofgate", figures)
     os.environ.update(FLOWER_ENVIRONMENT | dict(os.environ))
     for mode in arguments.flower:
         print_figures(f"flower {mode}", list(run_flower(create_job(mode, settings, offsets))))
