@@ -20,7 +20,7 @@ Release 0.2 stopped waiting for a bank after 3 s of silence. That kept dead uplo
 |---|---|---|
 | The whole body window | 19 s at 2,000,000 parameters | Every real round has one |
 | 1 s and four round trips, from the deadline or from the latest byte | 1 s | A bank needs 1 s just to notice a stall, and 1.75 s to reach a coordinator. It would refuse uploads that 0.2 accepted |
-| **The same from the deadline, and 3 s from the latest byte** | 1 s; up to 3 s if it dies within 2 s of the deadline | Chosen |
+| **The same from the deadline, and 3 s from the latest byte** | 1 s; up to 3 s if it dies within 2 s of the deadline | Chosen; the 3 s were [shortened later](#a-bank-that-calls-failed-nodes-in-turn) |
 
 In four runs at a load of 380 to 550, `abandoned_uploads` was published 1.34, 1.38, 2.32 and 10.6 s after the deadline, with a turnaround of 2.4, 2.5, 3.3 and 11.9 s.
 The leader waited 1,025 ms for the dead uploads in the best run, and 4,133 ms in the worst, where honest receipts took up to 4.8 s.
@@ -66,7 +66,9 @@ The remaining 2.6 s are the first promise at the cap of the round trip, since th
 restarted silences end. That was not built: at full size, the round waits 2.6 s without any fault.
 
 Polls also cover two cases that the old rule missed: a node that only banks cannot reach, and a bank that returns at the deadline to find its node down. A hostile bank can hold the
-round for one body window by polling, as it could by trickling. A bank of 0.2 polls only after its last byte, so in mid-upload it now has 4.5 s after a node's failure, which covers two of its hedges.
+round for one body window by polling, as it could by trickling. A bank of 0.2 polls only after its last byte, so in mid-upload it now has about 5 s after a node's failure, which by reading covers two of its hedges.
+
+Those runs had the silence limit of 3 s. Since a stalled bank is seen at its first poll, `028a442` then shortened the limit to 1 s and the bank's time to reconnect.
 
 ## The library
 
