@@ -18,7 +18,7 @@ case $scope in
     tests='not test(/large_update|released_shards|parallel_prover|every_coordinate_value/)'
     ;;
   core)
-    files=(charter committee receipt refusal signed statements submission state/round_orders)
+    files=(charter committee consortium receipt refusal signed statements submission state/round_orders)
     tests='test(/^(admission|formats|round_orders|signatures|trust|snapshots)::/)'
     options=(--cargo-arg --test=scenarios)
     opt_level=0
