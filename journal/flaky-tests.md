@@ -1,0 +1,27 @@
+# Flaky tests
+
+CI failed once in `paused_key_holder_delays_no_decision_until_it_returns`, and three other fault tests had each failed once on a loaded machine.
+
+## What reproduced them
+
+Each test ran in a process of its own, in random order, on machines with 8 cores.
+
+| Load | Result |
+|---|---|
+| 8 to 20 tests at once, at a load average of 20 to 170 | No failure in the first 5,000 runs |
+| 24 of the suspected tests at once, at a load average of 300 | 4 failures in about 220 runs |
+| 10 of the suspected tests, and 16 busy processes of a higher priority in bursts of up to 2 s | 12 failures in 331 runs |
+| 8 tests that share 1,000 disk operations per second | 2 simulations were invalid, because a bank started over 1 s late |
+
+A steady load slows all nodes alike. Bursts make one node late, which starts fallback verifiers and moves uploads.
+
+## Causes
+
+- **The paused key holder.** The test paused one fixed follower, and the holders ask in random order. It now pauses the first follower that is asked. The leader lacks half of the keys, so there always is one.
+- **The faulty verifier of a holder** sometimes got no proof. The first guess was that the holder counted as slow and took no body. With every body uploaded to that holder, 11 runs still failed. When verifiers start late, the holder starts a fallback verifier, whose polls precede the test's. The test now disables it.
+- **The refused upload** could last less than the second that a sample needs. Starting the clock after 10% of the body left a rarer failure. Its probable cause is a change of node, after which the bank sends bytes again and measures a higher rate. The test now compares the sample with the rate of the link.
+- **A replacement of a coordinator** failed because of a bug. An operator read the committee, and then waited for a majority of it. If the replaced member stopped at that moment and another was down, the command ran into its timeout. The read now follows a change of the committee.
+- **A list of PyTorch arrays** was refused whenever the 4 random values of a running mean were all positive. That was a bug too, since every mean after a ReLU is positive. The Python tests now seed their generators.
+- **The Python test of arrival orders** made 8 submissions in sequence within a round of 6 s. It now stops round time with a failpoint.
+
+The other Python tests, the operations tests and the simulations still run against real deadlines of a few seconds.
