@@ -131,7 +131,7 @@ impl Run {
             .to_vec()
     }
 
-    /// Returns the round that one member has sealed, if the logs of all hold its complete accepted set.
+    /// Returns the round that a majority has sealed, if the logs of all hold its complete accepted set.
     fn find_finishable_round(&mut self) -> Option<u64> {
         let round = self.replicas[0].state.round.clone()?;
         let members = Vec::from_iter(self.list_members(&round.committee));
@@ -153,7 +153,8 @@ impl Run {
                 .as_ref()
                 .is_some_and(|it| it.statement.head == head)
         };
-        members.iter().all(has_head).then_some(round.get_number())
+        let seal_count = members.iter().filter(|index| has_head(index)).count();
+        (seal_count >= round.committee.get_majority()).then_some(round.get_number())
     }
 
     fn list_members(&self, committee: &Committee) -> impl Iterator<Item = usize> {
