@@ -25,9 +25,7 @@ use proofgate_transport::{Status, call_hedged};
 
 pub use self::replacement::ReplacementProgress;
 use crate::{
-    Error, OperatorConfig, Session,
-    answer_error::AnswerError,
-    failover::{SHORT_POLL, Schedule},
+    Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule,
     observation::Request,
 };
 
@@ -378,22 +376,6 @@ impl Operator {
     /// them, because orders that change settings, and the upgrade, restate them.
     pub async fn get_administration(&self) -> Result<Administration, Error> {
         self.0.follow_committee().await?;
-        loop {
-            // After a change, the earlier committee may never have a majority again.
-            tokio::select! {
-                result = self.0.call_majority(GetAdministration, Schedule::BULK) => return result,
-                result = self.wait_for_committee_change() => result?,
-            }
-        }
-    }
-
-    async fn wait_for_committee_change(&self) -> Result<(), Error> {
-        let get_version = || self.0.get_committees().get_latest().version;
-        let initial_version = get_version();
-        while get_version() == initial_version {
-            tokio::time::sleep(SHORT_POLL).await;
-            self.0.follow_committee().await?;
-        }
-        Ok(())
+        (self.0.call_majority(GetAdministration, Schedule::BULK)).await
     }
 }
