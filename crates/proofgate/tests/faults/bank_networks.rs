@@ -350,15 +350,25 @@ async fn bank_that_polls_is_awaited_although_no_byte_of_its_body_arrives() {
     let mut setup = create_setup(60_000, 1);
     setup.settings.min_upload_rate = 10_000;
     let cluster = Cluster::start(setup).await;
-    cluster.open_round().await;
+    let round = cluster.open_round().await;
     let bank = LinkedBank::prepare(&cluster, 1).await;
     let submission = bank.prepared.load_submission().await.unwrap();
     let poll = || (bank.bank.get_session()).send_header(&submission, SendOptions::default());
     poll().await.unwrap();
-    let end = start_clock(&cluster).await + Duration::from_secs(5);
-    while Instant::now() < end {
-        poll().await.unwrap();
-        sleep(Duration::from_millis(200)).await;
+    let poll_forever = async {
+        loop {
+            poll().await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let pass_deadline = async {
+        cluster.release_clock();
+        round.wait_for_phase(Phase::Closed).await;
+        sleep(Duration::from_secs(5)).await;
+    };
+    tokio::select! {
+        () = poll_forever => {}
+        () = pass_deadline => {}
     }
     bank.expect_receipt().await;
     cluster.assert_no_exits();
