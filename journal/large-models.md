@@ -66,6 +66,9 @@ The gap was largest with a frozen base. Python copied every frozen tensor in ord
 row "after" also leaves Python's copy of the model out of the timed part. Each new process derived the generators on one thread, and now uses all cores, which the noise hid. The CLI must
 read and hash its base in every call, 8 to 10 s for 4 GiB. That is its remaining gap.
 
+A later comparison on an idle machine found no gap above 16%, but a fault that all three shared. Without link-time optimization, the Gram matrix's `fold` was not inlined into its vector versions, and the
+matrix took 45% of a submission's CPU at 64,000,000 parameters. With a plain loop, proving 32,000,000 on 8 threads took 5.2 s against 8.7 s, in one concurrent pair on a busy machine. The default build was not compared.
+
 ## Refusing from the header
 
 Whether a pair of tensors named like a mean and a variance is trained depends on their values, so the header alone gives only a lower bound of the dimension. The early check leaves

@@ -18,7 +18,7 @@ These runs fixed the interval. They had the sites of `distant_sites`, with 300 b
 | **120** | 3.0, 3.8 | 19.5, 24.2 | 1.63, 1.65 | 2.17, 2.20 |
 | 200 | 2.5, 2.9 | 17.0, 18.4 | 1.82, 1.83 | 2.26, 2.26 |
 
-The median rises in steps of about one round trip, for a reason that was not found. In two traced runs, at 10 and 120 ms, the stages' medians added up to 1.51 and 1.53 s.
+The median rises in steps of about one round trip, for a reason that was not found. In two traced runs, at 10 and 120 ms, the stages' medians both added up to 1.51 s.
 
 The interval is now half the round trip between sites plus a third of the upload at 100 Mbit/s, and 200 ms at most. It is also capped at 32 us per generator, beyond which little is left to gain,
 so small models on one site keep their 4 ms. It shrinks towards the deadline. The pacer used to carry up to two long intervals past the deadline, and now carries none.
