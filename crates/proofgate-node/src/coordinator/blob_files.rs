@@ -137,12 +137,14 @@ impl BlobFiles {
 
     /// Deletes the files among `file_names` that this call and the previous one both find unreferenced.
     /// A whole round lies between two calls, so a blob whose log entry is still on its way survives.
+    /// A file that cannot be deleted stops nothing; its error is returned at the end.
     pub fn collect_garbage(
         &self,
         file_names: &[String],
         referenced: &HashSet<Digest>,
     ) -> io::Result<()> {
         let (mut unreferenced, mut frozen_paths) = (HashSet::new(), Vec::new());
+        let mut has_unreadable_model = false;
         for name in file_names {
             let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
             let (path, Ok(hash)) = (self.directory.join(name), stem.parse()) else {
@@ -154,7 +156,7 @@ impl BlobFiles {
                     Ok(file) => frozen_paths.push(file.frozen_path),
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
                     Err(error) if is_corruption(&error) => {}
-                    Err(error) => return Err(error),
+                    Err(_) => has_unreadable_model = true,
                 }
             }
             if ["", TRAINED_EXTENSION, FROZEN_EXTENSION].contains(&extension)
@@ -163,12 +165,17 @@ impl BlobFiles {
                 unreferenced.insert(path);
             }
         }
-        unreferenced.retain(|path| !frozen_paths.contains(path));
+        // An unreadable model may need any frozen file.
+        unreferenced.retain(|path| {
+            let is_frozen = path.extension().is_some_and(|it| it == FROZEN_EXTENSION);
+            !(frozen_paths.contains(path) || (is_frozen && has_unreadable_model))
+        });
         let mut garbage = self.garbage.lock();
         let (expired, candidates): (HashSet<_>, _) =
             (unreferenced.into_iter()).partition(|path| garbage.contains(path));
         *garbage = candidates;
-        expired.into_iter().try_for_each(fs::remove_file)
+        let results = Vec::from_iter(expired.into_iter().map(fs::remove_file));
+        results.into_iter().collect()
     }
 }
 
@@ -298,6 +305,21 @@ mod tests {
         assert!(fixture.read_model(third).await.is_some());
         (0..4).for_each(|_| fixture.collect_garbage(&[]));
         assert_eq!(fixture.list_paths(""), [] as [PathBuf; 0]);
+    }
+
+    #[tokio::test]
+    async fn unreadable_model_keeps_its_frozen_file_and_no_other_garbage() {
+        let (fixture, model) = (Fixture::create(), create_model(1.0, 0));
+        let blob = fixture.write_model(&model);
+        let garbage = fixture.write_model(&Bytes::from_static(b"garbage"));
+        let [_, path] = fixture.files.get_paths(blob.hash);
+        let contents = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        (0..3).for_each(|_| fixture.collect_garbage(&[blob]));
+        assert!(!fixture.files.has_blob(garbage.hash));
+        write_durably(&path, &[&contents]).unwrap();
+        assert!(fixture.read_model(blob).await == Some(model));
     }
 
     #[tokio::test]

@@ -277,9 +277,11 @@ impl BlobStore {
         };
         if certified > collected_at {
             let files = self.files.clone();
-            run_blocking(move || files.collect_garbage(&file_names, &referenced))
-                .await
-                .map_err(to_retry)?;
+            // A retry within the round would delete the blobs whose log entries are on their way.
+            let collect = move || files.collect_garbage(&file_names, &referenced);
+            if let Err(error) = run_blocking(collect).await {
+                tracing::warn!(%error, "cannot delete an unreferenced blob");
+            }
         }
         if let Err(status) = self.restore_blobs().await {
             tracing::warn!(cause = status.message(), "cannot restore a blob");

@@ -147,6 +147,20 @@ async fn corrupt_blobs_are_never_served_and_are_replaced() {
     cluster.assert_no_exits();
 }
 
+/// A link to itself stands for a file whose reads fail with `EIO`.
+#[tokio::test]
+async fn unreadable_model_file_does_not_stop_the_repair_of_other_blobs() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let directory = (cluster.get_data_path(cluster.list_coordinators()[0])).join("blobs");
+    let link = directory.join(format!("{}.trained", BlobRef::compute(&[]).hash));
+    std::os::unix::fs::symlink(&link, &link).unwrap();
+    cluster.run_round().await;
+    let (state, _) = cluster.get_session(1).get_model_state(None).await.unwrap();
+    let path = directory.join(state.model.hash.to_string());
+    wait_until("the model's file", async || fs::remove_file(&path).is_ok()).await;
+    wait_until("the repair of the model's file", async || path.exists()).await;
+}
+
 #[tokio::test]
 async fn coordinator_with_a_corrupt_log_rejoins() {
     let cluster = Cluster::start(Setup::default()).await;
