@@ -4,7 +4,7 @@
 //! or a connection that a NAT has dropped. So at the *broadcast time*, one reconnection before the deadline, a bank
 //! without a logged header connects to every coordinator, and from then on sends its header to all at once.
 
-use std::time::Duration;
+use std::{iter, time::Duration};
 
 use proofgate_core::timeouts::{STALL_TIMEOUT, compute_broadcast_lead_time};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -83,10 +83,12 @@ impl Session {
         self.connect_to_coordinators(time);
     }
 
-    /// Keeps the connections that were opened at `broadcast_time`.
+    /// Keeps the connections that were opened at `broadcast_time`, and that of the preferred coordinator. If
+    /// that one works, the header waits for no handshake; if not, the other coordinators log it.
     fn connect_to_coordinators(&self, broadcast_time: Instant) {
         let max_silence = MAX_TRUSTED_SILENCE + broadcast_time.elapsed();
-        for (_, endpoint) in &self.list_coordinators(None) {
+        let max_silences = iter::once(Duration::MAX).chain(iter::repeat(max_silence));
+        for ((_, endpoint), max_silence) in self.list_coordinators(None).iter().zip(max_silences) {
             self.0.client.renew_connection(endpoint, max_silence);
         }
     }
@@ -100,7 +102,11 @@ pub(crate) async fn prepare_connections(
 ) -> Option<()> {
     let find_broadcast_time = || get_session()?.find_broadcast_time(round);
     let lead_time = Duration::from_secs_f64(rand::random_range(COORDINATOR_CHECK_SECONDS));
-    if let Some(check_time) = (deadline.checked_sub(lead_time)).filter(|it| Instant::now() < *it) {
+    // A distant bank's broadcast time can precede the check, which must not delay the handshakes.
+    let check_period = Instant::now()..find_broadcast_time()?;
+    if let Some(check_time) =
+        (deadline.checked_sub(lead_time)).filter(|it| check_period.contains(it))
+    {
         sleep_until(check_time).await;
         _ = timeout_at(find_broadcast_time()?, Box::pin(get_session()?.get_round())).await;
     }

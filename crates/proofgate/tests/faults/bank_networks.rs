@@ -199,6 +199,26 @@ async fn header_of_the_last_moment_passes_unreachable_coordinators_and_a_nat() {
     cluster.assert_no_exits();
 }
 
+/// The clock is held, so only the bank's own deadline passes. No later handshake completes.
+#[tokio::test]
+async fn header_after_the_broadcast_time_waits_for_no_handshake() {
+    let mut setup = create_setup(4_096, 1);
+    // At the broadcast time, the latest ping is about 400 ms old.
+    setup.settings.duration = Duration::from_millis(1_220);
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let round = bank.await_next_round().await.unwrap();
+    link.state.lock().round_trip = Duration::from_secs(3_600);
+    let update = vec![1_i16; round.model.get_dimension()];
+    let prepared = bank.prepare(&round, update).await.unwrap();
+    let submission = prepared.load_submission().await.unwrap();
+    sleep_until(round.deadline.into()).await;
+    let send = (bank.get_session()).send_header(&submission, SendOptions::default());
+    run_with_timeout("the header", send).await.unwrap();
+}
+
 /// The coordinators become unreachable once the header is logged. Long polls would find the third after the silence limit.
 #[tokio::test]
 async fn small_body_passes_two_unreachable_coordinators_within_the_silence_limit() {
