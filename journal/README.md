@@ -88,4 +88,4 @@ their time; [docs/](../docs) has the current ones.
 | [tensor-storage.md](tensor-storage.md) | How the Python package treats offloaded, quantized, sharded and 16-bit weights |
 | [near-saturation.md](near-saturation.md) | Why eight machines collapsed with a third of their CPU idle, and what made a body cheaper |
 | [replicated-sums.md](replicated-sums.md) | What a commitment to the masked rows would cost, if sums replaced the copies |
-| [flaky-tests.md](flaky-tests.md) | Which load reproduced rare test failures, and the two bugs among their causes |
+| [flaky-tests.md](flaky-tests.md) | Which load reproduced rare test failures, and the bugs among their causes |

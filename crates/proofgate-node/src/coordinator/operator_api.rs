@@ -1,11 +1,12 @@
 //! The operator's RPCs.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{
     BankSizes, BlobRef, Charter, Digest, Principal, Signed, Violation,
     state::{ClusterState, Command, ModelChange, Operation, Order, Phase},
+    timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
@@ -18,6 +19,7 @@ use proofgate_proto::{
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
+use tokio::time::{Instant, sleep};
 
 use super::{blobs::BlobStore, status::StatusReporter};
 use crate::{
@@ -25,6 +27,7 @@ use crate::{
     monitor::ClusterSource,
     node::{Node, run_blocking},
     raft::{AppliedState, Replica},
+    view::View,
 };
 
 pub(super) struct OperatorApi {
@@ -337,16 +340,30 @@ impl OperatorApi {
     /// Refuses an action that would stop the cluster, given the nodes that are up now.
     async fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
         use Operation::{Drain, ReplaceCoordinator, Revoke};
-        // A refused order goes to a second coordinator, which must not accept it on an older view.
-        if matches!(operation, Drain(_) | ReplaceCoordinator { .. } | Revoke(_)) {
-            let start = Some(tokio::time::Instant::now());
-            (self
-                .leader_connection
-                .wait_for_state(|state| state.received_at >= start))
-            .await;
+        let (connection, start) = (&self.leader_connection, Instant::now());
+        if !matches!(operation, Drain(_) | ReplaceCoordinator { .. } | Revoke(_)) {
+            return self.check_against_view(operation, &connection.get_state().view);
         }
-        let received = self.leader_connection.get_state();
-        let view = &received.view;
+        loop {
+            // A refused order goes to a second coordinator, which must not accept it on an older view.
+            let now = Some(Instant::now());
+            (connection.wait_for_state(|state| state.received_at >= now)).await;
+            let received = connection.get_state();
+            let result = self.check_against_view(operation, &received.view);
+            // A new leader has not yet heard from every node that is up.
+            let leader_uptime = Duration::from_millis(received.view.leader_uptime_ms);
+            if result.is_ok() || leader_uptime.max(start.elapsed()) >= NODE_LOST_TIMEOUT {
+                return result;
+            }
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    fn check_against_view(
+        &self,
+        operation: &Operation,
+        view: &View,
+    ) -> Result<(), AvailabilityError> {
         let is_up_without = |node: Principal, leaver: Principal| {
             node != leaver && view.find_live_ingest(node).is_some()
         };
