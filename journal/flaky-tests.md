@@ -23,6 +23,7 @@ A steady load slows all nodes alike. Bursts make one node late, which starts fal
 - **The bank that polls** waited for the remaining time to fall, in a round of 1 s. A coordinator extrapolates a stopped clock, so after a slow proof that time was already 0. The test now polls from the start, and waits for the close.
 - **A replacement of a coordinator** failed because of a bug. An operator read the committee, and then waited for a majority of it. If the replaced member stopped at that moment and another was down, the command ran into its timeout. The read now follows a change of the committee.
 - **The replacement of every founder** was refused 1.4 s after an election, because too few voters counted as up. Heartbeats in a quiet cluster are 800 ms apart, so a new leader may not have heard from a node yet. Such a refusal now waits until the leader has led for 3 s.
+- **The tests of `doctor` and of the metrics** waited for one coordinator's view, and then asserted on another's, which those 800 ms made older. They now wait for every coordinator.
 - **A list of PyTorch arrays** was refused whenever the 4 random values of a running mean were all positive. That was a bug too, since every mean after a ReLU is positive. The Python tests now seed their generators.
 - **The Python test of arrival orders** made 8 submissions in sequence within a round of 6 s. It now stops round time with a failpoint.
 

@@ -146,9 +146,6 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
         .start_nodes()
         .await;
     let shell = preload_host_faults(cluster.get_bank_shell(1));
-    let session = cluster.operator.get_session();
-    let is_listed = async || session.get_round().await.unwrap().sources.len() == 4;
-    wait_until("the ingest node is listed", is_listed).await;
     let faulty = shell.with_variable("HOST_FAULTS", "no_bbr");
     let diagnosis = expect_problem(&faulty, DOCTOR, "warning", "bbr", "uploads use reno");
     let nodes = diagnosis["nodes"].as_array().unwrap();

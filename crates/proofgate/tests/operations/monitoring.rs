@@ -30,18 +30,14 @@ async fn start_monitored_cluster() -> (TestCluster, Principal) {
     bank.submit(&bank.await_round(2).await.unwrap(), vec![1i16; DIMENSION])
         .await
         .unwrap();
-    let coordinator = parse_principal("coordinator-1");
-    wait_until(
-        "coordinator-1 knows the receipt and the alarm",
-        async || {
-            let status = cluster.get_status(coordinator).await;
-            status.is_ok_and(|status| {
-                status.rounds[0].accepted_count == 1 && !status.alarms.is_empty()
-            })
-        },
-    )
-    .await;
-    (cluster, coordinator)
+    cluster
+        .wait_for_every_status("the receipt and the alarm are known", |status| {
+            let has_alarm = (status.alarms.iter()).any(|it| it.kind == "certificate_expiring");
+            let latest = status.rounds.first();
+            has_alarm && latest.is_some_and(|round| round.accepted_count == 1)
+        })
+        .await;
+    (cluster, parse_principal("coordinator-1"))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, ops::Deref, time::Duration};
 
 use futures::future::join_all;
 use proofgate_client::{Bank, EndedRound, Operator};
-use proofgate_core::{BankId, Principal, RoundSettings};
+use proofgate_core::{BankId, Principal, Role, RoundSettings};
 use proofgate_model::TrainingSettings;
 use proofgate_proto::status::ClusterStatus;
 use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
@@ -78,13 +78,30 @@ impl TestCluster {
         }
     }
 
-    /// Starts every node and waits until all are ready. Rounds are paused.
+    /// Starts every node, and waits until all are ready and in every coordinator's view. Rounds are paused.
     pub async fn start_nodes(self) -> Self {
         self.cluster.start().await.unwrap();
-        for directory in self.get_directory().list_nodes().unwrap() {
+        let directories = self.get_directory().list_nodes().unwrap();
+        for directory in &directories {
             wait_until_ready(self.get_monitor_address(directory.node)).await;
         }
+        let are_all_up = |status: &ClusterStatus| {
+            status.nodes.iter().filter(|node| node.is_up).count() == directories.len()
+        };
+        (self.wait_for_every_status("every node is up", are_all_up)).await;
         self
+    }
+
+    /// Waits for `is_satisfied` on each coordinator. Their views differ for up to a heartbeat interval.
+    pub async fn wait_for_every_status(
+        &self,
+        description: &str,
+        is_satisfied: impl Fn(&ClusterStatus) -> bool,
+    ) {
+        for node in self.list_nodes(Role::Coordinator) {
+            let holds = async || (self.get_status(node).await).is_ok_and(|it| is_satisfied(&it));
+            wait_until(&format!("{description} on {node}"), holds).await;
+        }
     }
 
     /// Starts three coordinators without dedicated nodes.
