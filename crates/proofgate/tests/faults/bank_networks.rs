@@ -13,7 +13,7 @@ use proofgate_core::{BankId, Refusal, Role, state::Phase};
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
 /// A bank with a proven submission.
 struct LinkedBank {
@@ -296,14 +296,14 @@ async fn coordinators_take_the_bodies_of_banks_that_reach_no_ingest_node() {
     cluster.open_round().await;
     let banks = join_all((1..=10).map(|id| LinkedBank::prepare(&cluster, id))).await;
     for bank in &banks {
-        let targets = bank
-            .bank
-            .get_session()
-            .get_round()
-            .await
-            .unwrap()
-            .upload_targets;
-        assert!(targets.iter().all(|it| it.principal.role == Role::Ingest));
+        // Coordinators take bodies until a new leader has heard from the ingest nodes.
+        let targets = wait_for("a placement on ingest nodes", async || {
+            let info = bank.bank.get_session().get_round().await.unwrap();
+            let mut roles = info.upload_targets.iter().map(|it| it.principal.role);
+            let has_only_ingest = roles.len() == 3 && roles.all(|role| role == Role::Ingest);
+            has_only_ingest.then_some(info.upload_targets)
+        })
+        .await;
         let addresses = targets.into_iter().map(|target| target.address);
         bank.link.state.lock().blocked_addresses.extend(addresses);
     }
