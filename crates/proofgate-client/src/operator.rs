@@ -238,7 +238,7 @@ impl Operator {
     ) -> Result<(), Error> {
         let (id, identity) = (Digest(rand::random()), self.0.get_identity());
         let send = async {
-            let mut refusing_coordinator = None;
+            let (mut refusing_coordinator, mut is_repeated) = (None, false);
             loop {
                 let head = self.get_chain_head().await?;
                 let operation = create_operation().await?;
@@ -263,8 +263,17 @@ impl Operator {
                     .call_coordinators(request, schedule, |_| Ok(()))
                     .await?
                 {
-                    OrderOutcome::Applied if self.confirm_order(id).await => return Ok(()),
-                    OrderOutcome::Applied => {}
+                    OrderOutcome::Applied => {
+                        // Each repetition signs another order with this id, and a lying leader can give each
+                        // coordinator a different one. Those with the same head hold the same order.
+                        let head = match is_repeated {
+                            true => self.get_chain_head().await?,
+                            false => None,
+                        };
+                        if self.confirm_order(id, head).await {
+                            return Ok(());
+                        }
+                    }
                     OrderOutcome::Refused(cause) => {
                         let sender = self.0.list_coordinators(None)[0].1.principal;
                         if *refusing_coordinator.get_or_insert(sender) != sender {
@@ -277,6 +286,7 @@ impl Operator {
                         self.0.record_cause("another order came first".into())
                     }
                 }
+                is_repeated = true;
                 self.0.skip_preferred_coordinator();
             }
         };
@@ -286,9 +296,9 @@ impl Operator {
             .await
     }
 
-    /// Returns whether a majority has applied the order with `id`. Every other majority then has a member
-    /// that signs no later round without it.
-    async fn confirm_order(&self, id: Digest) -> bool {
+    /// Returns whether a majority has applied the order with `id`, and has `expected_head` if that is given.
+    /// Every other majority then has a member that signs no later round without it.
+    async fn confirm_order(&self, id: Digest, expected_head: Option<Digest>) -> bool {
         let coordinators = self.0.list_coordinators(None);
         let Schedule {
             attempt_timeout,
@@ -296,11 +306,11 @@ impl Operator {
             ..
         } = Schedule::IMMEDIATE;
         let confirm = async |endpoint| {
-            let is_applied = self
-                .0
-                .get_client()
-                .call(endpoint, FindOrder(id), attempt_timeout)
-                .await?;
+            let client = self.0.get_client();
+            let is_applied = (client.call(endpoint, FindOrder(id), attempt_timeout)).await?
+                && (expected_head.is_none()
+                    || client.call(endpoint, GetChainHead, attempt_timeout).await?
+                        == expected_head);
             is_applied
                 .then_some(())
                 .ok_or_else(|| Status::not_found(format!("{endpoint} has not applied it")))

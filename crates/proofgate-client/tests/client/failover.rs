@@ -473,3 +473,18 @@ async fn a_retried_operation_keeps_its_id() {
         .unwrap_err();
     assert!(matches!(error, Error::OperationRefused(cause) if cause == "no model is loaded"));
 }
+
+/// A lying leader can give each coordinator another of the signed orders. No majority then holds any of them,
+/// and an eviction may keep an earlier order that has failed.
+#[tokio::test]
+async fn order_that_was_signed_twice_succeeds_only_if_a_majority_holds_the_same_one() {
+    for (is_forked, timeout_s) in [(false, 60), (true, 3)] {
+        let cluster = Cluster::start(1).await;
+        (0..3).for_each(|index| cluster.set_fault(index, Fault::SupersedingOrders { is_forked }));
+        let mut config = cluster.create_config(Principal::new(Role::Operator, 0));
+        config.timeouts.request = Duration::from_secs(timeout_s);
+        let operator = Operator::open(&config).unwrap();
+        let result = operator.operate(Operation::Pause).await;
+        assert_eq!(result.is_err(), is_forked, "{result:?}");
+    }
+}

@@ -49,6 +49,11 @@ pub enum Fault {
     RequestingBodies,
     /// Applies an operation, and then fails.
     LosingResponses,
+    /// Answers the first order with `Superseded`, until it is signed with a later time.
+    SupersedingOrders {
+        /// Whether the node then has a head of the operators' chain that no other has.
+        is_forked: bool,
+    },
 }
 
 pub struct Node {
@@ -241,8 +246,12 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route(node, |node: Arc<Node>, _, _: ListOrders| async move {
             Ok(node.service.lock().orders.clone())
         })
-        .route(node, |_: Arc<Node>, _, GetChainHead| async {
-            Ok(Some(Digest::default()))
+        .route(node, |node: Arc<Node>, _, GetChainHead| async move {
+            let is_forked = matches!(
+                *node.fault.lock(),
+                Fault::SupersedingOrders { is_forked: true }
+            ) && node.service.lock().order_times.len() > 1;
+            Ok(Some(Digest([u8::from(is_forked) * node.id.0 as u8; 32])))
         })
         .route(
             node,
@@ -498,9 +507,13 @@ impl Node {
         Operate(order): Operate,
     ) -> Result<OrderOutcome, Status> {
         let fault = self.begin_call("Operate").await?;
-        self.service.lock().operation_ids.push(order.statement.id);
+        let mut service = self.service.lock();
+        service.operation_ids.push(order.statement.id);
+        service.order_times.insert(order.statement.unix_time_s);
+        let is_first = service.order_times.len() == 1;
         match (fault, &order.statement.operation) {
             (Fault::LosingResponses, _) => Err(Status::unavailable("the leader changed")),
+            (Fault::SupersedingOrders { .. }, _) if is_first => Ok(OrderOutcome::Superseded),
             (_, state::Operation::Pause) => Ok(OrderOutcome::Applied),
             _ => Ok(OrderOutcome::Refused("no model is loaded".into())),
         }

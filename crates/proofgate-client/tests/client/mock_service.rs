@@ -42,6 +42,7 @@ pub struct Service {
     profile: UpdateProfile,
     pub orders: Vec<Arc<Signed<Order>>>,
     pub operation_ids: Vec<Digest>,
+    pub order_times: std::collections::BTreeSet<u64>,
     /// This many of the first nodes are reported to be down while a round is pending.
     pub down_count: usize,
     chain_head: Digest,
@@ -69,6 +70,7 @@ impl Service {
             orders: Vec::new(),
             chain_head: consortium.get_charter().unwrap().compute_digest(),
             operation_ids: Vec::new(),
+            order_times: Default::default(),
             down_count: 0,
             subset_keys: (0..3).map(|_| SecretKey::generate()).collect(),
         }
