@@ -24,6 +24,8 @@ pub struct Oracle {
     adversary: Option<CoordinatorId>,
     signers: BTreeMap<Digest, BTreeSet<CoordinatorId>>,
     announcements: BTreeMap<Digest, Announcement>,
+    /// The version of the committee under which each announcement was first seen.
+    committee_versions: BTreeMap<Digest, u32>,
     batches: BTreeMap<Digest, (AcceptanceBatch, Vec<Acceptance>)>,
     /// The submissions on which verifiers of two sites have given the verdict "valid".
     pub verified: BTreeMap<Digest, &'static Proof>,
@@ -39,6 +41,7 @@ impl Oracle {
             adversary,
             signers: BTreeMap::new(),
             announcements: BTreeMap::new(),
+            committee_versions: BTreeMap::new(),
             batches: BTreeMap::new(),
             verified: BTreeMap::new(),
             rounds: BTreeMap::new(),
@@ -65,8 +68,9 @@ impl Oracle {
     pub fn observe_state(&mut self, state: &ClusterState) {
         let Some(round) = &state.round else { return };
         let announcement = &round.announcement.statement;
-        let entry = self.announcements.entry(announcement.compute_digest());
-        entry.or_insert_with(|| announcement.clone());
+        let digest = announcement.compute_digest();
+        (self.announcements.entry(digest)).or_insert_with(|| announcement.clone());
+        (self.committee_versions.entry(digest)).or_insert(round.committee.version);
         for (batch, leaves) in (0..).map_while(|index| round.ledger.get_batch(index)) {
             let entry = self.batches.entry(batch.statement.compute_digest());
             entry.or_insert_with(|| (batch.statement.clone(), leaves.to_vec()));
@@ -145,12 +149,14 @@ impl Oracle {
             announcement.min_participants > 0,
             "min_participants: below the floor"
         );
+        let version = self.committee_versions[&announcement.compute_digest()] as usize;
         for (subset, members) in self.committee.list_subsets().iter().enumerate() {
             assert!(
                 members
                     .iter()
                     .any(|member| Some(member.id) == self.adversary)
-                    || find_subset_key(announcement.subset_keys[subset].0).is_some(),
+                    || announcement.subset_keys[subset].0
+                        == get_subset_key(subset + version).get_public_key(),
                 "secret_keys: the adversary chose the key of subset {subset}"
             );
         }
