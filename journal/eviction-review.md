@@ -58,7 +58,7 @@ A bank's process starts at the coordinator that its id selects. An evicted one t
 A second call at every start would add a connection per bank.
 
 Seed 9424 of the eviction's simulation fails, and the seeds before it pass. It has an adversary, a replacement and a lost disk together, with 4 coordinators. A certificate is then only at the replaced member, and the eviction cannot complete.
-Asking that member would not suffice: it exits once it learns of its replacement, and it may have the only copy of the model too.
+Asking that member would not suffice: it exits once it learns of its replacement, and it may have the only copy of the model too. A [third review](eviction-recheck.md) gave the operator a way out.
 
 ## Measurements
 

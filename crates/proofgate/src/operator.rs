@@ -67,6 +67,9 @@ enum OperatorCommand {
         /// Such as coordinator-2
         #[arg(value_parser = parse_coordinator)]
         coordinator: CoordinatorId,
+        /// Accept a coordinator that has never been in the committee, such as one that is joining
+        #[arg(long)]
+        non_member: bool,
     },
     /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
     AddCoordinator {
@@ -236,8 +239,15 @@ impl OperatorOptions {
                     "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
                 )
             }
-            OperatorCommand::Evict { coordinator } => {
-                if let Some(certificate) = operator.evict_coordinator(coordinator).await? {
+            OperatorCommand::Evict {
+                coordinator,
+                non_member,
+            } => {
+                let settled = match non_member {
+                    true => operator.evict_non_member(coordinator).await?,
+                    false => operator.evict_coordinator(coordinator).await?,
+                };
+                if let Some(certificate) = settled {
                     let result = certificate
                         .get_publication()
                         .map_or("aborted", |_| "published");

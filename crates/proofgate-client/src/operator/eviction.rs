@@ -27,6 +27,22 @@ impl Operator {
         &self,
         evicted: CoordinatorId,
     ) -> Result<Option<Certificate>, Error> {
+        self.run_eviction(evicted, false).await
+    }
+
+    /// Does the same as [`Self::evict_coordinator`], even if `evicted` has never been in the committee.
+    pub async fn evict_non_member(
+        &self,
+        evicted: CoordinatorId,
+    ) -> Result<Option<Certificate>, Error> {
+        self.run_eviction(evicted, true).await
+    }
+
+    async fn run_eviction(
+        &self,
+        evicted: CoordinatorId,
+        allows_non_member: bool,
+    ) -> Result<Option<Certificate>, Error> {
         let identity = self.0.get_identity();
         let keys = DriverKeys {
             operator: identity.get_principal(),
@@ -35,7 +51,8 @@ impl Operator {
             nonce: rand::random(),
         };
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
-        let mut driver = Driver::new(consortium, &committees, keys, evicted);
+        let mut driver =
+            Driver::new(consortium, &committees, keys, evicted).allow_non_member(allows_non_member);
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());

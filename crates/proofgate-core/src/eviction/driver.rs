@@ -48,6 +48,8 @@ pub enum Step {
 pub enum EvictionError {
     #[error("the cluster has pinned no operator's key; run `proofgate operator upgrade` first")]
     AwaitsUpgrade,
+    #[error("coordinator {0} is not in the committee; to evict it all the same, pass --non-member")]
+    NeverAMember(CoordinatorId),
     #[error(transparent)]
     Refused(#[from] OperationError),
     #[error(
@@ -55,6 +57,14 @@ pub enum EvictionError {
         describe_absence(absent)
     )]
     ForkedOrders { absent: Vec<CoordinatorId> },
+    #[error(
+        "no member holds every certificate up to round {round}{}; if a replaced coordinator does, copy its state as docs/membership.md describes",
+        describe_absence(absent)
+    )]
+    MissingCertificates {
+        round: u64,
+        absent: Vec<CoordinatorId>,
+    },
     #[error("{denial}{}", describe_absence(absent))]
     Unresolved {
         denial: Denial,
@@ -84,6 +94,7 @@ pub struct Driver {
     consortium: Consortium,
     keys: DriverKeys,
     evicted: CoordinatorId,
+    allows_non_member: bool,
     phase: Phase,
     /// The members that were asked, and their responses.
     asked: Vec<Member>,
@@ -120,6 +131,7 @@ impl Driver {
             consortium,
             keys,
             evicted,
+            allows_non_member: false,
             phase: Phase::Start,
             asked: Vec::new(),
             responses: BTreeMap::new(),
@@ -129,6 +141,13 @@ impl Driver {
             own,
             settled_certificate: None,
         }
+    }
+
+    /// Sets whether the evicted coordinator may be one that has never been a member, which is otherwise taken for a
+    /// mistyped id. Any coordinator's certificate can take over Raft, and then keep `Revoke` out of the log.
+    pub fn allow_non_member(mut self, is_allowed: bool) -> Self {
+        self.allows_non_member = is_allowed;
+        self
     }
 
     /// Records the `response` of `member` to the request of the latest [`Step::Send`].
@@ -211,6 +230,9 @@ impl Driver {
         self.restore_responses();
         if self.state.operator_chain.get_charter().is_none() {
             return Err(EvictionError::AwaitsUpgrade);
+        }
+        if !self.allows_non_member && !self.state.committees.has_member(self.evicted) {
+            return Err(EvictionError::NeverAMember(self.evicted));
         }
         self.state.check_eviction(self.evicted)?;
         let epoch = self.state.get_epoch();
@@ -301,6 +323,12 @@ impl Driver {
         resolution.announcements = announcements.cloned().collect();
         let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
         let absent = Vec::from_iter(absent.map(|member| member.id));
+        if round > 1 && resolution.previous.is_none() {
+            return Err(EvictionError::MissingCertificates {
+                round: round - 1,
+                absent,
+            });
+        }
         // The evicted coordinator and each absent member may have confirmed any order.
         let transcripts = Vec::from_iter(&self.transcripts);
         if !absent.is_empty() && self.state.may_lack_order(&transcripts, absent.len() + 1) {

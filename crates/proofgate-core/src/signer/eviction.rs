@@ -8,7 +8,7 @@
 //!
 //! A majority of the committee must report. A member that does not is counted as a signer of every
 //! statement. If two conflicting statements could then be complete, the eviction needs its report. A
-//! member that was evicted earlier signs nothing: no two sites lie together.
+//! member that was evicted earlier adds no further signature: no two sites lie together.
 
 use std::sync::Arc;
 
@@ -157,7 +157,8 @@ impl Resolution {
             && self.previous.as_ref().is_none_or(is_signed);
         rules.check(Rule::SignedPredecessor, is_predecessor)?;
 
-        let has_evicted = committee.find_member(self.eviction.evicted).is_some();
+        // A coordinator that is no member may be at the site of an evicted one, and have its key.
+        let has_evicted = (excluded.iter()).any(|&id| committee.find_member(id).is_some());
         let unknown_count = usize::from(has_evicted) + absent_count;
         let list_latest = |select: fn(&FrozenRecord) -> Option<Digest>| {
             let latest = self.list_records().filter(|record| {

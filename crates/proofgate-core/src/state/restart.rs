@@ -90,11 +90,8 @@ impl ClusterState {
         members.filter(|member| !self.roster.is_revoked(member.id.into()))
     }
 
-    /// Checks that `evicted` can be evicted.
+    /// Checks that a majority remains without `evicted`.
     pub fn check_eviction(&self, evicted: CoordinatorId) -> Result<(), OperationError> {
-        if !self.committees.has_member(evicted) {
-            return Err(OperationError::NotAMember(evicted));
-        }
         if !self.has_majority_without(evicted.into()) {
             return Err(OperationError::NoMajorityLeft(evicted.into()));
         }

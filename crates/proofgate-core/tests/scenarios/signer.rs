@@ -271,3 +271,70 @@ fn announcement_of_the_successor_is_refused_although_its_signers_are_a_majority(
     let denial = signer.get_round_keys(&state).err();
     assert_eq!(denial, Some(signer::Rule::SubsetKeyOffers.into()));
 }
+
+/// The adversary holds the key of every subset that it is a member of.
+#[test]
+fn key_offer_of_another_subset_is_refused() {
+    let mut state = Cluster::start().state;
+    let round = state.round.as_mut().unwrap();
+    round.subset_keys.swap(0, 1);
+    (Arc::make_mut(&mut round.announcement).statement.subset_keys).swap(0, 1);
+    let denial = create_new_signer().get_round_keys(&state).err();
+    assert_eq!(denial, Some(Rule::SubsetKeyOffers.into()));
+}
+
+#[test]
+fn announcement_of_version_1_without_offers_needs_valid_signatures() {
+    let mut state = Cluster::start().state;
+    let round = state.round.as_mut().unwrap();
+    round.subset_keys.clear();
+    // This invalidates the signatures, and leaves as many as a majority has.
+    (Arc::make_mut(&mut round.announcement).statement).operator_chain = None;
+    assert!(round.is_endorsed(&round.announcement));
+    let denial = create_new_signer().get_round_keys(&state).err();
+    assert_eq!(denial, Some(Rule::SubsetKeyOffers.into()));
+}
+
+/// The site of an evicted member can have a second coordinator, which leads and completes statements with the member's key.
+#[test]
+fn eviction_of_a_non_member_keeps_a_certificate_that_an_evicted_member_can_complete() {
+    let consortium = create_consortium(4);
+    let mut cluster = Cluster::configure(&consortium);
+    cluster.advance();
+    let announcement = cluster.get_round().announcement.clone();
+    let certificate = create_publication(&announcement.statement, &Participants(Vec::new()), &[1]);
+    let eviction = Eviction {
+        evicted: CoordinatorId(9),
+        ..create_eviction(2)
+    };
+    let create_report = |id| {
+        let certificate = Some(certificate.clone()).filter(|_| id < 4);
+        let record = FrozenRecord {
+            eviction: eviction.compute_digest(),
+            committee_version: 0,
+            successor: None,
+            round: 1,
+            announcement: Some(announcement.statement.compute_digest()),
+            certificate: certificate.as_ref().map(Statement::compute_digest),
+        };
+        Report {
+            record: sign_as(CoordinatorId(id), record),
+            certificate,
+            successor: None,
+        }
+    };
+    let chain = evict_in_chain(&cluster.state, CoordinatorId(1)).operator_chain;
+    let resolution = Resolution {
+        reports: (2..=4).map(create_report).collect(),
+        eviction,
+        committee_changes: Vec::new(),
+        previous: None,
+        initial_model: None,
+        orders: chain.get_orders().to_vec(),
+        announcements: vec![announcement],
+    };
+    assert_eq!(
+        resolution.decide(&consortium),
+        Ok(Settlement::Certificate(certificate))
+    );
+}

@@ -33,6 +33,7 @@ pub struct Adversary<'a> {
     client: Client,
     pub principal: Principal,
     pub targets: Vec<Principal>,
+    member: proofgate_core::Member,
 }
 
 impl<'a> Adversary<'a> {
@@ -43,11 +44,24 @@ impl<'a> Adversary<'a> {
             cluster.wait_until_caught_up(target).await;
         }
         cluster.nodes.kill_node(principal);
+        let committees = cluster.operator.get_session().get_committees();
+        let member = (committees.get_latest()).find_member(CoordinatorId(principal.id));
+        Self::new(cluster, member.unwrap().clone(), targets)
+    }
+
+    /// Uses the key of `member`, whose process does not run.
+    pub fn new(
+        cluster: &'a Cluster,
+        member: proofgate_core::Member,
+        targets: Vec<Principal>,
+    ) -> Self {
+        let principal = member.id.into();
         Self {
             cluster,
             client: cluster.open_node_client(principal),
             principal,
             targets,
+            member,
         }
     }
 
@@ -90,11 +104,7 @@ impl<'a> Adversary<'a> {
 
     fn create_membership(&self) -> Membership<u64, DiskOwner> {
         let raft_id = u64::from(self.principal.id);
-        let committees = self.cluster.operator.get_session().get_committees();
-        let member = committees
-            .get_latest()
-            .find_member(CoordinatorId(self.principal.id));
-        let disks = std::collections::BTreeMap::from([(raft_id, DiskOwner::new(member.unwrap()))]);
+        let disks = std::collections::BTreeMap::from([(raft_id, DiskOwner::new(&self.member))]);
         Membership::new(vec![[raft_id].into()], disks).unwrap()
     }
 

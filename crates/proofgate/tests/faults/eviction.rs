@@ -8,7 +8,7 @@ use proofgate_core::{
     AbortReason, BankId, Certificate, CoordinatorId, Outcome, Principal, Refusal, Role,
     state::{Operation, Phase},
 };
-use proofgate_proto::status::ClusterStatus;
+use proofgate_proto::{operator::FindOrder, status::ClusterStatus};
 use tokio::time::sleep;
 
 use crate::{
@@ -267,6 +267,36 @@ async fn evict_without_a_member(is_frozen: bool) {
     cluster.run_round().await;
 }
 
+/// A site has the certificate of its coordinator before that joins, and can then keep every order out of the log.
+#[tokio::test]
+async fn coordinator_that_takes_over_raft_before_it_joins_is_evicted() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let targets = cluster.list_leader_first().await;
+    for &target in &targets {
+        cluster.wait_until_caught_up(target).await;
+    }
+    let (principal, member) = cluster.add_coordinator();
+    let (id, adversary) = (member.id, Adversary::new(&cluster, member, targets));
+    adversary.make_itself_the_only_voter().await;
+    let revocation = cluster.operator.operate(Operation::Revoke(principal));
+    assert_stalls("the revocation", &mut std::pin::pin!(revocation)).await;
+
+    let error = cluster.operator.evict_coordinator(id).await.unwrap_err();
+    assert!(error.to_string().contains("--non-member"), "{error}");
+    let eviction = cluster.operator.evict_non_member(id);
+    run_with_timeout("the eviction", eviction).await.unwrap();
+    cluster.run_round().await;
+    for &target in &adversary.targets {
+        let state = adversary.read_state(target).await;
+        let refusal = adversary.send_snapshot(target, &state).await.unwrap_err();
+        assert!(refusal.message().contains("revoked"), "{refusal}");
+    }
+    // No seat is vacant.
+    cluster.kill_nodes(&adversary.targets[..1]);
+    cluster.run_round().await;
+}
+
 /// Runs `coordinator --suspend` with the failpoints of [`ANY_NODE`].
 fn run_suspend(cluster: &Cluster, node: Principal) -> std::process::Output {
     let directory = cluster.nodes.get_directory();
@@ -275,6 +305,63 @@ fn run_suspend(cluster: &Cluster, node: Principal) -> std::process::Output {
     command.args(["coordinator", "--suspend", "--config"]);
     command.arg(directory.get_node(node).get_config_path());
     (command.env("PROOFGATE_FAILPOINTS", failpoints).output()).unwrap()
+}
+
+/// A lying leader can keep rounds from two members. The lost disks stand for that here.
+#[tokio::test]
+async fn eviction_completes_with_the_files_of_a_replaced_coordinator() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    cluster.run_round().await;
+    let mut members = cluster.list_leader_first().await;
+    let replaced = members.pop().unwrap();
+    // The answer waits until the applied index is durable.
+    let (session, endpoint) = (cluster.get_session(1), cluster.get_endpoint(replaced));
+    let client = cluster.operator.get_session().get_client();
+    let sync = || {
+        client.call(
+            &endpoint,
+            FindOrder(Default::default()),
+            Duration::from_secs(5),
+        )
+    };
+    wait_until("a synced log", async || sync().await.is_ok()).await;
+    let certificate = session.get_round().await.unwrap().latest_certificate;
+    for blob in certificate.unwrap().statement.state.list_blobs() {
+        let path = cluster
+            .get_data_path(replaced)
+            .join(format!("blobs/{}", blob.hash));
+        wait_until("the latest model", async || path.exists()).await;
+    }
+    let ((node, new), old) = (cluster.add_coordinator(), CoordinatorId(replaced.id));
+    cluster.start_nodes(&[node]);
+    let operation = Operation::ReplaceCoordinator { old, new };
+    let replace = async || cluster.operator.operate(operation.clone()).await.is_ok();
+    wait_until("the replacement", replace).await;
+    members.push(node);
+    wait_for_voters(&cluster, &members).await;
+    let last_round = cluster.open_round().await;
+    cluster.kill_nodes(&[replaced]);
+    cluster.kill_nodes(&members);
+    let evicted = members.remove(0);
+    (members.iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    cluster.start_nodes(&members);
+    let eviction = (cluster.operator).evict_coordinator(CoordinatorId(evicted.id));
+    let error = eviction.await.unwrap_err().to_string();
+    assert!(error.contains("every certificate up to round 2"), "{error}");
+
+    let output = run_suspend(&cluster, replaced);
+    assert!(output.status.success(), "{output:?}");
+    cluster.kill_nodes(&members[..1]);
+    let [source, target] = [replaced, members[0]].map(|node| cluster.get_data_path(node));
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-R")
+        .args(["suspended-state", "blobs"].map(|name| source.join(name)));
+    assert!(copy.arg(target).status().unwrap().success());
+    cluster.start_nodes(&members[..1]);
+    evict(&cluster, evicted).await;
+    expect_eviction_abort(&last_round).await;
+    cluster.run_round().await;
 }
 
 #[tokio::test]

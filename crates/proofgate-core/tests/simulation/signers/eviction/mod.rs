@@ -187,6 +187,10 @@ impl Run {
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);
+            if !may_fail && matches!(step, Err(EvictionError::MissingCertificates { .. })) {
+                self.copy_replaced_state();
+                return self.run_attempt(fault_rate, down_index);
+            }
             match step
                 .inspect_err(|error| assert!(may_fail, "eviction_completes: {error}"))
                 .ok()?
@@ -241,6 +245,22 @@ impl Run {
             }
         }
         None
+    }
+
+    /// Does what the manual says if a lost disk has left the only copy of a certificate at the replaced member.
+    fn copy_replaced_state(&mut self) {
+        let has_event = |event: &str| self.world.oracle.events.contains(event);
+        assert!(
+            has_event("disk lost") && has_event("committee changed") && !has_event("state copied"),
+            "eviction_completes: a certificate is missing"
+        );
+        self.world.oracle.count_event("state copied");
+        let (state, index) = (self.replicas[0].state.clone(), self.unreliable_index);
+        (
+            self.replicas[index].state,
+            self.replicas[index].is_suspended,
+        ) = (state, true);
+        self.replicas[index].restart_process(&mut self.world.nodes[index]);
     }
 
     /// Returns `None` if the fault ends the operator's command.
@@ -405,6 +425,11 @@ fn every_eviction_ends_in_a_working_cluster() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
         run_seed(seed)
     });
+}
+
+#[test]
+fn eviction_completes_with_a_copy_of_the_replaced_members_state() {
+    assert!(run_seed(9_424).contains("state copied"));
 }
 
 /// Of 6 coordinators, the adversary and three others have confirmed one order, and two hold one whose command has failed.
