@@ -35,6 +35,7 @@ their time; [docs/](../docs) has the current ones.
 | [eviction.md](eviction.md) | How to remove a coordinator that may be the leader |
 | [eviction-restart.md](eviction-restart.md) | How an eviction takes nothing that the evicted coordinator has shaped |
 | [eviction-review.md](eviction-review.md) | What a site could still do around its eviction, and after it |
+| [eviction-recheck.md](eviction-recheck.md) | A coordinator that is no member, repeated orders, and a certificate that only a replaced member holds |
 | [closing.md](closing.md) | What a round waits for after its deadline |
 | [folds.md](folds.md) | How accepted updates become a durable sum before the deadline |
 | [finalization.md](finalization.md) | How few round trips lie between the last decision and the banks' model |
