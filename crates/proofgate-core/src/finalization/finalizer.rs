@@ -135,7 +135,11 @@ impl Finalizer {
         let sums = inputs
             .sums
             .filter(|_| failure_count == self.audit_failure_count);
-        let needed = self.list_tasks(round, FinalizerInputs { sums, ..inputs }, now);
+        let mut needed = self.list_tasks(round, FinalizerInputs { sums, ..inputs }, now);
+        // A coordinator that joins or leaves is no member, so its signature would count as invalid.
+        if round.committee.find_member(self.id).is_none() {
+            needed.retain(|task| !matches!(task, Task::SignSeal | Task::SignCertificate));
+        }
         for task in &needed {
             match self.tasks.get(task).copied() {
                 Some(TaskState::Running(_) | TaskState::Completed) => {}

@@ -386,6 +386,16 @@ fn poll_after_the_deadline_ends_a_long_silence() {
 }
 
 #[test]
+fn poll_in_the_last_heartbeat_of_a_lost_coordinator_ages_with_it() {
+    let waited_ms = Scenario::start(1_000).wait_for_refusal(|leader, now_ms| {
+        let node = &mut leader.health.nodes[0];
+        (node.bank_polls[0].age_ms, node.silence) = (0, Duration::from_millis(now_ms));
+        None
+    });
+    assert_eq!(waited_ms, 1_000);
+}
+
+#[test]
 fn node_that_was_lost_long_before_the_deadline_does_not_excuse_a_silent_bank() {
     let waited_ms = Scenario::start(17_000).wait_for_refusal(|leader, _| {
         leader.get_node(get_ingest(2)).silence = NODE_LOST_TIMEOUT;

@@ -127,6 +127,16 @@ impl Scenario {
 }
 
 #[test]
+fn coordinator_outside_the_committee_signs_no_seal() {
+    let mut scenario = Scenario::start();
+    scenario.finalizer = Finalizer::new(CoordinatorId(99));
+    scenario.running.clear();
+    scenario.store_fold();
+    assert!(scenario.running.contains(&Task::PollSeal(OWN_ID)));
+    assert!(!scenario.running.contains(&Task::SignSeal));
+}
+
+#[test]
 fn seal_waits_for_a_durable_sum_and_every_request_precedes_it() {
     let mut scenario = Scenario::start();
     let is_key_request = |task: &Task| matches!(task, Task::FetchKey(_));
