@@ -1,6 +1,6 @@
 import os
 import random
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import proofgate
 import pytest
@@ -8,7 +8,7 @@ import torch
 from local_cluster import start_cluster
 
 # Long enough for a few small proofs on a loaded machine.
-ROUND_DURATION = "4s"
+ROUND_DURATION = "6s"
 
 os.environ["KERAS_BACKEND"] = "torch"
 
@@ -37,6 +37,21 @@ def create_cluster(tmp_path):
             )
 
         yield create
+
+
+@pytest.fixture
+def hold_round(tmp_path, monkeypatch):
+    """Return a context manager that opens one round, and stops round time until it exits."""
+    monkeypatch.setenv("PROOFGATE_FAILPOINTS", str(tmp_path))
+
+    @contextmanager
+    def hold(cluster):
+        (tmp_path / "tick").write_text("fail")
+        cluster.open_rounds(1)
+        yield
+        (tmp_path / "tick").unlink()
+
+    return hold
 
 
 @pytest.fixture
