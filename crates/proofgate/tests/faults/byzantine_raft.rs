@@ -110,12 +110,14 @@ impl<'a> Adversary<'a> {
 
     /// Gives each target a committed log of another length, in which only the adversary votes.
     pub async fn make_itself_the_only_voter(&self) {
-        for response in self.commit_membership(self.create_membership()).await {
-            assert!(
-                matches!(response, Ok(AppendResponse::Matched(_))),
-                "{response:?}"
-            );
-        }
+        self.take_over_raft().await.unwrap();
+    }
+
+    /// Does the same, and returns the first response that is no match, as after an election between two messages.
+    pub async fn take_over_raft(&self) -> Result<(), Result<AppendResponse, Status>> {
+        let mut responses = (self.commit_membership(self.create_membership()).await).into_iter();
+        let mismatch = responses.find(|it| !matches!(it, Ok(AppendResponse::Matched(_))));
+        mismatch.map_or(Ok(()), Err)
     }
 
     /// Gives each target an entry that triggers the failpoint `apply_joint_voters`.

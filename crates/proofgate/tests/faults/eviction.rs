@@ -270,16 +270,30 @@ async fn evict_without_a_member(is_frozen: bool) {
 /// A site has the certificate of its coordinator before that joins, and can then keep every order out of the log.
 #[tokio::test]
 async fn coordinator_that_takes_over_raft_before_it_joins_is_evicted() {
+    const MAX_SETUP_COUNT: usize = 5;
+    for _ in 0..MAX_SETUP_COUNT {
+        if evict_after_takeover().await {
+            return;
+        }
+    }
+    panic!("an election preceded the takeover in all {MAX_SETUP_COUNT} clusters");
+}
+
+/// Returns false if the takeover fails, which an election on a busy machine can cause.
+async fn evict_after_takeover() -> bool {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     cluster.run_round().await;
     let targets = cluster.list_leader_first().await;
     for &target in &targets {
         cluster.wait_until_caught_up(target).await;
     }
-    let member = cluster.add_coordinator().1;
+    let (principal, member) = cluster.add_coordinator();
     let (id, adversary) = (member.id, Adversary::new(&cluster, member, targets));
-    // On a busy machine, an election can precede some of these entries.
-    adversary.commit_joint_membership().await;
+    if adversary.take_over_raft().await.is_err() {
+        return false;
+    }
+    let revocation = cluster.operator.operate(Operation::Revoke(principal));
+    assert_stalls("the revocation", &mut std::pin::pin!(revocation)).await;
 
     let error = cluster.operator.evict_coordinator(id).await.unwrap_err();
     assert!(error.to_string().contains("--non-member"), "{error}");
@@ -294,6 +308,7 @@ async fn coordinator_that_takes_over_raft_before_it_joins_is_evicted() {
     // No seat is vacant.
     cluster.kill_nodes(&adversary.targets[..1]);
     cluster.run_round().await;
+    true
 }
 
 /// Runs `coordinator --suspend` with the failpoints of [`ANY_NODE`].
