@@ -73,6 +73,7 @@ their time; [docs/](../docs) has the current ones.
 | [promise-check.md](promise-check.md) | What an independent check of the promises found |
 | [promise-recheck.md](promise-recheck.md) | What an independent check of attached bodies and hedging found |
 | [promise-check-wide-area.md](promise-check-wide-area.md) | What an independent check on slow links and with lost sites found |
+| [promise-check-membership.md](promise-check-membership.md) | What an independent check with changes of members, a lying site and power loss found |
 | [diagnostics.md](diagnostics.md) | How every refusal gets signatures, which file systems a bank accepts, and how `doctor` measures |
 | [bank-networks.md](bank-networks.md) | How an upload survives outages, and how long a round waits for a silent bank |
 | [slow-nodes.md](slow-nodes.md) | How slow holders and leaders are found, and why a slow leader resigns |
