@@ -19,7 +19,7 @@ They come from the README, [guarantees.md](../docs/guarantees.md), the bank guid
 | A change of the committee keeps the fault tolerance, and rounds go on after an eviction | The same checks, with faults during and after the change |
 | A lying site admits no update, blames no honest bank and forks no model | The same checks. It may leave banks out and abort rounds |
 | No plain update is stored | `no_plain_update_stored` |
-| Data of 0.1 and 0.2 opens, and old rounds pass their audits | An upgrade by hand from 0.2. For 0.1, only the fixture's tests were read |
+| Data of 0.1 and 0.2 opens, and old rounds pass their audits | An upgrade by hand from 0.2. The tests on the fixtures of both releases |
 
 Not checked: the soundness of the proof, the rule that one set is unmasked per round, partitions between machines, 3,000 banks, and lies in Raft itself.
 
@@ -84,7 +84,7 @@ once the result and the participants are both durable. The power losses lost no 
 
 **Frozen tensors** (43b6914) had bug 2. A cluster of 0.2 with 4 MB of frozen tensors was upgraded after two rounds. Its models were unchanged and all audits passed, also after a rollback, and after the frozen file was corrupted at three of four coordinators.
 
-**The step gain** (2aca9b3). The gain is a function of certified reports, and the learning rate is in the signed plan, so banks and auditors agree: the runs with sizes passed every audit. A round of 0.2 has no sizes, and so a gain of 1. In a run of the
+**The step gain** (2aca9b3). The gain is a function of certified reports, and the learning rate is in the signed plan, so banks and auditors agree. That follows from reading: the workloads fix the bound, which turns the gain off. A round of 0.2 has no sizes, and so a gain of 1. In a run of the
 rules with 100 banks of equal norms and `min_participants = 50`, the bound never more than doubled per round:
 
 | Banks that report a huge norm | 0 | 24 | 26 | 49 |
@@ -99,7 +99,7 @@ That is within the threat model's factor of 2.5 on each. But **a quarter of the 
 
 | Change | Verdict |
 |---|---|
-| 0835b5f, the eviction of a non-member | Looser: it passed without a takeover. e3ae321 restores both assertions, and repeats a setup that an election has spoiled |
+| 0835b5f, the eviction of a non-member | Looser: it would pass without a takeover. e3ae321 restores both assertions, and repeats a setup that an election has spoiled |
 | 9135f1d, `eviction_completes` | Looser by one case: after a lost disk and a change of the committee, it may copy files as the manual says. The threat model excludes that case |
 | 5e434da, the oracle's subset keys | Looser, until 5eb0917 restored it |
 | a381e2b, the refused upload | It compares with the link's measured rate instead of 20 s, which is lower if bytes were repeated. Acceptable |
