@@ -167,6 +167,7 @@ impl fmt::Display for RoundWait {
                 "the verdicts on bank {bank}, whose body is on {}",
                 join_nodes(holders)
             ),
+            Self::Sum { holders } if holders.is_empty() => write!(formatter, "the seal of the sum"),
             Self::Sum { holders } => {
                 write!(
                     formatter,
