@@ -43,7 +43,25 @@ batched run had a wait like those of 0.2. It has 0.77 of 0.2's median CPU per up
 The verifiers used 9.1-11.6 s of CPU against 13.8-14.3 s, and the other nodes 37-48 s against 45-47 s.
 
 **In `distant_sites`, the p50 is 0.2 s higher than in the first comparison,** and the verifiers' CPU fell from 57-60 s to 17-20 s. A verifier now waits up to 200 ms for a larger batch,
-which would explain both. No run isolated that change.
+which would explain both. [verification-cost.md](verification-cost.md) has three runs on a quieter host, with the same p50.
+
+### Against release 0.1
+
+Release 0.1 (`cf1131c`) and `7dd1dfb` alternated in the same way on another such machine, whose virtual CPUs waited less than 2 s per run. All finished runs were valid, with every honest bank.
+
+| Workload | Figure | 0.1 | Batched |
+|---|---|--:|--:|
+| `standard_spike` | Receipt p50, ms | 37 / 36 / **39** | 151 / 184 / **195** |
+| | Receipt p99, ms | 61 / **76** / 67 | 212 / **352** / 301 |
+| | Turnaround, ms | 87 / **124** / 120 | **113** / 108 / 104 |
+| | CPU per update, ms | 8.3 / 8.2 / **8.4** | 8.5 / 8.6 / **8.7** |
+| `standard_burst`, 4 coordinators | Receipt p50, ms | No result | 24 / **27** / 25 |
+| | Receipt p99, ms | No result | 39 / **43** / 42 |
+| | Turnaround, ms | No result | 89 / **105** / 101 |
+| | CPU per update, ms | No result | 30 / **34** / 32 |
+
+**The spike's receipts take four to five times as long as with 0.1,** at the same CPU time and on a quiet host. The regression dates from 0.2, and batches did not remove it.
+The simulator of 0.1 exited at once on the burst with four coordinators, and its error message was not saved. `standard_failover` was not run.
 
 ## The second comparison, on 8 cores
 
