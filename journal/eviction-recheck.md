@@ -54,3 +54,14 @@ the simulation does it on that error alone. 25,000 seeds pass, of which only 942
 By reading, a hacked holder can pad its report and its verdict to 64 KiB per body, which an honest ingest node logs at its own cost. That exceeds the budget only of a node that takes over half of the bodies, in a round of over 256 banks. The alarm then names the honest node.
 
 A node that starts sends no heartbeat until it reaches a majority of the committee, even if it reaches the leader.
+
+## A further review
+
+A model reviewer that had seen none of the code read the eviction, the signer's rules, the snapshot checks and the operator's client at `3253720`. It found no fault in the fixes above, and three more.
+Each was reproduced in the simulation, and none on real processes. Nobody has reviewed the two fixes.
+
+| Finding | State |
+|---|---|
+| The operator replaces coordinator A with N, the hacked leader withholds the signatures, and the operator cancels by revoking N. The eviction checks its majority against the old committee, and then settles the successor. Two active members remain of a majority of three, for good | **Open.** The leader may hold a majority on the successor, so the eviction cannot drop it. Either the revocation must not outlast the successor, or the successor must be signed away before a cancellation succeeds |
+| The hacked site replaces its coordinator with another of its own, and releases the successor as the eviction starts. The new member reports a frozen epoch of 2^32 - 2, and every honest signer freezes at the last epoch | One report now counts for at most 16 epochs more than the next. That eviction still names the wrong member |
+| A bank has an operator's public key enrolled as its own, and its revocation then denies the operator | A revoked key denies only certificates of banks |

@@ -237,7 +237,7 @@ impl Driver {
         self.state.check_eviction(self.evicted)?;
         let epoch = self.state.get_epoch();
         let members = self.select_responses(select_state);
-        let frozen_epoch = members.iter().map(|member| member.frozen_epoch).max();
+        let frozen_epoch = find_frozen_epoch(members.iter().map(|member| member.frozen_epoch));
         let is_interrupted = frozen_epoch > Some(epoch) || members.iter().any(|it| it.is_suspended);
         let running_count = members.iter().filter(|it| it.log_epoch == epoch).count();
         let is_evicted = self
@@ -486,6 +486,16 @@ impl Driver {
 fn describe_absence(absent: &[CoordinatorId]) -> String {
     let describe = |id| format!("; coordinator-{id} did not answer");
     absent.iter().map(describe).join("")
+}
+
+/// Returns the latest of the members' `epochs`. They are unsigned, and a member may be at the evicted site, so one
+/// report counts for only a little more than the next. Honest members differ by the interrupted attempts.
+fn find_frozen_epoch(epochs: impl Iterator<Item = u32>) -> Option<u32> {
+    const MAX_LEAD: u32 = 16;
+    let mut epochs = Vec::from_iter(epochs);
+    epochs.sort_unstable();
+    let latest = epochs.pop()?;
+    Some(latest.min(epochs.pop().unwrap_or(0).saturating_add(MAX_LEAD)))
 }
 
 fn select_state(response: &Response) -> Option<&MemberState> {

@@ -2,6 +2,7 @@
 //! step a coordinator may crash or lose its disk, the command may end, and a request may be repeated or late.
 
 mod history;
+mod membership;
 mod mutations;
 mod replica;
 
