@@ -269,11 +269,10 @@ async fn upload_without_header(dimension: usize) {
     let bank = cluster.nodes.open_bank(BankId(1)).unwrap();
     let round = bank.await_round(1).await.unwrap();
     let prepared = bank.prepare(&round, vec![1_i16; dimension]).await.unwrap();
-    let (submission, targets) = (
-        prepared.load_submission().await.unwrap(),
-        list_upload_targets(&cluster, 1).await,
-    );
+    let submission = prepared.load_submission().await.unwrap();
     let status = wait_for("a final answer", async || {
+        // A node that has left the placement only asks for a retry.
+        let targets = list_upload_targets(&cluster, 1).await;
         let (header, body) = (&submission.header, submission.body.clone());
         let result = (bank
             .get_session()
