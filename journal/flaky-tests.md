@@ -26,5 +26,8 @@ A steady load slows all nodes alike. Bursts make one node late, which starts fal
 - **The tests of `doctor` and of the metrics** waited for one coordinator's view, and then asserted on another's, which those 800 ms made older. They now wait for every coordinator.
 - **A list of PyTorch arrays** was refused whenever the 4 random values of a running mean were all positive. That was a bug too, since every mean after a ReLU is positive. The Python tests now seed their generators.
 - **The Python test of arrival orders** made 8 submissions in sequence within a round of 6 s. It now stops round time with a failpoint.
+- **The Python tests of statistics and of metrics** missed rounds of 4 s at a load average of 150, and one then waited forever. They now stop round time too, and the other tests' rounds last 6 s.
+- **`large_body_without_a_logged_header_is_not_stored`** timed out once. It read its upload targets once, and a node that has left the placement only asks for a retry. It now reads them for each attempt.
+  That cause is by reading: the failure was not reproduced.
 
 The other Python tests, the operations tests and the simulations still run against real deadlines of a few seconds.
