@@ -301,3 +301,58 @@ async fn a_cluster_of_version_2_completes_its_interrupted_round() {
         ));
     }
 }
+
+/// The hash is the one that release 0.3 publishes, with its own defaults.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_version_3_completes_its_interrupted_round() {
+    let (_directory, shell) = extract_fixture(3);
+    let report =
+        shell.read_json("proofgate audit verify round.audit --receipt receipt-11-1.json --json");
+    assert_eq!(report["verified_proof_count"], 6);
+    assert_eq!(report["weights"], serde_json::json!([9, 9, 9, 1, 1, 1]));
+    shell.run_script("proofgate audit verify-export export");
+
+    let cluster = open_fixture_cluster(&shell).await;
+    let evicted = Principal::new(Role::Coordinator, 4);
+    let nodes = [Role::Coordinator, Role::Verifier].map(|role| cluster.list_nodes(role));
+    for node in nodes.concat().into_iter().filter(|&node| node != evicted) {
+        cluster.start_node(node).unwrap();
+    }
+    let session = cluster.open_operator().unwrap().get_session().clone();
+    tokio::time::timeout(TIMEOUT, session.await_certificate(12, None, None))
+        .await
+        .unwrap()
+        .unwrap();
+    let model = session.get_model(Some(12)).await.unwrap();
+    assert_eq!(
+        proofgate_core::Digest(model.get_hash()).to_string(),
+        "690b6d8f43035d3c13d5a08c51b4253d29ef22b1b93a032e1ff4df0a9836d281"
+    );
+
+    let operator = shell.with_variable("PROOFGATE_CONFIG", "operator/operator.toml");
+    let checkpoints = operator.run_script("proofgate operator checkpoints");
+    assert_contains(&checkpoints, "6 checkpoints, one per 24s");
+    let roster = operator.run_script("proofgate operator roster");
+    for expected in [
+        "size 60000, weight 9",
+        "revoked key",
+        "revoked coordinator-4",
+    ] {
+        assert_contains(&roster, expected);
+    }
+    operator.run_script(
+        "for round in 11 12; do
+            proofgate audit fetch --round $round --proofs --output fetched.audit
+            proofgate audit verify fetched.audit --receipt receipt-$round-1.json
+        done",
+    );
+    assert_contains(
+        &operator.run_script("proofgate operator rollback 7"),
+        "round 13 certifies it",
+    );
+    operator.run_script(
+        "proofgate operator export --output export
+        proofgate audit verify-export export
+        cmp export/models/7.safetensors export/models/13.safetensors",
+    );
+}
