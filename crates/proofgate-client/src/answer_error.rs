@@ -58,6 +58,4 @@ pub(crate) enum AnswerError {
     MissingCertificate(u64),
     #[error("it adds no signature to the charter")]
     NoNewSignature,
-    #[error("it is not ready")]
-    NotReady,
 }

@@ -2,6 +2,7 @@
 
 mod eviction;
 mod replacement;
+mod status;
 
 use std::{
     sync::Arc,
@@ -9,17 +10,14 @@ use std::{
 };
 
 use proofgate_core::{
-    BankId, Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
+    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
     RoundSettings, Signed,
     state::{Operation, Order, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState, RULES_VERSION};
-use proofgate_proto::{
-    operator::{
-        Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
-        ListBankOutcomes, LoadModel, Operate, OrderOutcome, SignCharter,
-    },
-    status::{BankOutcome, ClusterStatus, RoundDetail},
+use proofgate_proto::operator::{
+    Administration, FindOrder, GetAdministration, GetChainHead, LoadModel, Operate, OrderOutcome,
+    SignCharter,
 };
 use proofgate_transport::{Status, call_hedged};
 
@@ -29,8 +27,6 @@ use crate::{
     observation::Request,
 };
 
-/// The time that a read waits for a coordinator that is up to date, before it takes any answer.
-const PREFERRED_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A model is sent to a second coordinator only if the first is slower than this.
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 2e6;
 const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
@@ -327,59 +323,6 @@ impl Operator {
             ))
         };
         confirmed.inspect_err(record).is_ok()
-    }
-
-    /// Returns the view of a ready coordinator or, if none is ready, of any that answers.
-    pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
-        let status = self
-            .read_preferring(GetStatus, |status| status.is_ready)
-            .await?;
-        let committees = self.0.get_committees();
-        if status
-            .voters
-            .iter()
-            .any(|&voter| committees.get_latest().find_member(voter).is_none())
-        {
-            self.0.follow_committee().await?;
-        }
-        Ok(status)
-    }
-
-    /// Returns `round` with the outcome of every bank, unless no coordinator has a record of it.
-    pub async fn get_round_detail(&self, round: u64) -> Result<Option<RoundDetail>, Error> {
-        self.read_preferring(GetRoundDetail(round), Option::is_some)
-            .await
-    }
-
-    /// Lists what became of `bank` in `round` or, without one, in the latest rounds, newest first.
-    pub async fn list_bank_outcomes(
-        &self,
-        bank: BankId,
-        round: Option<u64>,
-    ) -> Result<Vec<BankOutcome>, Error> {
-        let request = ListBankOutcomes { bank, round };
-        self.read_preferring(request, |outcomes| !outcomes.is_empty())
-            .await
-    }
-
-    /// Returns a response for which `is_preferred` holds or, if none comes soon, any response.
-    async fn read_preferring<R: Request>(
-        &self,
-        request: R,
-        is_preferred: fn(&R::Response) -> bool,
-    ) -> Result<R::Response, Error> {
-        let check = |response: &R::Response| {
-            (is_preferred(response).then_some(())).ok_or(AnswerError::NotReady)
-        };
-        let preferred = (self.0).call_coordinators(request.clone(), Schedule::IMMEDIATE, check);
-        match tokio::time::timeout(PREFERRED_ANSWER_TIMEOUT, preferred).await {
-            Ok(result) => result,
-            Err(_) => {
-                (self.0)
-                    .call_coordinators(request, Schedule::IMMEDIATE, |_| Ok(()))
-                    .await
-            }
-        }
     }
 
     /// Returns the settings, the roster and the record of operator actions. A majority must agree on

@@ -19,7 +19,7 @@ use proofgate_core::{
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 
-pub use crate::history::{RecordUpdate, RecordVersion, SyncHistory};
+pub use crate::history::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory};
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
 pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
 pub use crate::view::{IngestView, View};
@@ -57,7 +57,7 @@ define_rpcs! {
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestartOrder -> Option<Signed<RestartOrder>>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
-    SyncHistory -> Vec<RecordUpdate>, [Coordinator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    SyncHistory -> Vec<RecordUpdate>, [Coordinator], MIB, 64 * MIB;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
     GetWriteClaim -> Option<WriteClaim>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;

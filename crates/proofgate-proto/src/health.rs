@@ -1,9 +1,9 @@
 //! Summarizes a status in one word and a few sentences, for the page and the command line.
 
-use proofgate_core::{Committee, Principal, Role};
+use proofgate_core::{AbortReason, Committee, Principal, Role, text::escape_text};
 use serde::Serialize;
 
-use crate::status::{Alarm, ClusterStatus};
+use crate::status::{Alarm, ClusterStatus, NodeStatus};
 
 /// How urgently an operator should look, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -40,7 +40,9 @@ impl Health {
     pub fn from_cluster(status: &ClusterStatus) -> Self {
         let mut problems = Vec::new();
         let nodes = status.nodes.iter();
-        let down_nodes = nodes.filter(|node| !(node.is_up || node.is_unknown || node.is_drained));
+        // A drained coordinator still votes and signs.
+        let may_stop = |node: &NodeStatus| node.is_drained && node.node.role != Role::Coordinator;
+        let down_nodes = nodes.filter(|node| !(node.is_up || node.is_unknown || may_stop(node)));
         let names = Vec::from_iter(down_nodes.map(|node| node.node.to_string()));
         if !names.is_empty() {
             problems.push(format!("Down: {}.", names.join(", ")));
@@ -53,6 +55,13 @@ impl Health {
         if let Some((round, reason)) = ended.and_then(|one| Some((one, one.abort_reason.as_ref()?)))
             && reason.get_replacement().is_none()
         {
+            // The reason ends the sentence, so its quotes and backslashes need no escapes.
+            let reason = match reason {
+                AbortReason::Operator { operator, reason } => {
+                    format!("{operator} aborted the round: \"{}\"", escape_text(reason))
+                }
+                other => other.to_string(),
+            };
             problems.push(format!("Round {} was aborted: {reason}.", round.round));
         }
         let stall = (status.leader_silence_ms).map(|silence_ms| describe_stall(status, silence_ms));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    AcceptanceBatch, BankId, Certificate, Charter, Committee, Digest, Endorsed, NodeRegistry,
-    RoundSettings, Signed,
+    AcceptanceBatch, BankId, Certificate, Charter, Committee, CoordinatorId, Digest, Endorsed,
+    NodeRegistry, RoundSettings, Signed,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
     state::{OperationRecord, Order, Restart, Roster, Transcript},
@@ -25,6 +25,7 @@ define_rpcs! {
     Operate -> OrderOutcome, [Operator], proofgate_core::state::MAX_ORDER_BYTES, SMALL_MESSAGE_BYTES;
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
+    ListRevokedCoordinators -> Vec<CoordinatorId>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     GetRoundDetail -> Option<RoundDetail>, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
@@ -71,6 +72,10 @@ pub struct SignCharter(pub Charter);
 /// model and the optimizer state follow as chunks, in their canonical encodings.
 #[derive(Clone, Debug)]
 pub struct LoadModel(pub Arc<Signed<Order>>);
+
+/// Asks which coordinators are revoked. This is a linearizable read.
+#[derive(Clone, Debug)]
+pub struct ListRevokedCoordinators;
 
 /// Asks one coordinator for its own view of the cluster. It answers without a majority too.
 #[derive(Clone, Debug)]

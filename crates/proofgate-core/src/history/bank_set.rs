@@ -30,6 +30,34 @@ impl BankSet {
         self.0.iter().map(count).sum()
     }
 
+    /// Adds the banks of `other`.
+    pub(super) fn add_all(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+        self.0.sort_unstable();
+        self.0.dedup_by(|&mut (first, last), (_, previous_last)| {
+            let is_adjacent = first <= previous_last.saturating_add(1);
+            if is_adjacent {
+                *previous_last = last.max(*previous_last);
+            }
+            is_adjacent
+        });
+    }
+
+    /// Returns the banks that are in `other` too.
+    pub(super) fn intersect(&self, other: &Self) -> Self {
+        let mut ranges = Vec::new();
+        let (mut own, mut others) = (self.0.iter().peekable(), other.0.iter().peekable());
+        while let Some((&&left, &&right)) = own.peek().zip(others.peek()) {
+            let (first, last) = (left.0.max(right.0), left.1.min(right.1));
+            ranges.extend((first <= last).then_some((first, last)));
+            match left.1 < right.1 {
+                true => own.next(),
+                false => others.next(),
+            };
+        }
+        Self(ranges)
+    }
+
     /// Adds `bank`, whose id must exceed all others.
     pub(super) fn push(&mut self, BankId(id): BankId) {
         match self.0.last_mut() {

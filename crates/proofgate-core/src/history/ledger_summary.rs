@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::BankSet;
 use crate::{
-    BankId,
+    BankId, Certificate, Refusal,
     state::{AttemptStatus, Phase, Roster, Round},
 };
 
 const ABSENT: &str = "absent";
 const MAX_DETAIL_BYTES: usize = 300;
+const MERGED_DETAIL: &str = "the history no longer keeps the details of each bank";
 
 /// The banks that have the same outcome in a round, for the same cause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +92,77 @@ impl LedgerSummary {
             groups: BankGroup::from_outcomes(outcomes),
             ..Self::from_counts(round)
         }
+    }
+
+    /// Summarizes `round` as it was when an eviction suspended its log, and ended it with `certificate`.
+    pub fn from_interrupted(round: &Round, roster: &Roster, certificate: &Certificate) -> Self {
+        let mut round = round.clone();
+        round.phase = match certificate.get_publication() {
+            Some(_) => Phase::Published,
+            None => Phase::Aborted,
+        };
+        let refusal = Refusal::RoundAborted {
+            round: round.get_number(),
+        };
+        round
+            .ledger
+            .refuse_pending(|_| true, &refusal, &mut Default::default());
+        Self::from_round(&round, roster)
+    }
+
+    /// Merges the groups of each outcome. Details can differ for every bank, and then take most of the space.
+    pub fn merge_details(&mut self) {
+        let mut groups = BTreeMap::<String, BankGroup>::new();
+        for group in std::mem::take(&mut self.groups) {
+            if let Some(merged) = groups.get_mut(&group.outcome) {
+                merged.detail = MERGED_DETAIL.into();
+                merged.banks.add_all(&group.banks);
+            } else {
+                groups.insert(group.outcome.clone(), group);
+            }
+        }
+        self.groups = groups.into_values().collect();
+    }
+
+    /// Returns what two coordinators' summaries of a round agree on, if they have the same submissions.
+    /// Each lists as absent the banks on its roster of that moment, and may have merged its details.
+    pub fn find_agreement(&self, other: &Self) -> Option<Self> {
+        let split = |summary: &Self| {
+            let mut summary = summary.clone();
+            let absent = Vec::from_iter(summary.groups.extract_if(.., |group| group.is_absent()));
+            (summary, absent)
+        };
+        let ((mut agreed, absent), (mut other, other_absent)) = (split(self), split(other));
+        if agreed != other {
+            agreed.merge_details();
+            other.merge_details();
+        }
+        if agreed != other {
+            return None;
+        }
+        for mut group in absent {
+            let others = other_absent.iter().map(|other| &other.banks);
+            group.banks =
+                group
+                    .banks
+                    .intersect(&others.fold(BankSet::default(), |mut all, banks| {
+                        all.add_all(banks);
+                        all
+                    }));
+            if other_absent
+                .iter()
+                .all(|other| other.detail != group.detail)
+            {
+                group.detail = MERGED_DETAIL.into();
+            }
+            agreed
+                .groups
+                .extend((group.banks.count_banks() > 0).then_some(group));
+        }
+        (agreed.groups).sort_by(|first, second| {
+            (&first.outcome, &first.detail).cmp(&(&second.outcome, &second.detail))
+        });
+        Some(agreed)
     }
 
     /// Summarizes `round` without its groups, which take time for each bank.

@@ -87,16 +87,20 @@ impl RoundRecord {
         }
     }
 
-    /// Returns what held the round up, according to `own` or, if that coordinator saw nothing, to the one
-    /// that observed the longest delay.
+    /// Returns what held the round up, according to the coordinator whose time to close is the median. One
+    /// that was paused takes its own silence for the leader's, and one that has restarted has no such time.
+    /// Until the round has ended, the delays are those of `own`, or else the longest that another has observed.
     pub fn select_delays(&self, own: CoordinatorId) -> &[Delay] {
-        let observed = self.observations.iter().filter_map(|(&id, observed)| {
+        let closing_ms = self.compute_times().closing_ms;
+        let observations = (self.observations.iter())
+            .filter(|(_, observed)| observed.times.closing_ms == closing_ms);
+        let ranked = observations.filter_map(|(&id, observed)| {
             Some((
                 (id == own, observed.delays.first()?.duration_ms),
                 &observed.delays,
             ))
         });
-        observed
+        ranked
             .max_by_key(|&(rank, _)| rank)
             .map_or(&[], |(_, delays)| delays)
     }
@@ -144,6 +148,7 @@ impl RoundRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::closing::RoundWait;
 
     fn create_record(observations: impl IntoIterator<Item = Observation>) -> RoundRecord {
         RoundRecord {
@@ -191,6 +196,56 @@ mod tests {
             }));
             assert_eq!(record.compute_times().ended_unix_ms, Some(expected));
         }
+    }
+
+    #[test]
+    fn the_delays_are_neither_a_paused_nor_a_restarted_coordinator_s() {
+        let observe = |closing_ms, wait: Option<RoundWait>| Observation {
+            times: RoundTimes {
+                closing_ms,
+                ..RoundTimes::default()
+            },
+            delays: Vec::from_iter(wait.map(|wait| Delay {
+                wait,
+                duration_ms: 6_000,
+            })),
+            ..Observation::default()
+        };
+        let paused = observe(Some(6_050), Some(RoundWait::Leader));
+        let running = [90, 91, 92].map(|closing_ms| observe(Some(closing_ms), None));
+        let record = create_record([paused].into_iter().chain(running));
+        (1..=4).for_each(|id| assert_eq!(record.select_delays(CoordinatorId(id)), []));
+
+        let restarted = observe(None, Some(RoundWait::SilentBank { bank: BankId(1) }));
+        let survivor = observe(Some(9_000), Some(RoundWait::Leader));
+        let record = create_record([restarted.clone(), restarted, survivor.clone()]);
+        (1..=3).for_each(|id| assert_eq!(record.select_delays(CoordinatorId(id)), survivor.delays));
+    }
+
+    #[test]
+    fn summaries_agree_across_a_revocation_and_merged_details_but_not_on_another_outcome() {
+        let summarize = |outcomes: &[(u32, &'static str, &'static str)]| LedgerSummary {
+            groups: BankGroup::from_outcomes(
+                (outcomes.iter())
+                    .map(|&(id, outcome, detail)| (BankId(id), outcome, detail.into())),
+            ),
+            ..LedgerSummary::default()
+        };
+        let refused = [
+            (1, "invalid_proof", "first"),
+            (2, "invalid_proof", "second"),
+        ];
+        let before = summarize(&[refused[0], refused[1], (3, "absent", ""), (4, "absent", "")]);
+        let after = summarize(&[refused[0], refused[1], (4, "absent", "")]);
+        assert_eq!(before.find_agreement(&after).as_ref(), Some(&after));
+        assert_eq!(after.find_agreement(&before).as_ref(), Some(&after));
+
+        let mut merged = after.clone();
+        merged.merge_details();
+        assert_eq!(merged.groups[1].banks, BankSet(vec![(1, 2)]));
+        assert_eq!(before.find_agreement(&merged), Some(merged));
+        let other = summarize(&[refused[0], (2, "included", ""), (4, "absent", "")]);
+        assert_eq!(after.find_agreement(&other), None);
     }
 
     #[test]

@@ -70,7 +70,7 @@ impl AdmissionRefusal {
 /// What one coordinator has observed of one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Observation {
-    /// Grows with every change. Of two copies, the one with the higher version counts.
+    /// Grows with every change.
     pub version: u64,
     /// The times, by this coordinator's clocks.
     pub times: RoundTimes,
@@ -78,4 +78,25 @@ pub struct Observation {
     pub refusals: BTreeMap<BankId, AdmissionRefusal>,
     /// What the round waited for after its deadline, longest first.
     pub delays: Vec<Delay>,
+}
+
+impl Observation {
+    /// Adds another copy of the same coordinator's observation. Where they conflict, the higher version
+    /// counts. Nothing is removed, since a coordinator that has lost its disk starts an empty observation.
+    pub fn merge(&mut self, mut other: Self) {
+        if other.version > self.version {
+            std::mem::swap(self, &mut other);
+        }
+        let (times, older) = (&mut self.times, other.times);
+        times.opened_unix_ms = times.opened_unix_ms.or(older.opened_unix_ms);
+        times.closed_unix_ms = times.closed_unix_ms.or(older.closed_unix_ms);
+        times.ended_unix_ms = times.ended_unix_ms.or(older.ended_unix_ms);
+        times.closing_ms = times.closing_ms.or(older.closing_ms);
+        for (bank, refusal) in other.refusals {
+            self.refusals.entry(bank).or_insert(refusal);
+        }
+        if self.delays.is_empty() {
+            self.delays = other.delays;
+        }
+    }
 }

@@ -340,7 +340,7 @@ impl Ledger {
     }
 
     /// Refuses the pending attempts for which `predicate` holds.
-    pub(super) fn refuse_pending(
+    pub(crate) fn refuse_pending(
         &mut self,
         predicate: impl Fn(&Attempt) -> bool,
         refusal: &Refusal,

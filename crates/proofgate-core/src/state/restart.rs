@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Operation, OperationError, OperatorChain, StateError};
+use super::{ClusterState, Operation, OperationError, OperatorChain, Round, StateError};
 use crate::{Consortium, CoordinatorId, Digest, Signed, Statement};
 
 /// What an operator signs to restart Raft.
@@ -83,11 +83,36 @@ impl ClusterState {
         self.operator_chain.list_evicted().count() as u32
     }
 
+    /// Returns whether `round` opened before the latest eviction. Its ledger then holds only receipts.
+    pub fn is_restored(&self, round: &Round) -> bool {
+        let Some(named_head) = round.announcement.statement.operator_chain else {
+            return self.get_epoch() > 0;
+        };
+        let mut head = self.operator_chain.get_head();
+        for order in self.operator_chain.get_orders().iter().rev() {
+            if head == named_head {
+                break;
+            }
+            if matches!(order.statement.operation, Operation::Evict(_)) {
+                return true;
+            }
+            head = order.statement.previous;
+        }
+        false
+    }
+
     /// Lists the members of the latest committee that are not revoked. The seat of an evicted member
     /// counts toward the size of a majority until it is replaced.
     pub fn list_active_members(&self) -> impl Iterator<Item = &crate::Member> {
         let members = self.committees.get_latest().members.iter();
         members.filter(|member| !self.roster.is_revoked(member.id.into()))
+    }
+
+    /// Lists the coordinators that are revoked, evicted or replaced.
+    pub fn list_revoked_coordinators(&self) -> impl Iterator<Item = CoordinatorId> {
+        let revoked = self.roster.exclusions.revoked_principals.iter();
+        let coordinators = revoked.filter(|principal| principal.role == crate::Role::Coordinator);
+        coordinators.map(|principal| CoordinatorId(principal.id))
     }
 
     /// Checks that a majority remains without `evicted`.

@@ -46,8 +46,9 @@ use super::{
 use crate::{
     failpoint,
     files::write_durably,
+    history::record_interrupted_rounds,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
-    raft::{AppliedState, load_restart, replay_stored_log, store_restart},
+    raft::{AppliedState, check_cluster, load_restart, replay_stored_log, store_restart},
     rpc::{GetRestart, GetRestartOrder},
     schema,
 };
@@ -76,22 +77,27 @@ pub(super) fn load_suspended_state(
     node: &Node,
     signer: &StoredSigner,
 ) -> anyhow::Result<Option<ClusterState>> {
-    let path = get_suspension_path(node);
+    let (path, restart) = (get_suspension_path(node), load_restart(node)?);
     let load = || {
         if !path.try_exists()? {
             return anyhow::Ok(None);
         }
         let state: ClusterState =
             schema::ClusterState::decode_versioned(FORMAT_VERSION, fs::read(&path)?.into())?;
+        check_cluster(node, &state)?;
         let responder = Responder {
             consortium: &node.consortium,
             state: &state,
             record: &signer.summarize_record(),
-            restart_epoch: get_epoch(&load_restart(node)?),
+            restart_epoch: get_epoch(&restart),
             is_suspended: true,
         };
         if responder.stays_suspended() {
             return Ok(Some(state));
+        }
+        if let Some(restart) = &restart {
+            let restored = ClusterState::decode(restart.state.clone())?;
+            record_interrupted_rounds(node, &state, &restored);
         }
         fs::remove_file(&path)?;
         Ok(None)

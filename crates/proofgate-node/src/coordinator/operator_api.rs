@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{
-    BankSizes, BlobRef, Charter, Digest, Principal, Signed, Violation,
+    BankSizes, BlobRef, Charter, CoordinatorId, Digest, Principal, Signed, Violation,
     state::{ClusterState, Command, ModelChange, Operation, Order, Phase},
     timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
 };
@@ -14,7 +14,7 @@ use proofgate_proto::{
     bank::ListOrders,
     operator::{
         Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
-        ListBankOutcomes, LoadModel, Operate, OrderOutcome, SignCharter,
+        ListBankOutcomes, ListRevokedCoordinators, LoadModel, Operate, OrderOutcome, SignCharter,
     },
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
@@ -44,6 +44,7 @@ async fn get_round_detail(
     _: Peer,
     GetRoundDetail(round): GetRoundDetail,
 ) -> Result<Option<RoundDetail>, Status> {
+    api.status.history.refresh_records(Some(round)).await;
     Ok(run_blocking(move || api.status.get_round_detail(round)).await)
 }
 
@@ -52,7 +53,17 @@ async fn list_bank_outcomes(
     _: Peer,
     ListBankOutcomes { bank, round }: ListBankOutcomes,
 ) -> Result<Vec<BankOutcome>, Status> {
+    api.status.history.refresh_records(round).await;
     Ok(run_blocking(move || api.status.list_bank_outcomes(bank, round)).await)
+}
+
+async fn list_revoked_coordinators(
+    api: Arc<OperatorApi>,
+    _: Peer,
+    _: ListRevokedCoordinators,
+) -> Result<Vec<CoordinatorId>, Status> {
+    api.replica.catch_up().await?;
+    Ok(api.applied.read().list_revoked_coordinators().collect())
 }
 
 async fn get_status(api: Arc<OperatorApi>, _: Peer, _: GetStatus) -> Result<ClusterStatus, Status> {
@@ -332,6 +343,7 @@ impl OperatorApi {
             .route(self, operate)
             .route_upload(self, load_model)
             .route(self, get_administration)
+            .route(self, list_revoked_coordinators)
             .route(self, get_status)
             .route(self, get_round_detail)
             .route(self, list_bank_outcomes)

@@ -3,13 +3,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{FutureExt, future::join_all};
 use proofgate_core::{
-    CoordinatorId, Member, PublicKey, Role,
-    retention::Retention,
+    Member, PublicKey,
+    retention::{REQUIRED_WITNESS_COUNT, Retention},
     state::{ClusterState, Command, Readiness},
-    timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
+    timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
 };
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
@@ -40,14 +40,10 @@ pub(super) async fn handle_committee_changes(
     GetCommitteeChanges(version): GetCommitteeChanges,
 ) -> Result<CommitteeNews, Status> {
     let state = applied.read();
-    let revoked = state.roster.exclusions.revoked_principals.iter();
-    let revoked = revoked.filter(|principal| principal.role == Role::Coordinator);
     let retention = Retention::from(&*state);
     Ok(CommitteeNews {
         changes: state.committees.get_changes_after(version).to_vec(),
-        revoked: revoked
-            .map(|principal| CoordinatorId(principal.id))
-            .collect(),
+        revoked: state.list_revoked_coordinators().collect(),
         certified_count: retention.certified_count,
         proof_rounds: retention.proof_rounds,
     })
@@ -67,6 +63,10 @@ impl Rejoiner {
         let lacks_vote = |received: &Arc<ReceivedView>| {
             received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id())
         };
+        let removal = format!(
+            "coordinator {} was revoked or replaced",
+            self.node.get_coordinator_id()
+        );
         loop {
             sleep(CHECK_INTERVAL).await;
             tokio::select! {
@@ -74,28 +74,43 @@ impl Rejoiner {
                 is_revoked = self.applied.wait_for(find_removal) => {
                     self.replica.hand_over().await;
                     ensure!(
-                        !is_revoked && !self.is_denied_by_committee().await,
-                        "coordinator {} was revoked or replaced",
-                        self.node.get_coordinator_id()
+                        !is_revoked && self.count_denials().await == 0,
+                        "{removal}"
                     );
                 }
                 () = states.wait_for(lacks_vote).map(drop) => self.request_vote().await?,
+                () = self.wait_until_denied() => bail!(removal),
             }
         }
     }
 
+    /// Returns once two members deny this coordinator, whose log may end before the order that has removed it.
+    async fn wait_until_denied(&self) {
+        loop {
+            self.leader_connection.wait_until_cut_off().await;
+            if !failpoint::trigger("ignore_denials")
+                && self.count_denials().await >= REQUIRED_WITNESS_COUNT
+            {
+                return;
+            }
+            sleep(NODE_LOST_TIMEOUT).await;
+        }
+    }
+
     /// Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
-    async fn is_denied_by_committee(&self) -> bool {
+    async fn count_denials(&self) -> usize {
         let (peers, request) = (
             self.applied.list_peers(self.node.principal),
             GetCommitteeChanges(u32::MAX),
         );
         let call = |peer| self.node.client.call(peer, request.clone(), PROBE_TIMEOUT);
-        let mut errors = join_all(peers.iter().map(call))
+        let errors = join_all(peers.iter().map(call))
             .await
             .into_iter()
             .filter_map(Result::err);
-        errors.any(|status| status.code() == Code::PermissionDenied)
+        errors
+            .filter(|status| status.code() == Code::PermissionDenied)
+            .count()
     }
 
     /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.

@@ -1,11 +1,17 @@
 //! Copies the other coordinators' observations, and the summaries of rounds that this one has missed.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use proofgate_core::{
     CoordinatorId, Member, Principal,
     history::{Delay, DelayCounter, LedgerSummary, Observation},
+    state::ClusterState,
     timeouts::QUIET_POLL_INTERVAL,
 };
 use proofgate_proto::get_endpoint;
@@ -14,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     History,
-    messages::{RecordUpdate, RecordVersion, SyncHistory},
+    messages::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory},
 };
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,22 +32,35 @@ const MAX_UNLISTED_BANK_COUNT: usize = 1_000;
 /// The longest description of a delay in an observation, which names a few hundred nodes.
 const MAX_DELAY_BYTES: usize = 4_096;
 
+/// The updates of one peer, by round.
+type Updates = BTreeMap<u64, RecordUpdate>;
+
 impl History {
     pub async fn handle_sync(
         self: Arc<Self>,
         _: Peer,
         SyncHistory(versions): SyncHistory,
     ) -> Result<Vec<RecordUpdate>, Status> {
+        if !self.is_loaded.load(Relaxed) {
+            return Err(Status::unavailable("the history is being loaded"));
+        }
         let store = self.store.lock();
         let versions = versions.iter().take(2 * BATCH_ROUND_COUNT as usize);
         Ok(Vec::from_iter(versions.filter_map(|known| {
             let record = store.get(known.round)?;
-            let observation = (record.observations.get(&self.get_id()))
-                .filter(|observed| observed.version > known.observation_version);
+            let is_newer = |(observer, observed): &(&CoordinatorId, &Observation)| {
+                !known.observations.iter().any(|copy| {
+                    copy.observer == **observer
+                        && copy.version >= observed.version
+                        && copy.refusal_count as usize >= observed.refusals.len()
+                })
+            };
+            let newer = record.observations.iter().filter(is_newer);
+            let observations = Vec::from_iter(newer.map(|(&id, observed)| (id, observed.clone())));
             let ledger = record.ledger.as_ref().filter(|_| known.needs_ledger);
-            (observation.is_some() || ledger.is_some()).then(|| RecordUpdate {
+            (!observations.is_empty() || ledger.is_some()).then(|| RecordUpdate {
                 round: known.round,
-                observation: observation.cloned(),
+                observations,
                 ledger: ledger.cloned(),
             })
         })))
@@ -54,24 +73,28 @@ impl History {
         answered_at.is_some_and(|instant| instant.elapsed() < max_silence)
     }
 
+    /// Copies what the others have recorded of `round` or, without one, of the latest rounds. A refusal that a bank
+    /// has just received is then in this coordinator's answer.
+    pub async fn refresh_records(&self, round: Option<u64>) {
+        let latest_round = self.replica.applied.read().get_next_round_number() - 1;
+        let first_round = self.store.lock().get_first_round(latest_round);
+        let rounds = (first_round..=latest_round).rev();
+        let rounds = rounds.filter(|&number| round.is_none_or(|round| round == number));
+        let rounds = Vec::from_iter(rounds.take(2 * BATCH_ROUND_COUNT as usize));
+        if self.is_loaded.load(Relaxed) {
+            self.copy_records(&rounds).await;
+        }
+    }
+
     pub(super) async fn exchange_records(&self) -> Infallible {
         // The newest round of the next batch. It moves toward the oldest, and then starts again.
         let (mut cursor, mut has_updates) = (0, true);
         loop {
-            if !std::mem::take(&mut has_updates) {
+            if !has_updates {
                 self.leader_connection.sleep_while_quiet().await;
             }
             sleep(EXCHANGE_INTERVAL).await;
-            let (peers, ended_round, latest_round, bank_count) = {
-                let state = self.replica.applied.read();
-                let mut peers = state.committees.get_latest().members.clone();
-                peers.retain(|peer| {
-                    peer.id != self.get_id() && !state.roster.is_revoked(peer.id.into())
-                });
-                let ended_round = state.certificates.len() as u64;
-                let latest_round = state.get_next_round_number() - 1;
-                (peers, ended_round, latest_round, state.roster.banks.len())
-            };
+            let latest_round = self.replica.applied.read().get_next_round_number() - 1;
             let first_round = self.store.lock().get_first_round(latest_round);
             if cursor < first_round {
                 cursor = latest_round.saturating_sub(BATCH_ROUND_COUNT);
@@ -79,40 +102,73 @@ impl History {
             let list_batch = |last| (first_round..=last).rev().take(BATCH_ROUND_COUNT as usize);
             let rounds = Vec::from_iter(list_batch(latest_round).chain(list_batch(cursor)));
             cursor = cursor.saturating_sub(BATCH_ROUND_COUNT);
-            let fetch = |peer| self.fetch_updates(peer, &rounds, ended_round);
-            let mut ledgers = Vec::new();
-            for (peer, updates) in peers.iter().zip(join_all(peers.iter().map(fetch)).await) {
-                has_updates |= !updates.is_empty();
-                for (round, update) in updates {
-                    ledgers.extend(update.ledger.map(|ledger| (round, ledger)));
-                    let max_bank_count = bank_count + MAX_UNLISTED_BANK_COUNT;
-                    (update.observation.into_iter())
-                        .filter(|observed| observed.refusals.len() <= max_bank_count)
-                        .filter(has_bounded_delays)
-                        .for_each(|observed| self.store_observation(peer.id, round, observed));
-                }
-            }
-            let mut store = self.store.lock();
-            for (round, ledger) in list_confirmed(&ledgers) {
-                store.edit(*round).ledger.get_or_insert(ledger.clone());
-            }
+            has_updates = self.copy_records(&rounds).await;
         }
     }
 
-    /// Returns the updates of `peer` by round, at most one for each of `rounds`.
+    /// Asks every other member for `rounds`. Returns whether a record has changed.
+    async fn copy_records(&self, rounds: &[u64]) -> bool {
+        let (peers, ended_round) = {
+            let state = self.replica.applied.read();
+            let peers = (state.list_active_members()).filter(|peer| peer.id != self.get_id());
+            (
+                Vec::from_iter(peers.cloned()),
+                state.certificates.len() as u64,
+            )
+        };
+        let fetch = async |peer: &Member| {
+            Some((
+                peer.id,
+                self.fetch_updates(peer, rounds, ended_round).await?,
+            ))
+        };
+        let answers = join_all(peers.iter().map(fetch)).await;
+        let has_all_answers = answers.iter().all(Option::is_some);
+        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let mut has_changed = false;
+        for &round in rounds {
+            let updates =
+                (answers.iter()).filter_map(|(peer, all)| Some((*peer, all.get(&round)?)));
+            let (state, updates) = (self.replica.applied.read(), Vec::from_iter(updates));
+            for (observer, observation) in list_confirmed_observations(&updates) {
+                has_changed |= self.store_observation(&state, round, observer, observation);
+            }
+            let ledgers = Vec::from_iter(updates.iter().filter_map(|(_, it)| it.ledger.as_ref()));
+            let mut store = self.store.lock();
+            if round > ended_round || store.get(round).is_some_and(|it| it.ledger.is_some()) {
+                continue;
+            }
+            // What an eviction has kept of a round lacks its refusals, so it is recorded only if nothing else is.
+            let restored = (state.get_round(round).ok())
+                .filter(|round| has_all_answers && ledgers.is_empty() && state.is_restored(round))
+                .map(|round| LedgerSummary::from_round(round, &state.roster));
+            if let Some(ledger) = find_confirmed_ledger(&ledgers).or(restored) {
+                (store.edit(round).ledger, has_changed) = (Some(ledger), true);
+            }
+        }
+        has_changed
+    }
+
+    /// Returns the updates of `peer`, unless it does not answer.
     async fn fetch_updates(
         &self,
         peer: &Member,
         rounds: &[u64],
         ended_round: u64,
-    ) -> BTreeMap<u64, RecordUpdate> {
+    ) -> Option<Updates> {
         let versions = Vec::from_iter(rounds.iter().map(|&round| {
             let store = self.store.lock();
             let record = store.get(round);
-            let observation = record.and_then(|record| record.observations.get(&peer.id));
+            let observations = record.iter().flat_map(|record| &record.observations);
             RecordVersion {
                 round,
-                observation_version: observation.map_or(0, |observed| observed.version),
+                observations: Vec::from_iter(observations.map(|(&observer, observed)| {
+                    ObservationVersion {
+                        observer,
+                        version: observed.version,
+                        refusal_count: observed.refusals.len() as u32,
+                    }
+                })),
                 needs_ledger: round <= ended_round
                     && record.is_none_or(|record| record.ledger.is_none()),
             }
@@ -121,17 +177,35 @@ impl History {
         let call = client.call(&endpoint, SyncHistory(versions), EXCHANGE_TIMEOUT);
         let Ok(updates) = call.await else {
             self.answered_at.lock().remove(&endpoint.principal);
-            return BTreeMap::new();
+            return None;
         };
         (self.answered_at.lock()).insert(endpoint.principal, Instant::now());
-        let requested = (updates.into_iter()).filter(|update| rounds.contains(&update.round));
-        requested.map(|update| (update.round, update)).collect()
+        Some(Updates::from_iter(
+            updates.into_iter().map(|update| (update.round, update)),
+        ))
     }
 
-    fn store_observation(&self, coordinator: CoordinatorId, round: u64, observation: Observation) {
+    /// Merges `observation` into the record, unless the result exceeds a limit. Returns whether that has changed.
+    fn store_observation(
+        &self,
+        state: &ClusterState,
+        round: u64,
+        observer: CoordinatorId,
+        observation: &Observation,
+    ) -> bool {
         let mut store = self.store.lock();
-        let observations = &mut store.edit(round).observations;
-        observations.insert(coordinator, observation);
+        let known = store
+            .get(round)
+            .and_then(|it| it.observations.get(&observer));
+        let mut merged = known.cloned().unwrap_or_default();
+        merged.merge(observation.clone());
+        let is_stored = known != Some(&merged)
+            && merged.refusals.len() <= state.roster.banks.len() + MAX_UNLISTED_BANK_COUNT
+            && has_bounded_delays(&merged);
+        if is_stored {
+            store.edit(round).observations.insert(observer, merged);
+        }
+        is_stored
     }
 }
 
@@ -140,11 +214,30 @@ fn has_bounded_delays(observed: &Observation) -> bool {
     observed.delays.len() <= DelayCounter::MAX_DELAY_COUNT && observed.delays.iter().all(is_short)
 }
 
-/// Lists the summaries that two coordinators have sent, since one alone may lie about a bank.
-fn list_confirmed(ledgers: &[(u64, LedgerSummary)]) -> impl Iterator<Item = &(u64, LedgerSummary)> {
-    let ledgers_with_index = ledgers.iter().enumerate();
-    ledgers_with_index
-        .filter_map(|(index, ledger)| ledgers[..index].contains(ledger).then_some(ledger))
+/// Lists the observations that their own coordinator has sent, or else two others.
+fn list_confirmed_observations<'a>(
+    updates: &[(CoordinatorId, &'a RecordUpdate)],
+) -> Vec<(CoordinatorId, &'a Observation)> {
+    const MAX_OBSERVER_COUNT: usize = 64;
+    let list_copies =
+        |update: &'a RecordUpdate| update.observations.iter().take(MAX_OBSERVER_COUNT);
+    let mut confirmed = Vec::new();
+    for (index, &(sender, update)) in updates.iter().enumerate() {
+        for copy @ (observer, observation) in list_copies(update) {
+            let mut earlier = (updates[..index].iter()).flat_map(|(_, update)| list_copies(update));
+            if *observer == sender || earlier.any(|other| other == copy) {
+                confirmed.push((*observer, observation));
+            }
+        }
+    }
+    confirmed
+}
+
+/// Returns what two coordinators agree on, since one alone may lie about a bank.
+fn find_confirmed_ledger(ledgers: &[&LedgerSummary]) -> Option<LedgerSummary> {
+    ledgers.iter().enumerate().find_map(|(index, ledger)| {
+        (ledgers[..index].iter()).find_map(|earlier| earlier.find_agreement(ledger))
+    })
 }
 
 #[cfg(test)]
@@ -153,18 +246,44 @@ mod tests {
 
     #[test]
     fn a_summary_needs_two_equal_copies() {
-        let create_ledger = |round, accepted_count| {
-            let ledger = LedgerSummary {
-                accepted_count,
-                ..LedgerSummary::default()
-            };
-            (round, ledger)
-        };
-        let ledgers = [(1, 9), (2, 5), (1, 5), (3, 4), (1, 5), (3, 5)]
-            .map(|(round, accepted_count)| create_ledger(round, accepted_count));
+        let [first, second, third] = [9, 5, 4].map(|accepted_count| LedgerSummary {
+            accepted_count,
+            ..LedgerSummary::default()
+        });
+        assert_eq!(find_confirmed_ledger(&[&second]), None);
+        assert_eq!(find_confirmed_ledger(&[&third, &second]), None);
         assert_eq!(
-            Vec::from_iter(list_confirmed(&ledgers)),
-            [&create_ledger(1, 5)]
+            find_confirmed_ledger(&[&first, &second, &second]),
+            Some(second)
         );
+    }
+
+    #[test]
+    fn a_copy_of_an_observation_needs_two_senders() {
+        let observe = |id, version| {
+            let observation = Observation {
+                version,
+                ..Observation::default()
+            };
+            (CoordinatorId(id), observation)
+        };
+        let [first, second] = [
+            vec![
+                observe(1, 1),
+                observe(8, 1),
+                observe(8, 1),
+                observe(9, 1),
+                observe(2, 7),
+            ],
+            vec![observe(8, 2), observe(9, 1)],
+        ]
+        .map(|observations| RecordUpdate {
+            round: 1,
+            observations,
+            ledger: None,
+        });
+        let updates = [(CoordinatorId(1), &first), (CoordinatorId(2), &second)];
+        let confirmed = list_confirmed_observations(&updates).into_iter();
+        assert_eq!(Vec::from_iter(confirmed.map(|(id, _)| id.0)), [1, 9]);
     }
 }

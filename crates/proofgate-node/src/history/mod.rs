@@ -9,7 +9,15 @@ mod persistence;
 mod queries;
 mod store;
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::SystemTime,
+};
 
 use parking_lot::Mutex;
 use proofgate_core::{
@@ -19,7 +27,8 @@ use proofgate_core::{
 use proofgate_transport::Peer;
 use tokio::time::Instant;
 
-pub use self::messages::{RecordUpdate, RecordVersion, SyncHistory};
+pub use self::messages::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory};
+pub(crate) use self::persistence::record_interrupted_rounds;
 use self::store::RecordStore;
 use crate::{leader_connection::LeaderConnection, node::Node, raft::Replica};
 
@@ -29,6 +38,8 @@ pub(crate) struct History {
     leader_connection: Arc<LeaderConnection>,
     /// Lock it after the applied state, never before.
     store: Mutex<RecordStore>,
+    /// Whether `store` has the records on the disk.
+    is_loaded: AtomicBool,
     /// When each other coordinator last answered this one.
     answered_at: Mutex<BTreeMap<Principal, Instant>>,
 }
@@ -44,6 +55,7 @@ impl History {
             replica,
             leader_connection,
             store: Mutex::default(),
+            is_loaded: AtomicBool::new(false),
             answered_at: Mutex::default(),
         })
     }
@@ -51,6 +63,7 @@ impl History {
     /// Loads the stored records, and then keeps them up to date.
     pub async fn record_rounds(self: Arc<Self>) -> Infallible {
         self.load_records().await;
+        self.is_loaded.store(true, Relaxed);
         tokio::select! {
             never = self.observe_rounds() => never,
             never = self.observe_delays() => never,

@@ -124,7 +124,7 @@ impl History {
         for round in (state.list_rounds()).take_while(|round| round.get_number() >= first_round) {
             let number = round.get_number();
             let record = store.get_or_create(number);
-            if record.ledger.is_some() {
+            if record.ledger.is_some() || state.is_restored(round) {
                 continue;
             }
             let has_ended = number <= progress.ended;

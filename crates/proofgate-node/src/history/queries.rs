@@ -29,9 +29,9 @@ impl History {
             RoundResult::Aborted(reason) => Some(reason.clone()),
             RoundResult::Published(_) => None,
         });
-        let ledger = match retained {
-            Some(round) => &LedgerSummary::from_counts(round),
-            None => record.ledger.as_ref()?,
+        let ledger = match &record.ledger {
+            Some(ledger) => ledger,
+            None => &LedgerSummary::from_counts(retained?),
         };
         let ended_phase = match abort_reason {
             Some(_) => Phase::Aborted,

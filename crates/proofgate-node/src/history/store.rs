@@ -28,6 +28,8 @@ pub(super) struct RecordStore {
     pub(super) unsaved_rounds: tokio::sync::watch::Sender<BTreeSet<u64>>,
     /// The records of earlier rounds have been dropped, and are not fetched again.
     first_round: u64,
+    /// The details of earlier rounds have been merged.
+    first_detailed_round: u64,
 }
 
 /// The new contents of the file of a round; `None` deletes it.
@@ -54,11 +56,10 @@ impl RecordStore {
         (latest_round.saturating_sub(MAX_ROUND_COUNT) + 1).max(self.first_round)
     }
 
-    /// Encodes the unsaved records, and drops the oldest ones until both limits hold.
+    /// Encodes the unsaved records. Until both limits hold, it merges the details of the oldest ones, and then drops them.
     pub(super) fn take_changes(&mut self, cluster_id: Digest) -> Vec<FileChange> {
         let mut changes = Vec::new();
-        for round in self.unsaved_rounds.send_replace(BTreeSet::new()) {
-            let (record, file_bytes) = self.records.entry(round).or_default();
+        let mut encode = |round, (record, file_bytes): &mut (RoundRecord, usize)| {
             let payload = StoredRoundRecord::encode_versioned(
                 FORMAT_VERSION,
                 &(cluster_id, round, record.clone()),
@@ -66,10 +67,29 @@ impl RecordStore {
             let bytes = [&Digest::compute(&payload).0[..], &payload].concat();
             *file_bytes = bytes.len();
             changes.push((round, Some(bytes)));
+        };
+        for round in self.unsaved_rounds.send_replace(BTreeSet::new()) {
+            encode(round, self.records.entry(round).or_default());
         }
         let latest_round = self.records.keys().next_back().copied().unwrap_or(0);
         let first_round = self.get_first_round(latest_round);
         let mut stored_bytes: usize = self.records.values().map(|(_, bytes)| bytes).sum();
+        for (&round, entry) in self.records.range_mut(self.first_detailed_round..) {
+            if stored_bytes <= MAX_STORED_BYTES {
+                break;
+            }
+            let Some(ledger) = &mut entry.0.ledger else {
+                continue;
+            };
+            let group_count = ledger.groups.len();
+            ledger.merge_details();
+            if ledger.groups.len() < group_count {
+                stored_bytes -= entry.1;
+                encode(round, entry);
+                stored_bytes += entry.1;
+            }
+            self.first_detailed_round = round + 1;
+        }
         while let Some(oldest) = self.records.first_entry()
             && (*oldest.key() < first_round || stored_bytes > MAX_STORED_BYTES)
         {
@@ -126,7 +146,7 @@ pub(super) fn write_changes(directory: &Path, changes: &[FileChange]) -> io::Res
 
 #[cfg(test)]
 mod tests {
-    use proofgate_core::history::LedgerSummary;
+    use proofgate_core::history::{BankGroup, BankSet, LedgerSummary};
 
     use super::*;
 
@@ -154,6 +174,27 @@ mod tests {
         store.take_changes(CLUSTER_ID);
         assert_eq!(list_rounds(&store), [3, 4]);
         assert_eq!(store.get_first_round(4), 3);
+    }
+
+    #[test]
+    fn the_details_of_old_rounds_are_merged_before_a_round_is_dropped() {
+        let groups = Vec::from_iter((0..60).map(|index| BankGroup {
+            outcome: "invalid_proof".into(),
+            detail: format!("{index:0300}"),
+            banks: BankSet(vec![(2 * index, 2 * index)]),
+        }));
+        let mut store = RecordStore::default();
+        for round in 1..=MAX_ROUND_COUNT {
+            store.edit(round).ledger = Some(LedgerSummary {
+                groups: groups.clone(),
+                ..LedgerSummary::default()
+            });
+        }
+        store.take_changes(CLUSTER_ID);
+        assert_eq!(list_rounds(&store), Vec::from_iter(1..=MAX_ROUND_COUNT));
+        let get_groups = |round| &store.get(round).unwrap().ledger.as_ref().unwrap().groups;
+        assert_eq!(get_groups(1)[0].banks.count_banks(), 60);
+        assert_eq!(*get_groups(MAX_ROUND_COUNT), groups);
     }
 
     #[test]

@@ -33,7 +33,7 @@ mod write_counter;
 pub(crate) use applied::AppliedState;
 pub(crate) use disk::{format_disk, replay_stored_log};
 pub(crate) use replica::Replica;
-pub(crate) use restart::{load_restart, store_restart};
+pub(crate) use restart::{check_cluster, load_restart, store_restart};
 pub use types::{CommandBatch, DiskOwner, LogId, SnapshotMeta, Vote};
 pub use write_claims::WriteClaim;
 pub(crate) use write_counter::verify_checksum;

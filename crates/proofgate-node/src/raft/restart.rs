@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use openraft::{Membership, StoredMembership};
 use proofgate_core::{
@@ -37,11 +37,28 @@ pub(crate) fn load_restart(node: &Node) -> anyhow::Result<Option<Restart>> {
             return anyhow::Ok(None);
         }
         let bytes = Bytes::from(fs::read(&path)?);
-        let decode =
-            |payload| schema::Restart::decode_versioned(FORMAT_VERSION, bytes.slice_ref(payload));
-        Ok(verify_checksum(&bytes).ok().map(decode).transpose()?)
+        let Ok(payload) = verify_checksum(&bytes) else {
+            return Ok(None);
+        };
+        let restart: Restart =
+            schema::Restart::decode_versioned(FORMAT_VERSION, bytes.slice_ref(payload))?;
+        check_cluster(node, &ClusterState::decode(restart.state.clone())?)?;
+        Ok(Some(restart))
     };
     load().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Refuses a stored `state` of another cluster, as on a wrong volume.
+pub(crate) fn check_cluster(node: &Node, state: &ClusterState) -> anyhow::Result<()> {
+    let (expected, found) = (
+        node.consortium.cluster_id,
+        state.committees.get_latest().cluster_id,
+    );
+    ensure!(
+        found == expected,
+        "it belongs to cluster {found}, and the consortium file names cluster {expected}"
+    );
+    Ok(())
 }
 
 /// Returns the Raft id with which `coordinator` founds the group of `restart`, if it does.

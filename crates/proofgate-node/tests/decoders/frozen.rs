@@ -80,6 +80,8 @@ const RETIRED: &[&str] = &[
     "ReportVerdicts.released ",
     "ReportVerdicts.verdicts ",
     "Lease.has_backlog ",
+    "RecordUpdate.observation ",
+    "RecordVersion.observation_version ",
 ];
 
 #[test]

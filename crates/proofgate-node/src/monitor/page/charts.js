@@ -1,7 +1,7 @@
 // Draws the arrivals of one round, and the trends over many.
 
 import {
-  createElement, formatCount, formatDuration, formatNumber, formatShare, formatTime, getElement, getReplacement, hasEnded, setChildren, setText,
+  countRefusals, createElement, formatCount, formatDuration, formatNumber, formatShare, formatTime, getElement, getReplacement, hasEnded, setChildren, setText,
 } from "./elements.js";
 
 const DAY_MS = 86400000;
@@ -53,7 +53,11 @@ export function renderArrivals({ status: round, arrivals }) {
   setChildren("arrivals", ...shapes);
   setText("accepted-legend", acceptedClass === "void" ? "void" : "receipted", acceptedClass);
   const isUnobserved = !samples.length && hasEnded(round);
-  setChildren("arrivals-note", `round ${round.round}${getReplacement(round) ? ", which took no update" : isUnobserved ? ", which this coordinator did not observe" : ""}`);
+  // A refusal such as `late` is in no log entry, and so has no round time.
+  const unloggedCount = samples.length && hasEnded(round) ? countRefusals(round) - samples.at(-1).counts[2] : 0;
+  const remark = getReplacement(round) ? ", which took no update" : isUnobserved ? ", which this coordinator did not observe"
+    : unloggedCount > 0 ? `, without ${formatCount(unloggedCount)} late or otherwise unlogged` : "";
+  setChildren("arrivals-note", `round ${round.round}${remark}`);
 }
 
 function listTrends(rounds) {
@@ -72,7 +76,7 @@ function listTrends(rounds) {
 function createTrend(trend, rounds, width) {
   const points = rounds.map((round) => ({ round, time: round.times.ended_unix_ms, value: trend.getValue(round) }))
     .filter((point) => Number.isFinite(point.value));
-  const caption = createElement("figcaption", {}, createElement("span", {}, trend.name), createElement("b", {}, points.length ? trend.format(points.at(-1).value) : "–"));
+  const caption = createElement("figcaption", {}, createElement("span", {}, trend.name), createElement("b", {}, points.at(-1)?.round === rounds.at(-1) ? trend.format(points.at(-1).value) : "–"));
   if (!points.length) return createElement("figure", {}, caption, createElement("p", { class: "empty" }, "No round has reported this."));
   const values = points.map((point) => point.value);
   const { shapes, getY } = createValueAxis(trend.min ?? Math.min(...values), trend.max ?? Math.max(...values),

@@ -7,7 +7,10 @@ import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPast
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 3000;
-/** The status brings the latest rounds. All others are fetched this often, and when some are missing. */
+/**
+ * The status brings the latest rounds. All others are fetched this often, and when some are missing. A coordinator that has been
+ * down copies its missed rounds for a while, so the interval then starts at `HISTORY_RETRY_MS`, and doubles.
+ */
 const HISTORY_INTERVAL_MS = 300000;
 const HISTORY_TIMEOUT_MS = 60000;
 const HISTORY_RETRY_MS = 2000;
@@ -16,7 +19,7 @@ const MAX_ROUND_COUNT = 10080;
 const PAGE_ROW_COUNT = 10;
 
 /** The ended rounds that this tab has seen. `latestNumber` is the newest one that a status has listed. */
-const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, isFetching: false, fetchCount: 0 });
+const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, intervalMs: HISTORY_INTERVAL_MS, isFetching: false, fetchCount: 0 });
 let roundHistory = createHistory(null);
 let rowCount = PAGE_ROW_COUNT;
 let answeredAt = null;
@@ -41,7 +44,7 @@ function parseSelection() {
 
 /** Adds the node's whole history to `history` in the background, since it has megabytes. It removes no round. */
 async function fetchHistory(history) {
-  Object.assign(history, { isFetching: true, fetchAt: performance.now() + HISTORY_INTERVAL_MS });
+  Object.assign(history, { isFetching: true, fetchAt: performance.now() + history.intervalMs, intervalMs: Math.min(2 * history.intervalMs, HISTORY_INTERVAL_MS) });
   const { value: rounds } = await fetchJson("rounds.json", {}, HISTORY_TIMEOUT_MS).catch(() => ({}));
   history.isFetching = false;
   history.fetchCount += 1;
@@ -112,8 +115,10 @@ async function refreshPage() {
   document.body.classList.toggle("stale", !view);
   if (view) {
     answeredAt = Date.now();
-    return renderView(view);
+    renderView(view);
   }
+  if (!view?.status.is_ready) Object.assign(roundHistory, { fetchAt: Math.min(roundHistory.fetchAt, performance.now() + HISTORY_RETRY_MS), intervalMs: HISTORY_RETRY_MS });
+  if (view) return;
   document.title = "unreachable · proofgate";
   const problem = `This node does not answer.${answeredAt ? ` The page shows its state at ${formatTime(answeredAt)}.` : ""}`;
   renderHealth({ level: "unreachable", problems: [problem] });

@@ -99,7 +99,8 @@ export function renderPastRounds(rounds, rowCount) {
 
 function describeNodeState(node) {
   if (node.is_unknown) return ["unknown", "muted"];
-  if (node.is_drained) return [node.is_up ? "drained" : "stopped", "muted"];
+  if (node.is_drained && node.is_up) return ["drained", "muted"];
+  if (node.is_drained && !node.node.startsWith("coordinator")) return ["stopped", "muted"];
   return node.is_up ? ["up", "accepted"] : ["down", "refused"];
 }
 

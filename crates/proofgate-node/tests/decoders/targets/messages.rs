@@ -36,7 +36,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
-    operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
+    operator::ListRevokedCoordinators, operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };
 
 /// A value that one node decodes is encoded again for the log or for another node, where it must

@@ -112,6 +112,8 @@ impl Cluster {
             .iter()
             .for_each(|&node| cluster.enable_failpoints(node));
         cluster.hold_clock();
+        // An evicted coordinator is hostile, and so keeps running.
+        cluster.arm_failpoint(super::ANY_NODE, "ignore_denials", "fail");
         prepare(&cluster);
         cluster.nodes.start().await.unwrap();
         let is_complete = |status: &ClusterStatus| {

@@ -1,0 +1,130 @@
+//! Reads the status and the history. No one signs them, so they come from a coordinator that is known to be current.
+
+use std::{collections::BTreeMap, future::ready, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use proofgate_core::{BankId, Committee, CoordinatorId, timeouts::CATCH_UP_TIMEOUT};
+use proofgate_proto::{
+    operator::{GetRoundDetail, GetStatus, ListBankOutcomes, ListRevokedCoordinators},
+    status::{BankOutcome, ClusterStatus, RoundDetail},
+};
+use proofgate_transport::Endpoint;
+use tokio::time::timeout;
+
+use super::Operator;
+use crate::{Error, failover::Schedule, observation::Request};
+
+/// The time that a read waits for a better answer than the first.
+const PREFERRED_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Operator {
+    /// Returns the view of a ready coordinator or, if none is ready, of any that answers.
+    pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
+        let (status, _) = self.read_current(GetStatus, |it| it.is_ready).await?;
+        Ok(status)
+    }
+
+    /// Returns `round` with the outcome of every bank, unless no coordinator has a record of it.
+    pub async fn get_round_detail(&self, round: u64) -> Result<Option<RoundDetail>, Error> {
+        self.read_history(GetRoundDetail(round), Option::is_some)
+            .await
+    }
+
+    /// Lists what became of `bank` in `round` or, without one, in the latest rounds, newest first.
+    pub async fn list_bank_outcomes(
+        &self,
+        bank: BankId,
+        round: Option<u64>,
+    ) -> Result<Vec<BankOutcome>, Error> {
+        let request = ListBankOutcomes { bank, round };
+        self.read_history(request, |outcomes| !outcomes.is_empty())
+            .await
+    }
+
+    async fn read_history<R: Request>(
+        &self,
+        request: R,
+        is_preferred: fn(&R::Response) -> bool,
+    ) -> Result<R::Response, Error> {
+        let (response, is_current) = self.read_current(request, is_preferred).await?;
+        if !is_current {
+            tracing::warn!(
+                "no majority of coordinators answers, so this record may be out of date"
+            );
+        }
+        Ok(response)
+    }
+
+    /// Returns a response, if possible one for which `is_preferred` holds, and whether its coordinator is current.
+    async fn read_current<R: Request>(
+        &self,
+        request: R,
+        is_preferred: fn(&R::Response) -> bool,
+    ) -> Result<(R::Response, bool), Error> {
+        let (client, schedule) = (self.0.get_client(), Schedule::IMMEDIATE);
+        let mut current = self.list_current_coordinators().await;
+        let is_current = !current.is_empty();
+        if !is_current {
+            current.extend(
+                self.0
+                    .list_coordinators(None)
+                    .into_iter()
+                    .map(|(_, endpoint)| endpoint),
+            );
+        }
+        let call = |endpoint| client.call(endpoint, request.clone(), schedule.attempt_timeout);
+        let calls = FuturesUnordered::from_iter(current.iter().map(call));
+        let mut responses = calls.filter_map(|result| ready(result.ok()));
+        let Some(first) = responses.next().await else {
+            let response = self
+                .0
+                .call_coordinators(request.clone(), schedule, |_| Ok(()));
+            return Ok((response.await?, false));
+        };
+        if is_preferred(&first) {
+            return Ok((first, is_current));
+        }
+        let mut preferred = responses.filter(|response| ready(is_preferred(response)));
+        let preferred = timeout(PREFERRED_ANSWER_TIMEOUT, preferred.next()).await;
+        Ok((preferred.ok().flatten().unwrap_or(first), is_current))
+    }
+
+    /// Lists coordinators that have applied every committed entry, and that a majority has not revoked. An evicted
+    /// one keeps its seat, and may claim anything. The list is empty if no majority answers.
+    async fn list_current_coordinators(&self) -> Vec<Endpoint> {
+        let collect = async {
+            // The latest committee may have no majority in common with the one that this operator knows.
+            _ = self.0.follow_committee().await;
+            let (client, coordinators) = (self.0.get_client(), self.0.list_coordinators(None));
+            let majority = Committee::compute_majority(coordinators.len());
+            let mut calls =
+                FuturesUnordered::from_iter(coordinators.iter().map(async |(_, endpoint)| {
+                    let call = client.call(endpoint, ListRevokedCoordinators, CATCH_UP_TIMEOUT);
+                    Some((
+                        CoordinatorId(endpoint.principal.id),
+                        (endpoint, call.await.ok()?),
+                    ))
+                }));
+            let mut answers = BTreeMap::new();
+            while let Some(answer) = calls.next().await {
+                answers.extend(answer);
+                let is_vouched_for = |id: &CoordinatorId| {
+                    let witnesses = answers
+                        .values()
+                        .filter(|(_, revoked)| !revoked.contains(id));
+                    witnesses.count() >= majority
+                };
+                let current = answers.iter().filter(|(id, _)| is_vouched_for(id));
+                let current =
+                    Vec::from_iter(current.map(|(_, (endpoint, _))| Endpoint::clone(endpoint)));
+                if !current.is_empty() {
+                    return current;
+                }
+            }
+            Vec::new()
+        };
+        timeout(CATCH_UP_TIMEOUT, Box::pin(collect))
+            .await
+            .unwrap_or_default()
+    }
+}
