@@ -35,11 +35,13 @@ pub struct NodeHealth {
     pub is_slow: bool,
     /// Whether uploads wait for the service.
     pub is_backlogged: bool,
+    /// Whether it is drained or its disk is failing. It takes no uploads, so it cannot delay any.
+    pub is_drained: bool,
     /// Whether placement sends it new bodies: it is not drained, slow or a spare coordinator.
     pub is_upload_target: bool,
     /// The uploads from banks that the node has open.
     pub uploads: Vec<UploadProgress>,
-    /// The number of bodies that banks have sent to this incarnation in full.
+    /// The number of whole bodies that this incarnation has received. A bank counts once per round.
     pub completed_upload_count: u64,
     /// The latest poll that this coordinator has received for each missing body.
     pub bank_polls: Vec<BankPoll>,
@@ -116,7 +118,7 @@ impl ClusterHealth {
     pub(super) fn is_ingest_overloaded(&self) -> bool {
         let (overloaded, healthy): (Vec<_>, Vec<_>) = self
             .list_live_nodes()
-            .filter(|health| health.node.role == Role::Ingest)
+            .filter(|health| health.node.role == Role::Ingest && !health.is_drained)
             .partition(|health| health.is_overloaded);
         overloaded.len() > healthy.len()
     }
@@ -124,7 +126,9 @@ impl ClusterHealth {
     /// Returns whether a node has a backlog, or went silent so recently that banks may still wait for it.
     pub(super) fn are_uploads_delayed(&self) -> bool {
         self.nodes.iter().any(|health| {
-            !self.is_lost(health.node) && (health.is_backlogged || self.is_suspect(health.node))
+            !health.is_drained
+                && !self.is_lost(health.node)
+                && (health.is_backlogged || self.is_suspect(health.node))
         })
     }
 }

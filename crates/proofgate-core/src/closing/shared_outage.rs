@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::{ClusterHealth, RoundAlarm};
-use crate::{Principal, SubmissionId, timeouts::STALL_TIMEOUT};
+use crate::{BankId, Principal, SubmissionId, timeouts::STALL_TIMEOUT};
 
 /// Fewer banks may have failed by coincidence.
 const MIN_BANK_COUNT: usize = 3;
@@ -36,7 +36,7 @@ struct Outage {
     node: Principal,
     /// The uploads that are still silent.
     silent_ids: BTreeSet<SubmissionId>,
-    /// The silent uploads, those that are back, and those that continued.
+    /// The number of banks that are silent, are back, or continued.
     active_count: usize,
     /// The node's count of completed uploads when the outage began. Each later one has reached the node.
     initial_completed_count: u64,
@@ -46,9 +46,15 @@ impl Outage {
     fn has_silent_majority(&self, completed_count: u64) -> bool {
         let later_count = completed_count.saturating_sub(self.initial_completed_count);
         // An upload that was active at the start may be among the completed ones.
-        let other_count = (self.active_count - self.silent_ids.len()) as u64;
-        self.silent_ids.len() as u64 > other_count.max(later_count)
+        let silent_count = count_banks(&self.silent_ids);
+        silent_count as u64 > later_count.max((self.active_count - silent_count) as u64)
     }
+}
+
+/// A bank can have several uploads, which fail together.
+fn count_banks<'a>(ids: impl IntoIterator<Item = &'a SubmissionId>) -> usize {
+    let banks: BTreeSet<BankId> = ids.into_iter().map(|id| id.bank).collect();
+    banks.len()
 }
 
 impl SharedOutages {
@@ -86,7 +92,7 @@ impl SharedOutages {
             ended_ids.extend(missing_ids.filter(is_ended));
             continues
         });
-        for health in health.list_live_nodes() {
+        for health in health.list_live_nodes().filter(|it| !it.is_drained) {
             let (node, completed_count) = (health.node, health.completed_upload_count);
             let counts = self.completed_counts.entry(node).or_default();
             counts.retain(|&(time, _)| time + MAX_AGE >= self.now);
@@ -97,7 +103,7 @@ impl SharedOutages {
             let recent = recent.map(|(&id, silence)| (silence.duration, id));
             let outage = self.find_outage(node, recent.collect(), completed_count);
             if let Some(outage) = outage.filter(|_| health.silence < STALL_TIMEOUT) {
-                let silent_count = outage.silent_ids.len() as u32;
+                let silent_count = count_banks(&outage.silent_ids) as u32;
                 alarms.push(RoundAlarm::UploadsSilent { node, silent_count });
                 self.outages.push(outage);
             }
@@ -120,14 +126,17 @@ impl SharedOutages {
             let is_later = |it: &(Duration, _)| it.0 + MAX_SPREAD < longest;
             let first_index = uploads.partition_point(is_later);
             let (silent, counts) = (&uploads[first_index..=index], &self.completed_counts[&node]);
+            if silent[0].0 < STALL_TIMEOUT {
+                return None;
+            }
             let at_start = counts.iter().rfind(|it| it.0 + longest <= self.now);
             let outage = Outage {
                 node,
                 silent_ids: silent.iter().map(|it| it.1).collect(),
-                active_count: index + 1,
+                active_count: count_banks(uploads[..=index].iter().map(|it| &it.1)),
                 initial_completed_count: at_start.or(counts.front())?.1,
             };
-            let is_confirmed = silent.len() >= MIN_BANK_COUNT && silent[0].0 >= STALL_TIMEOUT;
+            let is_confirmed = count_banks(&outage.silent_ids) >= MIN_BANK_COUNT;
             (is_confirmed && outage.has_silent_majority(completed_count)).then_some(outage)
         })
     }

@@ -11,6 +11,7 @@ mod folding;
 mod forks;
 mod formats;
 mod holders;
+mod hostile_banks;
 mod lease_queue;
 mod operations;
 mod protobuf;

@@ -15,6 +15,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         is_overloaded: false,
         is_slow: false,
         is_backlogged: false,
+        is_drained: false,
         is_upload_target: true,
         uploads: Vec::new(),
         completed_upload_count: 0,

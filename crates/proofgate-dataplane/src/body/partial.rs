@@ -1,6 +1,9 @@
 //! What the transfers of one body share, so that each continues where the previous one stopped.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use tokio::{
     sync::{Mutex, watch},
@@ -15,6 +18,9 @@ pub(super) struct Entry {
     pub(super) partial: Arc<Mutex<Partial>>,
     /// The number of transfers so far, and the origin of the newest.
     pub(super) newest_claim: watch::Sender<(u64, Option<Origin>)>,
+    /// Whether the bank has made this node repeat work on the body. It could do so for ever, so no later
+    /// wait of the body shows a backlog.
+    pub(super) is_disrupted: AtomicBool,
 }
 
 #[derive(Default)]

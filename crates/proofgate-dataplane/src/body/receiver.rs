@@ -1,6 +1,9 @@
 //! Receives one body. Each block is forwarded, hashed, projected and written when it is complete.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,7 +20,7 @@ use super::{
     blocks::{Block, BlockAssembler},
     budget::Reservation,
     layout::PREFIX_BYTES,
-    partial::{Origin, Partial},
+    partial::{Entry, Origin, Partial},
     round::CheckedBody,
 };
 use crate::{pages::PAGE_BYTES, run_blocking};
@@ -51,7 +54,7 @@ pub struct Receiver {
     record: Arc<Record>,
     origin: Origin,
     claim_number: u64,
-    /// The round's table of entries keeps the sender alive.
+    entry: Arc<Entry>,
     claims: watch::Receiver<(u64, Option<Origin>)>,
     /// `None` if the body is durable already.
     writer: Option<Box<Writer>>,
@@ -96,7 +99,9 @@ impl Receiver {
             *claim = (claim_number, Some(origin));
         });
         let claims = entry.newest_claim.subscribe();
+        entry.is_disrupted.fetch_or(is_restart, Relaxed);
         let create_receiver = |record, writer| Self {
+            entry: entry.clone(),
             record,
             origin,
             claim_number,
@@ -158,7 +163,14 @@ impl Receiver {
         chunks: &mut ChunkReader,
         transfer: &Transfer,
     ) -> Result<Received, ReceiveError> {
+        transfer.set_entry(self.entry.clone());
         let start_offset = self.record.count_written_bytes() as u64;
+        let map_error = |error| {
+            if matches!(error, ReceiveError::Mismatch(_)) {
+                transfer.mark_disrupted();
+            }
+            map_resumed_error(error, start_offset)
+        };
         let mut credit = Credit {
             start_offset,
             written_bytes: start_offset,
@@ -212,7 +224,7 @@ impl Receiver {
                 let write = move || writer.write_blocks(&blocks).map(|()| writer);
                 bodies.resources.disk.run_write(write).await
             };
-            writer = result.map_err(|error| map_resumed_error(error, start_offset))?;
+            writer = result.map_err(map_error)?;
         }
         if assembler.has_unread() {
             let message = format!("the body is longer than the announced {length} bytes");
@@ -220,7 +232,7 @@ impl Receiver {
         }
         credit.written_bytes = self.record.count_written_bytes() as u64;
         transfer.set_credit(credit);
-        (writer.finish()).map_err(|error| map_resumed_error(error, start_offset))
+        writer.finish().map_err(map_error)
     }
 
     /// Waits for the sender's next bytes, unless a newer transfer takes over or the bank stays silent.

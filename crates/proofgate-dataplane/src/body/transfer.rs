@@ -1,13 +1,20 @@
 //! The progress of one transfer into this node, as its sender and the leader see it.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
+use proofgate_core::Principal;
 use proofgate_proto::upload::{Credit, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Endpoint, InterimSender};
 use tokio::time::Instant;
 
-/// The progress of one [`Upload`] call. Whenever it does not wait for the sender's bytes, it waits for the service.
+use super::partial::Entry;
+
+/// The progress of one [`Upload`] call. Whenever it does not wait for the sender's bytes, it is blocked.
 pub struct Transfer {
     statuses: InterimSender<Upload>,
     state: Mutex<State>,
@@ -22,10 +29,23 @@ struct State {
     /// The time that was spent waiting for the sender since `sampled_at`.
     reading_time: Duration,
     sampled_at: Instant,
-    blocked_time: Duration,
+    service_delay: Duration,
+    is_header_logged: bool,
+    /// The partners that grant its copy no credit. The bank may hold the body's lock there, and a partner
+    /// that lacks memory reports that itself.
+    waiting_partners: BTreeSet<Principal>,
+    /// Set once the transfer has the body's lock and its memory.
+    entry: Option<Arc<Entry>>,
 }
 
 impl State {
+    /// Returns whether the bank cannot be the cause if the transfer is blocked.
+    fn depends_on_service(&self) -> bool {
+        self.is_header_logged
+            && self.waiting_partners.is_empty()
+            && (self.entry.as_ref()).is_some_and(|entry| !entry.is_disrupted.load(Relaxed))
+    }
+
     fn get_idle_ms(&self) -> u32 {
         (self.reading_since).map_or(0, |since| since.elapsed().as_millis() as u32)
     }
@@ -40,10 +60,10 @@ impl State {
 pub struct TransferSample {
     /// The bytes of the body that this node has, including those of earlier transfers.
     pub received_bytes: u64,
-    /// Whether the transfer has mostly waited for the service.
+    /// Whether the transfer has mostly waited for something other than the sender's bytes.
     pub is_blocked: bool,
-    /// The total time for which it has waited for the service since it got its first credit.
-    pub blocked_time: Duration,
+    /// The total time for which it has been blocked by the service alone, or zero unless it still is.
+    pub service_delay: Duration,
     /// For how long it has been waiting for the sender's next byte.
     pub idle_ms: u32,
 }
@@ -60,7 +80,10 @@ impl Transfer {
                 reading_since: None,
                 reading_time: Duration::ZERO,
                 sampled_at: Instant::now(),
-                blocked_time: Duration::ZERO,
+                service_delay: Duration::ZERO,
+                is_header_logged: false,
+                waiting_partners: BTreeSet::new(),
+                entry: None,
             }),
         }
     }
@@ -83,6 +106,27 @@ impl Transfer {
         self.state.lock().partners = partners;
     }
 
+    /// Notes that the transfer no longer waits for its header, which only the bank can send.
+    pub fn mark_header_logged(&self) {
+        self.state.lock().is_header_logged = true;
+    }
+
+    /// Notes whether the copy to `partner` waits for its first credit.
+    pub fn set_copy_waiting(&self, partner: Principal, is_waiting: bool) {
+        let partners = &mut self.state.lock().waiting_partners;
+        match is_waiting {
+            true => partners.insert(partner),
+            false => partners.remove(&partner),
+        };
+    }
+
+    /// Notes that the bank has made this node repeat work, so that no transfer of the body shows a backlog.
+    pub fn mark_disrupted(&self) {
+        if let Some(entry) = &self.state.lock().entry {
+            entry.is_disrupted.store(true, Relaxed);
+        }
+    }
+
     /// Tells the sender that all `length` bytes are durable, so that a later result is no lag of the copy.
     pub fn mark_stored(&self, length: u64) {
         if let Some(credit) = &mut self.state.lock().credit {
@@ -101,15 +145,21 @@ impl Transfer {
         let reading_time = state.get_unsampled_wait(now) + std::mem::take(&mut state.reading_time);
         let interval = now - std::mem::replace(&mut state.sampled_at, now);
         let blocked_time = interval.saturating_sub(reading_time);
-        if state.credit.is_some() {
-            state.blocked_time += blocked_time;
+        let (is_blocked, depends_on_service) =
+            (blocked_time > reading_time, state.depends_on_service());
+        if depends_on_service {
+            state.service_delay += blocked_time;
         }
         TransferSample {
             received_bytes: state.received_bytes,
-            is_blocked: blocked_time > reading_time,
-            blocked_time: state.blocked_time,
+            is_blocked,
+            service_delay: state.service_delay * u32::from(is_blocked && depends_on_service),
             idle_ms: state.get_idle_ms(),
         }
+    }
+
+    pub(super) fn set_entry(&self, entry: Arc<Entry>) {
+        self.state.lock().entry = Some(entry);
     }
 
     pub(super) fn set_credit(&self, credit: Credit) {

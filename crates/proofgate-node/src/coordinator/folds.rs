@@ -19,14 +19,14 @@ use crate::{
     failpoint,
     leader_connection::LeaderConnection,
     node::to_retry,
-    raft::AppliedState,
+    raft::Replica,
     sums::{StoreFold, compute_fold},
     view::is_up,
 };
 
 pub(super) struct FoldStore {
     client: Client,
-    applied: Arc<AppliedState>,
+    replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
     /// The latest fold on this coordinator's disk, with its round.
@@ -40,13 +40,13 @@ pub(super) struct FoldStore {
 impl FoldStore {
     pub fn new(
         client: Client,
-        applied: Arc<AppliedState>,
+        replica: Arc<Replica>,
         leader_connection: Arc<LeaderConnection>,
         blobs: Arc<BlobStore>,
     ) -> Arc<Self> {
         Arc::new(Self {
             client,
-            applied,
+            replica,
             leader_connection,
             blobs,
             latest: watch::Sender::default(),
@@ -70,7 +70,7 @@ impl FoldStore {
 
     pub async fn handle_store(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         request: StoreFold,
     ) -> Result<Result<BlobRef, FoldError>, Status> {
         if request.job.shares.is_empty() {
@@ -80,12 +80,24 @@ impl FoldStore {
             let message = format!("a fold has at most {CLASS_COUNT} class sums and corrections");
             return Err(Status::invalid_argument(message));
         }
-        let context = self
-            .leader_connection
-            .get_context(request.job.round)
-            .await?;
+        let round = self.leader_connection.get_round(request.job.round).await?;
+        // A request cancels every fold with fewer participants.
+        let (_, leader) = self.replica.get_leadership();
+        if leader.map(Into::into) != Some(peer.principal) {
+            return Err(to_retry(format!("{} is not the leader", peer.principal)));
+        }
+        let bank_count = (self.replica.applied)
+            .inspect_round(request.job.round, Round::get_bank_count)
+            .unwrap_or(round.announcement.statement.bank_count);
+        if request.participant_count > bank_count {
+            return Err(Status::invalid_argument(format!(
+                "participant_count = {} exceeds the {bank_count} banks of the round",
+                request.participant_count
+            )));
+        }
         // It completes even after the leader has its majority, since this coordinator needs the sum too.
-        let store = tokio::spawn(async move { self.store_fold(context.parameters, request).await });
+        let store =
+            tokio::spawn(async move { self.store_fold(round.context.parameters, request).await });
         store.await.map_err(to_retry)
     }
 
@@ -144,7 +156,7 @@ impl FoldStore {
                 let position = (number, state.round.as_ref().map_or(0, count_summed));
                 (position > latest).then_some(position)
             };
-            latest = self.applied.wait_for_ledger(find_later).await;
+            latest = self.replica.applied.wait_for_ledger(find_later).await;
             let superseded: Vec<_> = (self.stored.lock())
                 .extract_if(.., |(position, _)| *position < latest)
                 .collect();

@@ -283,7 +283,7 @@ fn create_finalizer(
         ),
         folds: FoldStore::new(
             node.sum_client.clone(),
-            applied.clone(),
+            replica.clone(),
             leader_connection.clone(),
             blobs.clone(),
         ),

@@ -11,6 +11,7 @@ mod proof_queue;
 mod reads;
 mod replication;
 mod reports;
+mod transfers;
 mod unreachable;
 mod upload;
 
@@ -34,8 +35,8 @@ pub(crate) use self::{
 };
 use self::{
     bank_polls::BankPolls, batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue,
-    replication::Partners, reports::SignedReports, unreachable::UnreachableNodes,
-    upload::Transfers,
+    replication::Partners, reports::SignedReports, transfers::Transfers,
+    unreachable::UnreachableNodes,
 };
 use crate::{
     claim_client::ClaimClient,

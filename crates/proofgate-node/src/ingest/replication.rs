@@ -225,6 +225,8 @@ impl UploadPlan for CopyPlan {
         _: Instant,
         status: Result<&UploadStatus, &Status>,
     ) -> bool {
+        let is_waiting = matches!(status, Ok(UploadStatus::InProgress { credit: None, .. }));
+        self.transfer.set_copy_waiting(target.principal, is_waiting);
         let written_bytes = match status {
             Ok(UploadStatus::InProgress { credit: None, .. }) => return false,
             Ok(UploadStatus::InProgress {
@@ -234,6 +236,10 @@ impl UploadPlan for CopyPlan {
             Ok(UploadStatus::Stored { .. } | UploadStatus::Copied { .. }) => self.upload.length,
             Err(status) => {
                 (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
+                // Another upload of the bank has preempted the copy, or has left wrong bytes there.
+                if status.code() == Code::Aborted {
+                    self.transfer.mark_disrupted();
+                }
                 return false;
             }
         };

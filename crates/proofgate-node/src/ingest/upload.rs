@@ -1,20 +1,11 @@
 //! Receives bodies from banks and from other ingest roles.
 
-use std::{
-    collections::{HashMap, HashSet},
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{pin::pin, sync::Arc};
 
 use futures::{FutureExt, TryFutureExt, future};
 use parking_lot::Mutex;
 use proofgate_core::{
     Principal, PublicKey, Refusal, Role, SubmissionId,
-    closing::UploadProgress,
     decision::StoredBody,
     state::{BodyReport, MAX_ATTEMPTS},
 };
@@ -26,61 +17,11 @@ use tokio::time::timeout;
 use super::{
     Ingest,
     replication::{CopyPlan, StoredCopy},
+    transfers::ListedTransfer,
 };
 use crate::{failpoint, node::to_retry, rpc::AdmitUpload, stage::trace_stage};
 
-/// An upload that has waited for the service for this long, plus the time to process its bytes at
-/// `MIN_SERVICE_RATE` bytes per second, shows a backlog.
-const BACKLOG_DELAY: Duration = Duration::from_millis(500);
-const MIN_SERVICE_RATE: f64 = 50e6;
-
-/// The transfers into this node.
-#[derive(Default)]
-pub(super) struct Transfers {
-    next_key: AtomicU64,
-    completed_count: AtomicU64,
-    open: Mutex<HashMap<u64, ListedTransfer>>,
-}
-
-struct ListedTransfer {
-    submission: SubmissionId,
-    origin: Origin,
-    transfer: Arc<Transfer>,
-}
-
-impl Transfers {
-    /// Returns the number of bodies in transit. One transfer of each has memory.
-    pub fn count_open(&self) -> u32 {
-        let ids: HashSet<_> = self.open.lock().values().map(|it| it.submission).collect();
-        ids.len() as u32
-    }
-
-    /// Returns the number of bodies that banks have sent in full.
-    pub fn count_completed(&self) -> u64 {
-        self.completed_count.load(Relaxed)
-    }
-
-    /// Returns the progress of each bank's upload since the previous call, and whether any shows a backlog.
-    pub fn sample_uploads(&self) -> (Vec<UploadProgress>, bool) {
-        let (mut uploads, mut has_backlog) = (Vec::new(), false);
-        let open = self.open.lock();
-        for listed in open.values().filter(|it| it.origin == Origin::Bank) {
-            let sample = listed.transfer.take_sample();
-            let work_time =
-                Duration::from_secs_f64(sample.received_bytes as f64 / MIN_SERVICE_RATE);
-            has_backlog |= sample.is_blocked && sample.blocked_time > BACKLOG_DELAY + work_time;
-            uploads.push(UploadProgress {
-                submission: listed.submission,
-                received_bytes: sample.received_bytes,
-                is_blocked: sample.is_blocked,
-                idle_ms: sample.idle_ms,
-            });
-        }
-        (uploads, has_backlog)
-    }
-}
-
-/// One upload. It is listed in [`Transfers`] for as long as it lives.
+/// One upload. It is listed in `Transfers` for as long as it lives.
 struct OpenUpload {
     ingest: Arc<Ingest>,
     key: u64,
@@ -128,16 +69,12 @@ impl OpenUpload {
         } else {
             Origin::Node
         };
-        let (key, transfer) = (
-            ingest.transfers.next_key.fetch_add(1, Relaxed),
-            Arc::new(Transfer::new(chunks)),
-        );
-        let entry = ListedTransfer {
+        let transfer = Arc::new(Transfer::new(chunks));
+        let key = ingest.transfers.add_transfer(ListedTransfer {
             submission: id,
             origin,
             transfer: transfer.clone(),
-        };
-        ingest.transfers.open.lock().insert(key, entry);
+        });
         if upload.length > EAGER_BYTES as u64 {
             ingest.leader_connection.end_quiet_interval();
         }
@@ -242,7 +179,7 @@ impl OpenUpload {
             }
         };
         if self.origin == Origin::Bank {
-            ingest.transfers.completed_count.fetch_add(1, Relaxed);
+            (ingest.transfers).record_completion(self.id.bank, header.statement.round);
             let view = &ingest.leader_connection.get_state().view;
             (ingest.unreachable_nodes).record_upload(&self.upload, view, &ingest.node.monitor);
         }
@@ -334,7 +271,11 @@ impl OpenUpload {
             may_precede_header,
             bank_key: self.bank_key,
         };
-        self.ingest.admit_upload(&request).await
+        let is_logged = self.ingest.admit_upload(&request).await?;
+        if is_logged {
+            self.transfer.mark_header_logged();
+        }
+        Ok(is_logged)
     }
 
     async fn commit_body(&self, received: Received) -> Result<(), Status> {
@@ -367,6 +308,6 @@ impl OpenUpload {
 
 impl Drop for OpenUpload {
     fn drop(&mut self) {
-        self.ingest.transfers.open.lock().remove(&self.key);
+        self.ingest.transfers.remove_transfer(self.key);
     }
 }

@@ -29,6 +29,7 @@ mod evicted_servers;
 mod eviction;
 mod eviction_under_load;
 mod failing_disks;
+mod false_backlogs;
 mod folds;
 mod forged_snapshots;
 mod leader_changes;

@@ -122,6 +122,7 @@ impl Pool {
                 is_overloaded: heartbeat.is_overloaded,
                 is_slow: view.find_ingest(node).is_some_and(|it| it.is_slow),
                 is_backlogged: load.is_backlogged,
+                is_drained: view.find_ingest(node).is_some_and(|it| it.is_drained),
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
                 completed_upload_count: load.completed_upload_count,

@@ -112,9 +112,14 @@ impl Leader {
             .map(|target| target.endpoint.principal)
             .collect();
         let pool = self.pool.lock();
+        // A certificate alone lets a node send heartbeats, so it must not affect any timer of a round.
+        let is_registered = |node| {
+            view.registry.get_site(node).is_some()
+                || (view.coordinators.iter()).any(|member| member.principal == node)
+        };
         let listed = pool
             .list_ingest_roles(&view, &targets)
-            .filter(|health| view.find_ingest(health.node).is_some());
+            .filter(|health| view.find_ingest(health.node).is_some() && is_registered(health.node));
         ClusterHealth {
             timeouts: view.get_timeouts(),
             nodes: listed.collect(),
