@@ -46,6 +46,8 @@ pub enum Command {
     ReportReady(Signed<super::Readiness>),
     /// Reports on bodies, and the decisions on them. The acceptances among them are signed together.
     Batch(SubmissionBatch),
+    /// This newcomer no longer answers the leader. It joins only after another [`Self::ReportReady`].
+    WithdrawReadiness(CoordinatorId),
 }
 
 /// An input of one round.

@@ -121,6 +121,7 @@ impl ClusterState {
         match command {
             Command::Operate(order) => self.apply_order(order, changes),
             Command::ReportReady(report) => self.record_readiness(&report),
+            Command::WithdrawReadiness(newcomer) => self.withdraw_readiness(newcomer),
             Command::OfferSubsetKey(offer) => {
                 let (key, committee) = (&offer.statement, self.committees.get_latest());
                 if key.is_for(committee, self.get_next_round_number()) {

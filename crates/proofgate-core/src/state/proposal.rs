@@ -68,7 +68,10 @@ impl ClusterState {
                 is_coordinator && round.is_ok_and(|round| round.dismissed_abort_count > 0)
             }
             Command::Round(_, RoundCommand::Publish(_)) => is_coordinator,
-            Command::Round(..) | Command::Endorse { .. } | Command::ReportBodies(_) => false,
+            Command::Round(..)
+            | Command::Endorse { .. }
+            | Command::ReportBodies(_)
+            | Command::WithdrawReadiness(_) => false,
             _ => is_coordinator,
         };
         if !is_permitted {

@@ -2,7 +2,7 @@
 //!
 //! 1. The operator orders the change. Rounds go on under the latest committee, while the newcomer
 //!    copies the log and the model as a Raft learner.
-//! 2. The newcomer reports that it is ready.
+//! 2. The newcomer reports that it is ready. The leader withdraws that if it stops answering.
 //! 3. Between two rounds, a majority of the latest committee signs its successor.
 //! 4. Raft's voters follow the committee. Only then is the leaver revoked.
 //!
@@ -87,6 +87,21 @@ impl ClusterState {
         if report.statement.cluster_id == self.committees.get_latest().cluster_id {
             self.awaited_newcomer
                 .take_if(|&mut id| report.signer == id.into());
+        }
+    }
+
+    /// Returns the newcomer that will be proposed to the signers when the current round ends.
+    pub fn find_ready_newcomer(&self) -> Option<&Member> {
+        let is_ready = self.next_members.is_some() && self.awaited_newcomer.is_none();
+        self.list_newcomers().find(|_| is_ready)
+    }
+
+    pub(super) fn withdraw_readiness(&mut self, newcomer: CoordinatorId) {
+        if self
+            .find_ready_newcomer()
+            .is_some_and(|member| member.id == newcomer)
+        {
+            self.awaited_newcomer = Some(newcomer);
         }
     }
 

@@ -263,7 +263,10 @@ fn is_ledger_only(command: &Command) -> bool {
         Command::Endorse { signatures, .. } => signatures
             .iter()
             .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
-        Command::Operate(_) | Command::OfferSubsetKey(_) | Command::ReportReady(_) => false,
+        Command::Operate(_)
+        | Command::OfferSubsetKey(_)
+        | Command::ReportReady(_)
+        | Command::WithdrawReadiness(_) => false,
     }
 }
 

@@ -5,6 +5,7 @@ mod claims;
 mod endorsements;
 mod handover;
 mod lease_state;
+mod newcomer;
 mod pool;
 mod sealing;
 mod state;
@@ -79,6 +80,7 @@ impl Leadership {
         tasks.spawn(leader.clone().queue_submissions());
         tasks.spawn(leader.clone().decide_agreements(agreements));
         tasks.spawn(endorsements::collect_signatures(self.coordinator.clone()));
+        tasks.spawn(newcomer::watch_newcomer(self.coordinator.clone()));
         tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);
         tasks.wait_for_failure().await
