@@ -56,16 +56,24 @@ impl Operator {
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());
-            let wake_time =
-                match step.map_err(|error| Error::OperationRefused(error.to_string()))? {
-                    Step::Done(certificate) => return Ok(certificate),
-                    Step::Wait(wake_time) => wake_time,
-                    Step::Send(members, request) => {
-                        let send = |member| self.send_request(member, request.clone());
-                        (calls, failure) = (members.into_iter().map(send).collect(), None);
-                        continue;
+            let wake_time = match step
+                .map_err(|error| Error::OperationRefused(error.to_string()))?
+            {
+                Step::Done(certificate) => {
+                    if let Some(member) = driver.find_replacement() {
+                        tracing::warn!(
+                            "coordinator {member} has replaced coordinator {evicted} at the same site; if that site is hacked, evict it too"
+                        );
                     }
-                };
+                    return Ok(certificate);
+                }
+                Step::Wait(wake_time) => wake_time,
+                Step::Send(members, request) => {
+                    let send = |member| self.send_request(member, request.clone());
+                    (calls, failure) = (members.into_iter().map(send).collect(), None);
+                    continue;
+                }
+            };
             if let Some(error) = failure.take_if(|_| calls.is_empty() && wake_time.is_none()) {
                 return Err(error);
             }

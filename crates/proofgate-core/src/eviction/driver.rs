@@ -50,6 +50,13 @@ pub enum EvictionError {
     AwaitsUpgrade,
     #[error("coordinator {0} is not in the committee; to evict it all the same, pass --non-member")]
     NeverAMember(CoordinatorId),
+    #[error(
+        "coordinator {evicted} has been replaced by coordinator {member} at the same site; if that site is hacked, evict coordinator {member}. To evict only the replaced one, pass --non-member"
+    )]
+    Replaced {
+        evicted: CoordinatorId,
+        member: CoordinatorId,
+    },
     #[error(transparent)]
     Refused(#[from] OperationError),
     #[error(
@@ -150,6 +157,16 @@ impl Driver {
         self
     }
 
+    /// Returns the member that has replaced the evicted coordinator at its own site, if there is one.
+    pub fn find_replacement(&self) -> Option<CoordinatorId> {
+        let (state, evicted) = (&self.state, self.evicted);
+        let site = state.registry.get_site(evicted.into())?;
+        let has_left = state.committees.has_member(evicted)
+            && state.committees.get_latest().find_member(evicted).is_none();
+        let mut members = state.list_active_members().map(|member| member.id);
+        members.find(|&id| has_left && state.registry.get_site(id.into()) == Some(site))
+    }
+
     /// Records the `response` of `member` to the request of the latest [`Step::Send`].
     pub fn record_response(&mut self, member: CoordinatorId, response: Response) {
         self.responses.insert(member, response);
@@ -247,6 +264,14 @@ impl Driver {
             .contains(&self.evicted);
         if is_evicted && !is_interrupted && running_count >= self.committee.get_majority() {
             return Ok(Step::Done(None));
+        }
+        // The members are trusted to report truthfully, so none may be at the evicted site.
+        if let Some(member) = self
+            .find_replacement()
+            .filter(|_| !is_evicted && !self.allows_non_member)
+        {
+            let evicted = self.evicted;
+            return Err(EvictionError::Replaced { evicted, member });
         }
         self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
         if is_interrupted {

@@ -47,6 +47,10 @@ impl ClusterState {
                 return Err(OperationError::SelfRevocation(operator));
             }
             Operation::Revoke(principal) => self.revoke(principal, changes)?,
+            Operation::RevokeNonMember(id) if self.may_be_admitted(id) => {
+                return Err(OperationError::AlreadyAdmitted(id));
+            }
+            Operation::RevokeNonMember(id) => self.revoke(id.into(), changes)?,
             Operation::Drain(node) | Operation::Undrain(node)
                 if matches!(node.role, Role::Bank | Role::Operator) =>
             {

@@ -73,6 +73,9 @@ pub enum Operation {
     ReplaceModel(ModelChange),
     /// Sets which models are kept beyond `retained_rounds`.
     SetCheckpoints(CheckpointPolicy),
+    /// Revokes a coordinator that is in no committee, and cancels the change that would add it. It has no effect
+    /// on one that the signers have admitted, even if a leader has withheld their signatures until after this order.
+    RevokeNonMember(CoordinatorId),
 }
 
 impl Operation {
@@ -129,6 +132,7 @@ impl fmt::Display for Operation {
                 write!(formatter, "rotate the key of bank {bank} to {key}")
             }
             Self::Revoke(principal) => write!(formatter, "revoke {principal}"),
+            Self::RevokeNonMember(id) => write!(formatter, "revoke {}", Principal::from(*id)),
             Self::Drain(node) => write!(formatter, "drain {node}"),
             Self::Undrain(node) => write!(formatter, "undrain {node}"),
             Self::ReplaceCoordinator { old, new } => write!(

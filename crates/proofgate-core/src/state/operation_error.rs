@@ -59,6 +59,10 @@ pub enum OperationError {
         "another coordinator is being replaced or added; to cancel that, revoke the new coordinator"
     )]
     CommitteeChanging,
+    #[error(
+        "the change that adds coordinator {0} may be signed, and can no longer be cancelled; keep it running, and replace or revoke it once it is a member. If the change does not complete, evict the leader"
+    )]
+    AlreadyAdmitted(CoordinatorId),
     #[error("coordinator id {0} was already used; choose a new one")]
     CoordinatorIdUsed(CoordinatorId),
     #[error("coordinator {0} is not in the committee")]

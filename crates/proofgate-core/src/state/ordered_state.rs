@@ -106,6 +106,14 @@ impl OrderedState {
                 (exclusions.revoked_keys).extend(self.banks.remove(&BankId(bank.id)))
             }
             Operation::Revoke(principal) => _ = exclusions.revoked_principals.insert(principal),
+            // The order is then from a log that the leader has forked.
+            Operation::RevokeNonMember(id) if committees.has_member(id) => {}
+            Operation::RevokeNonMember(id) => {
+                exclusions.revoked_principals.insert(id.into());
+                if self.succession.1.as_ref().is_some_and(|new| new.id == id) {
+                    self.succession = (None, None);
+                }
+            }
             Operation::Drain(node) => _ = exclusions.drained_nodes.insert(node),
             Operation::Undrain(node) => _ = exclusions.drained_nodes.remove(&node),
             Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new),

@@ -105,6 +105,13 @@ impl ClusterState {
         }
     }
 
+    /// Returns whether `id` is in a committee, or in one that a majority may have signed.
+    pub(super) fn may_be_admitted(&self, id: CoordinatorId) -> bool {
+        let mut proposed = self.next_committee.iter();
+        self.committees.has_member(id)
+            || proposed.any(|next| next.statement.find_member(id).is_some())
+    }
+
     /// Drops the pending change if `revoked` is its newcomer and the signers have not seen it.
     /// Returns whether it did.
     pub(super) fn cancel_succession(&mut self, revoked: Principal) -> bool {

@@ -14,8 +14,8 @@ fn apply_everywhere(run: &mut Run, cluster: &mut Cluster, id: usize, operation: 
     }
 }
 
-/// Returns a run, and the state in which a majority has signed the replacement of its evicted coordinator.
-fn sign_successor() -> (Run, Cluster) {
+/// Returns a run, and the state in which a majority has signed the replacement of `select_leaver`.
+fn sign_successor(select_leaver: fn(&Run) -> CoordinatorId) -> (Run, Cluster) {
     let mut run = (0..)
         .map(create_run)
         .find(|run| run.world.committee.members.len() == 4)
@@ -24,7 +24,7 @@ fn sign_successor() -> (Run, Cluster) {
         state: run.replicas[0].state.clone(),
         log: Vec::new(),
     };
-    let old = run.evicted;
+    let old = select_leaver(&run);
     apply_everywhere(
         &mut run,
         &mut cluster,
@@ -53,9 +53,9 @@ fn sign_successor() -> (Run, Cluster) {
     (run, withheld)
 }
 
-#[test]
-fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
-    let (mut run, withheld) = sign_successor();
+/// Returns a driver, and a run in which the evicted site has replaced its own coordinator.
+fn release_successor() -> (Run, Driver) {
+    let (mut run, withheld) = sign_successor(|run| run.evicted);
     // The leader releases the successor as the command starts.
     run.replicas
         .iter_mut()
@@ -68,7 +68,58 @@ fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
         unix_time_s: 0,
         nonce: 1,
     };
-    let mut driver = Driver::new(consortium, &committees, keys, run.evicted);
+    let driver = Driver::new(consortium, &committees, keys, run.evicted);
+    (run, driver)
+}
+
+#[test]
+fn eviction_of_a_coordinator_that_its_own_site_has_replaced_names_the_replacement() {
+    let (mut run, mut driver) = release_successor();
+    let error = loop {
+        let (members, request) = match driver.advance(Duration::ZERO) {
+            Ok(Step::Send(members, request @ Request::ReadTranscript { .. })) => (members, request),
+            Ok(_) => panic!("the eviction trusts the replacement"),
+            Err(error) => break error,
+        };
+        for member in members {
+            let index = run.world.nodes.iter().position(|it| it.id == member.id);
+            let response = run.deliver_request(index.unwrap(), &request, false);
+            driver.record_response(member.id, response.unwrap());
+        }
+    };
+    let expected = CoordinatorId(REPLACEMENT_ID);
+    assert!(matches!(error, EvictionError::Replaced { member, .. } if member == expected));
+}
+
+/// The leader holds a majority's signatures on the successor. It logs the cancellation after the proposal, or
+/// before it in a fork for one follower.
+#[test]
+fn cancelled_replacement_and_an_eviction_leave_a_working_committee() {
+    for is_forked in [false, true] {
+        let (mut run, _) = sign_successor(|run| run.world.nodes[0].id);
+        let cancellation = Operation::RevokeNonMember(CoordinatorId(REPLACEMENT_ID));
+        if is_forked {
+            let state = &mut run.replicas[0].state;
+            state.next_members = state.next_committee.take().map(|it| it.statement.members);
+            state.awaited_newcomer = Some(CoordinatorId(REPLACEMENT_ID));
+        }
+        for (index, replica) in run.replicas.iter_mut().enumerate() {
+            let command = create_operate_command(&replica.state, 1001, cancellation.clone());
+            replica.state.apply(command, &mut Changes::default());
+            let is_applied = replica.state.operations.last().unwrap().error.is_none();
+            assert_eq!(is_applied, is_forked && index == 0);
+        }
+        run.run_attempt(0.0, None).expect("eviction_completes");
+        let state = run.resume_cluster();
+        assert_eq!(state.list_active_members().count(), 3);
+        run.publish_round(state);
+    }
+}
+
+#[test]
+fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
+    let (mut run, driver) = release_successor();
+    let mut driver = driver.allow_non_member(true);
     loop {
         let Step::Send(members, request) = driver.advance(Duration::ZERO).unwrap() else {
             panic!()
