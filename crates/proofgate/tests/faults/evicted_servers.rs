@@ -37,7 +37,7 @@ use crate::{
 type Calls<T> = Arc<Mutex<Vec<T>>>;
 
 /// Serves `router` with the key and at the address of `endpoint`, until the result is dropped.
-async fn start_server(cluster: &Cluster, endpoint: &Endpoint, router: Router) -> JoinSet<()> {
+pub async fn start_server(cluster: &Cluster, endpoint: &Endpoint, router: Router) -> JoinSet<()> {
     let directory = cluster.nodes.get_directory().get_node(endpoint.principal);
     let identity = Identity::load(&directory.get_identity_path()).unwrap();
     let listener = TcpListener::bind(&endpoint.address).await.unwrap();

@@ -69,7 +69,7 @@ pub async fn wait_for_voters(cluster: &Cluster, voters: &[Principal]) {
 }
 
 /// Gives the vacant seat to a new coordinator, and appends that to `members`.
-async fn replace_evicted(cluster: &Cluster, members: &mut Vec<Principal>) {
+pub async fn replace_evicted(cluster: &Cluster, members: &mut Vec<Principal>) {
     let (node, member) = cluster.add_coordinator();
     cluster.start_nodes(&[node]);
     // The order is refused until the new leader has heard from every member.

@@ -1,0 +1,126 @@
+//! What operators are told of a bank's outcome, after evictions and lost disks.
+
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+
+use proofgate_core::{BankId, CoordinatorId, Principal, history::BankGroup};
+use proofgate_proto::operator::{GetRoundDetail, ListBankOutcomes, ListRevokedCoordinators};
+use proofgate_transport::Router;
+
+use crate::{
+    evicted_servers::start_server,
+    eviction::{evict, expect_eviction_abort, replace_evicted},
+    support::{CHEATER, Cluster, Setup, wait_until},
+};
+
+/// Waits until `coordinator` has the `expected` outcome of each bank in `round`, and counts the refusals among them.
+async fn wait_for_outcomes(
+    cluster: &Cluster,
+    coordinator: Principal,
+    round: u64,
+    expected: &[(u32, &str)],
+) {
+    let refusals = (expected.iter()).filter(|(_, outcome)| !["included", "void"].contains(outcome));
+    let refusals = BTreeMap::from_iter(refusals.map(|(_, reason)| (reason.to_string(), 1)));
+    let (client, endpoint) = (
+        cluster.operator.get_session().get_client(),
+        cluster.get_endpoint(coordinator),
+    );
+    let description = format!("{expected:?} in round {round} on {coordinator}");
+    wait_until(&description, async || {
+        let call = client.call(&endpoint, GetRoundDetail(round), Duration::from_secs(10));
+        call.await.ok().flatten().is_some_and(|detail| {
+            let is_recorded = |&(bank, outcome): &(u32, &str)| {
+                BankGroup::find_outcome(&detail.groups, BankId(bank)).0 == outcome
+            };
+            expected.iter().all(is_recorded) && detail.status.refusals == refusals
+        })
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refusals_before_an_eviction_stay_in_the_history_of_every_later_member() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    round.send_header(&round.prove_update(8, 0)).await;
+    let mut members = cluster.list_coordinators();
+    for &member in &members {
+        cluster.wait_until_caught_up(member).await;
+    }
+    evict(&cluster, members.remove(1)).await;
+    expect_eviction_abort(&round).await;
+    replace_evicted(&cluster, &mut members).await;
+    cluster
+        .operator
+        .get_session()
+        .follow_committee()
+        .await
+        .unwrap();
+    let refused = (CHEATER, "invalid_proof");
+    for &member in &members {
+        wait_for_outcomes(&cluster, member, 1, &[(1, "included"), refused]).await;
+        let expected = [(1, "void"), refused, (8, "round_aborted")];
+        wait_for_outcomes(&cluster, member, 2, &expected).await;
+    }
+}
+
+#[tokio::test]
+async fn late_header_stays_in_the_history_when_every_disk_is_lost_in_turn() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.expect_receipts(&round.prove_honest()).await;
+    round.finish().await;
+    round
+        .expect_refusal(&round.prove_update(8, 0), "late")
+        .await;
+    let outcomes = cluster.operator.list_bank_outcomes(BankId(8), Some(1));
+    assert_eq!(outcomes.await.unwrap()[0].outcome, "late");
+    let members = cluster.list_coordinators();
+    for &member in &members {
+        wait_for_outcomes(&cluster, member, 1, &[(8, "late")]).await;
+    }
+    for &member in &members {
+        cluster.kill_nodes(&[member]);
+        cluster.nodes.wipe_node(member).unwrap();
+        cluster.start_nodes(&[member]);
+        cluster.wait_until_caught_up(member).await;
+        wait_for_outcomes(&cluster, member, 1, &[(8, "late")]).await;
+    }
+}
+
+/// The evicted coordinator is the one that a new operator's process calls first. It answers at once, and accuses all others.
+#[tokio::test]
+async fn evicted_coordinator_answers_no_question_about_a_bank() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let stale = cluster.operator.list_bank_outcomes(BankId(1), None).await;
+    let operator_id = cluster
+        .operator
+        .get_session()
+        .get_identity()
+        .get_principal()
+        .id;
+    let mut members = cluster.list_coordinators();
+    let evicted = members.remove(operator_id as usize % 4);
+    cluster.kill_nodes(&[evicted]);
+    evict(&cluster, evicted).await;
+    cluster.open_round().await;
+    let accused = Vec::from_iter(members.iter().map(|member| CoordinatorId(member.id)));
+    let router = Router::new()
+        .route(
+            &Arc::new(stale.unwrap()),
+            |it: Arc<Vec<_>>, _, _: ListBankOutcomes| ready(Ok(it.to_vec())),
+        )
+        .route(
+            &Arc::new(accused),
+            |it: Arc<Vec<_>>, _, ListRevokedCoordinators| ready(Ok(it.to_vec())),
+        );
+    let _server = start_server(&cluster, &cluster.get_endpoint(evicted), router).await;
+    let operator = cluster.nodes.open_operator().unwrap();
+    let outcomes = operator.list_bank_outcomes(BankId(1), None).await.unwrap();
+    let outcomes = Vec::from_iter(outcomes.iter().map(|it| (it.round, it.outcome.as_str())));
+    assert_eq!(outcomes, [(2, "absent"), (1, "void")]);
+}
