@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -47,6 +47,7 @@ pub(super) struct Segment {
     /// are serialized, and a record is durable only if none has failed since before its first write.
     sync_lock: Mutex<()>,
     failed_sync_count: AtomicU64,
+    is_erased: AtomicBool,
     observer: Arc<dyn StoreObserver>,
 }
 
@@ -93,6 +94,7 @@ impl Segment {
             next_slot: slot_count.into(),
             sync_lock: Mutex::default(),
             failed_sync_count: AtomicU64::default(),
+            is_erased: AtomicBool::default(),
             observer,
         };
         for slot in 0..slot_count {
@@ -117,6 +119,31 @@ impl Segment {
 
     pub fn allocate_slot(&self) -> u64 {
         self.next_slot.fetch_add(1, SeqCst)
+    }
+
+    /// Runs `append`, and frees the slots that it has allocated if it fails. No other write may be in progress.
+    pub fn append_or_truncate(&self, append: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let slot_count = self.next_slot.load(SeqCst);
+        append().inspect_err(|_| {
+            self.next_slot.store(slot_count, SeqCst);
+            _ = self.file.set_len(self.get_position(slot_count, 0));
+        })
+    }
+
+    /// Frees every payload from `offset` on, which needs no free space. A later call does nothing.
+    pub fn erase_payloads(&self, offset: usize) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if !self.is_erased.load(SeqCst) {
+            use rustix::fs::{FallocateFlags, fallocate};
+            let start = PREFIX_BYTES + offset;
+            let length = (self.layout.get_record_length() - start) as u64;
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            for slot in 0..self.next_slot.load(SeqCst) {
+                fallocate(&self.file, flags, self.get_position(slot, start), length)?;
+            }
+        }
+        self.is_erased.store(true, SeqCst);
+        Ok(())
     }
 
     pub fn count_failed_syncs(&self) -> u64 {

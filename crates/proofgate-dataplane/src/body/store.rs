@@ -6,12 +6,15 @@ use std::{
     fs::File,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{Body, Digest, SubmissionId};
+use proofgate_core::{Body, Digest, Header, SubmissionId};
 use proofgate_proof::RoundContext;
 use proofgate_transport::Status;
 use tokio::{sync::Semaphore, time::Instant};
@@ -34,6 +37,10 @@ pub struct BodyStore {
     directory: PathBuf,
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
+    /// The rounds up to this one take no more bodies. It changes only under the lock of `current`.
+    certified_count: AtomicU64,
+    /// Held while a segment of proofs is written or deleted.
+    proof_lock: Mutex<()>,
     resources: Arc<Resources>,
     pool: Arc<PagePool>,
     _lock: File,
@@ -63,6 +70,8 @@ impl BodyStore {
             directory: directory.to_owned(),
             segments: Mutex::default(),
             current: Default::default(),
+            certified_count: AtomicU64::default(),
+            proof_lock: Mutex::default(),
             resources: Arc::new(Resources {
                 budget: Budget::new(memory_bytes),
                 disk: DiskQueue {
@@ -91,16 +100,19 @@ impl BodyStore {
         compute_announcement: impl FnOnce() -> Digest,
     ) -> Result<Arc<RoundBodies>, Status> {
         let mut current = self.current.lock().await;
-        match current.as_ref() {
-            Some(bodies) if bodies.context.round == context.round => return Ok(bodies.clone()),
-            // Two tables of one round would let two transfers write one body.
-            Some(bodies) if bodies.context.round > context.round => {
-                return Err(Status::unavailable(format!(
-                    "round {} has ended",
-                    context.round
-                )));
-            }
-            _ => {}
+        let open_round = current.as_ref().map(|bodies| bodies.context.round);
+        // Two tables of one round would let two transfers write one body.
+        if open_round > Some(context.round) || context.round <= self.certified_count.load(SeqCst) {
+            return Err(Status::unavailable(format!(
+                "round {} has ended",
+                context.round
+            )));
+        }
+        if let Some(bodies) = current
+            .clone()
+            .filter(|_| open_round == Some(context.round))
+        {
+            return Ok(bodies);
         }
         let name = SegmentName {
             round: context.round,
@@ -131,31 +143,61 @@ impl BodyStore {
         read.transpose()
     }
 
-    /// Deletes the masked updates of the certified rounds, and their proofs unless the round is in `proof_rounds`.
+    /// Returns whether the proof of a submission is stored, by itself or in its body.
+    pub fn has_proof(&self, round: u64, id: SubmissionId) -> bool {
+        let segments = self.segments.lock();
+        (segments.iter())
+            .any(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
+    }
+
+    /// Makes `proofs` durable. The caller has checked each against its header, and all are of one round.
+    pub async fn store_proofs(
+        self: &Arc<Self>,
+        proofs: Vec<(Header, Bytes)>,
+    ) -> Result<(), Status> {
+        let store = self.clone();
+        (run_blocking(move || store.append_proofs(proofs)).await)
+            .map_err(|error| self.resources.report_disk_error(&error))
+    }
+
+    /// Deletes the masked updates of the certified rounds, and their proofs unless the round is in
+    /// `proof_rounds`. Retained proofs stay readable throughout. A later call repeats what has failed.
     pub async fn delete_ended(self: &Arc<Self>, certified_count: u64, proof_rounds: &[u64]) {
+        {
+            let mut current = self.current.lock().await;
+            self.certified_count.fetch_max(certified_count, SeqCst);
+            current.take_if(|bodies| bodies.context.round <= certified_count);
+        }
         let is_obsolete = |name: &SegmentName| {
             name.round <= certified_count
                 && (name.has_masked_updates() || !proof_rounds.contains(&name.round))
         };
-        let obsolete: Vec<_> = (self.segments.lock())
-            .extract_if(.., |name, _| is_obsolete(name))
-            .collect();
-        (self.current.lock().await).take_if(|bodies| bodies.context.round <= certified_count);
-        for (name, segment) in obsolete {
+        let obsolete = Vec::from_iter(self.segments.lock().keys().copied().filter(is_obsolete));
+        for name in obsolete {
             let (store, retains_proofs) = (self.clone(), proof_rounds.contains(&name.round));
-            let delete = move || {
-                let copied = if retains_proofs {
-                    store.copy_proofs(name, &segment)
-                } else {
-                    Ok(())
-                };
-                fs::remove_file(&segment.path).and(copied)
-            };
+            let delete = move || store.delete_segment(name, retains_proofs);
             if let Err(error) = run_blocking(delete).await {
                 self.resources.report_disk_error(&error);
             }
             self.pool.clear();
         }
+    }
+
+    fn delete_segment(&self, name: SegmentName, retains_proofs: bool) -> io::Result<()> {
+        let Some(segment) = self.segments.lock().get(&name).cloned() else {
+            return Ok(());
+        };
+        if retains_proofs {
+            // The disk is fullest now, and the copy needs space. Not every file system can free a range.
+            _ = segment.erase_payloads(name.proof_length);
+            if self.is_disk_failing() {
+                return Ok(());
+            }
+            self.copy_proofs(name, &segment)?;
+        }
+        let _turn = self.proof_lock.lock();
+        self.segments.lock().remove(&name);
+        fs::remove_file(&segment.path)
     }
 
     /// Returns whether a write has failed recently, so that new bodies should go to other nodes.
@@ -180,27 +222,41 @@ impl BodyStore {
     }
 
     fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<()> {
-        let proofs = self.open_segment(SegmentName {
-            payload_length: name.proof_length,
-            ..name
-        })?;
-        let mut missing = bodies.list_slots();
-        missing.retain(|&(id, _)| proofs.find_slot(id).is_none());
-        for batch in missing.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
-            let mut commits = Vec::new();
+        let slots = bodies.list_slots();
+        for batch in slots.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
+            let mut proofs = Vec::new();
             for &(_, slot) in batch {
                 if let Some(header) = bodies.read_header(slot)? {
-                    commits.push(Commit {
-                        header,
-                        payload_start: bodies.read_payload(slot, 0..name.proof_length)?,
-                        slot: proofs.allocate_slot(),
-                        failed_sync_count: proofs.count_failed_syncs(),
-                    });
+                    proofs.push((header, bodies.read_payload(slot, 0..name.proof_length)?));
                 }
             }
-            proofs.commit_records(&commits)?;
+            self.append_proofs(proofs)?;
         }
         Ok(())
+    }
+
+    /// Adds those of `proofs` that the segment of their round lacks.
+    fn append_proofs(&self, mut proofs: Vec<(Header, Bytes)>) -> io::Result<()> {
+        let Some((header, proof)) = proofs.first() else {
+            return Ok(());
+        };
+        let _turn = self.proof_lock.lock();
+        let segment = self.open_segment(SegmentName {
+            round: header.round,
+            proof_length: proof.len(),
+            payload_length: proof.len(),
+        })?;
+        proofs.retain(|(header, _)| segment.find_slot(header.compute_id()).is_none());
+        let create_commit = |(header, payload_start)| Commit {
+            header,
+            payload_start,
+            slot: segment.allocate_slot(),
+            failed_sync_count: segment.count_failed_syncs(),
+        };
+        segment.append_or_truncate(|| {
+            let commits = Vec::from_iter(proofs.into_iter().map(create_commit));
+            segment.commit_records(&commits).map(drop)
+        })
     }
 
     fn open_segment(&self, name: SegmentName) -> io::Result<Arc<Segment>> {

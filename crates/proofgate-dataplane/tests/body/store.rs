@@ -166,3 +166,55 @@ async fn proofs_outlast_their_round_only_if_it_retains_them() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_copy_keeps_the_proofs_and_erases_the_masked_updates() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let (bodies_path, id) = (get_segment_path(&node), get_id(&submission));
+    let proof_end = Body::get_proof_end(&fixture.context.parameters);
+    let expected = Some(submission.body.slice(..proof_end));
+
+    node.faults.is_sync_failing.store(true, SeqCst);
+    node.store.delete_ended(1, &[1]).await;
+    assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+    assert!(node.store.read_proof(1, id).unwrap() == expected);
+    let stored = fs::read(&bodies_path).unwrap();
+    assert!(stored[256 + proof_end..].iter().all(|&byte| byte == 0));
+
+    node.faults.is_sync_failing.store(false, SeqCst);
+    wait_until(|| !node.store.is_disk_failing()).await;
+    node.store.delete_ended(1, &[1]).await;
+    assert!(node.store.read_proof(1, id).unwrap() == expected);
+    assert!(!bodies_path.exists());
+    let proofs_length = fs::metadata(get_segment_path(&node)).unwrap().len();
+    assert_eq!(
+        proofs_length as usize,
+        (256 + proof_end).next_multiple_of(4_096)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proofs_are_readable_while_they_are_copied() {
+    let fixture = Fixture::new(4_096);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    // The first poll starts the copy, and `read` runs before every later one.
+    let read = async {
+        loop {
+            let proof = node.store.read_proof(1, get_id(&submission)).unwrap();
+            assert!(proof.is_some());
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = read => {}
+        () = node.store.delete_ended(1, &[1]) => {}
+    }
+    let reopened = (node.store).open_round(fixture.context.clone(), Default::default);
+    assert!(reopened.await.is_err());
+}
