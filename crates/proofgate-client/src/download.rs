@@ -3,19 +3,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofgate_core::BlobRef;
+use proofgate_core::{BlobRef, Committee};
 use proofgate_dataplane::blob::{BlobDownload, OpeningStream};
 use proofgate_model::Model;
 use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
-use proofgate_transport::{Code, Endpoint};
-use tokio::time::{Instant, sleep};
+use proofgate_transport::Endpoint;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Error, Session, failover::compute_backoff, run_blocking, run_computation, storage::replace_file,
 };
 
-/// After this time and two passes over all sources, `NotFound` is final.
-const NOT_FOUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// Once a majority of coordinators lacks a blob, another source has this long to deliver its next chunk.
+const LAST_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without a majority, no coordinator names new sources, but each still serves what it holds.
+const SOURCE_LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Any earlier model of the cluster. Its contents are never trusted, only compared.
 const FROZEN_MODEL_FILE: &str = "frozen-model.safetensors";
@@ -96,7 +98,7 @@ impl Session {
         tokio::select! {
             biased;
             result = Box::pin(self.fetch_chunks(&download, sources.to_vec(), blob, opening)) => result?,
-            () = self.wait_for_stall(&download) => return Err(self.describe_timeout("request", self.0.timeouts.request)),
+            error = self.wait_for_stall(&download, blob) => return Err(error),
         }
         let received_bytes = count_received_bytes() - initial_bytes;
         if received_bytes >= MIN_MEASURED_BYTES {
@@ -118,27 +120,42 @@ impl Session {
             let (_, connected) = self.list_coordinators(None).swap_remove(0);
             sources.sort_by_key(|source| *source != connected);
         }
-        let (start, mut failure_count) = (Instant::now(), 0);
-        while let Err(status) = download.fetch_chunks(&sources, opening.take()).await {
-            let cause = format!("cannot download blob {}: {}", blob.hash, status.message());
-            if status.code() == Code::NotFound
-                && failure_count > 0
-                && start.elapsed() >= NOT_FOUND_TIMEOUT
-            {
-                return Err(Error::NotFound(format!(
-                    "{cause}; its round may be older than retained_rounds"
-                )));
+        let mut failure_count = 0;
+        loop {
+            for (_, coordinator) in self.list_coordinators(None) {
+                if !(sources.iter()).any(|source| source.principal == coordinator.principal) {
+                    sources.push(coordinator);
+                }
             }
-            self.record_cause(cause);
+            let Err(status) = download.fetch_chunks(&sources, opening.take()).await else {
+                return Ok(());
+            };
+            self.check_served(download, blob)?;
             sleep(compute_backoff(failure_count)).await;
             failure_count += 1;
-            sources = self.get_round().await?.sources;
+            if let Ok(info) = timeout(SOURCE_LIST_TIMEOUT, self.get_round()).await {
+                sources = info?.sources;
+            }
+            let cause = format!("cannot download blob {}: {}", blob.hash, status.message());
+            self.record_cause(cause);
+        }
+    }
+
+    /// Fails if a majority of coordinators lacks `blob`. A retained one is durable on a majority.
+    fn check_served(&self, download: &BlobDownload<'_>, blob: BlobRef) -> Result<(), Error> {
+        let coordinators = self.list_coordinators(None);
+        let lacking = (coordinators.iter()).filter(|(_, it)| download.is_lacked_by(it.principal));
+        if lacking.count() >= Committee::compute_majority(coordinators.len()) {
+            return Err(Error::NotFound(format!(
+                "cannot download blob {}: a majority of the coordinators does not serve it; its round may be older than retained_rounds",
+                blob.hash
+            )));
         }
         Ok(())
     }
 
-    /// Returns once no chunk has been verified for `timeouts.request`.
-    async fn wait_for_stall(&self, download: &BlobDownload<'_>) {
+    /// Returns once no chunk has been verified for `timeouts.request`, or for less if `blob` has expired.
+    async fn wait_for_stall(&self, download: &BlobDownload<'_>, blob: BlobRef) -> Error {
         let (mut remaining_count, mut advanced_at) =
             (download.count_remaining_chunks(), Instant::now());
         while advanced_at.elapsed() < self.0.timeouts.request {
@@ -147,6 +164,12 @@ impl Session {
                 (remaining_count, advanced_at) =
                     (download.count_remaining_chunks(), Instant::now());
             }
+            if advanced_at.elapsed() >= LAST_SOURCE_TIMEOUT
+                && let Err(error) = self.check_served(download, blob)
+            {
+                return error;
+            }
         }
+        self.describe_timeout("request", self.0.timeouts.request)
     }
 }

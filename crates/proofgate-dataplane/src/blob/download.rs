@@ -1,7 +1,7 @@
 //! Downloads a blob. One source, the primary, streams all missing chunks, last first. While it is slow,
 //! others are probed for chunks from the other end, and a better one takes over.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream};
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Principal};
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
 use proofgate_transport::{
-    Client, Download, Endpoint, Status, call_hedged, is_connection_failure, run_hedged,
+    Client, Code, Download, Endpoint, Status, call_hedged, is_connection_failure, run_hedged,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,6 +52,8 @@ pub struct BlobDownload<'a> {
     client: &'a Client,
     blob: BlobRef,
     assembly: Mutex<Assembly>,
+    /// The sources whose latest answer was `NotFound`.
+    lacking_sources: Mutex<BTreeSet<Principal>>,
 }
 
 impl<'a> BlobDownload<'a> {
@@ -68,6 +70,7 @@ impl<'a> BlobDownload<'a> {
             client,
             blob,
             assembly,
+            lacking_sources: Mutex::default(),
         })
     }
 
@@ -135,6 +138,11 @@ impl<'a> BlobDownload<'a> {
     /// Returns the number of chunks that are not verified yet.
     pub fn count_remaining_chunks(&self) -> usize {
         self.assembly.lock().count_unverified_chunks()
+    }
+
+    /// Returns whether the latest answer of `source` was that it does not serve the blob.
+    pub fn is_lacked_by(&self, source: Principal) -> bool {
+        self.lacking_sources.lock().contains(&source)
     }
 
     /// Fetches the remaining chunks from `opening` and `sources`. Fails when every source has failed.
@@ -209,11 +217,12 @@ impl<'a> BlobDownload<'a> {
         if self.count_remaining_chunks() == 0 {
             return Ok(());
         }
-        schedule.lock().return_candidate(
-            candidate,
-            result.as_ref().err().map(Status::code),
-            Instant::now(),
-        );
+        let error_code = result.as_ref().err().map(Status::code);
+        match error_code {
+            Some(Code::NotFound) => self.lacking_sources.lock().insert(source.principal),
+            _ => self.lacking_sources.lock().remove(&source.principal),
+        };
+        (schedule.lock()).return_candidate(candidate, error_code, Instant::now());
         result.and_then(|()| {
             Err(Status::unavailable(format!(
                 "{source} is slower than another source"
