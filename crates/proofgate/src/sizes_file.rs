@@ -24,6 +24,8 @@ struct TableLayout {
     bank_column: usize,
     size_column: usize,
     last_column: usize,
+    /// Whether a digit group after the size can be the rest of it, because commas also separate the cells.
+    can_split_size: bool,
 }
 
 /// Reads the size of each bank from the CSV file at `path`.
@@ -53,7 +55,7 @@ fn parse_sizes(bytes: &[u8]) -> anyhow::Result<BTreeMap<BankId, u64>> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     for (delimiter, separator) in DELIMITERS {
         let rows = split_rows(&text, delimiter)?;
-        if let Some(layout) = find_layout(&rows, separator) {
+        if let Some(layout) = find_layout(&rows, separator)? {
             return read_rows(&rows[layout.first_row..], &layout, separator);
         }
     }
@@ -88,27 +90,30 @@ fn split_rows(text: &str, delimiter: u8) -> csv::Result<Vec<Row>> {
 }
 
 /// Finds the header, or else the first row of two cells that starts with a bank. Titles may precede both.
-fn find_layout(rows: &[Row], separator: Option<char>) -> Option<TableLayout> {
-    let read_header = |(index, Row { cells, .. }): (usize, &Row)| {
-        let find_column = |names: &[&str]| {
-            let is_named =
-                |cell: &str| names.contains(&&*cell.to_lowercase().replace([' ', '_', '-'], ""));
-            cells
-                .iter()
-                .find_map(|(&column, cell)| is_named(cell).then_some(column))
-        };
-        let bank_column = find_column(&["bankid", "id"]).or_else(|| find_column(&["bank"]))?;
-        let other = cells
-            .keys()
-            .copied()
-            .find(|&column| column != bank_column && cells.len() == 2);
-        Some(TableLayout {
+fn find_layout(rows: &[Row], separator: Option<char>) -> anyhow::Result<Option<TableLayout>> {
+    for (index, header) in rows.iter().enumerate() {
+        let bank_columns = list_columns(header, &["bankid", "bank", "id"]);
+        let size_columns = list_columns(header, &["size"]);
+        let (Row { line, cells }, data) = (header, &rows[index + 1..]);
+        let has_two_columns = cells.len() == 2 && bank_columns.len() == 1;
+        if bank_columns.is_empty() || (size_columns.is_empty() && !has_two_columns) {
+            continue;
+        }
+        ensure!(
+            size_columns.len() <= 1,
+            "line {line}: several columns are named `size`; remove or rename all but one"
+        );
+        let bank_column = select_bank_column(header, &bank_columns, data, separator)?;
+        let other = cells.keys().find(|&&column| column != bank_column);
+        let size_column = *size_columns.first().or(other).expect("it has two columns");
+        return Ok(Some(TableLayout {
             first_row: index + 1,
             bank_column,
-            size_column: find_column(&["size"]).or(other)?,
-            last_column: *cells.keys().last()?,
-        })
-    };
+            size_column,
+            last_column: *cells.keys().last().expect("it has two columns"),
+            can_split_size: separator == Some(',') && is_split_possible(data, size_column),
+        }));
+    }
     let read_data = |(first_row, Row { cells, .. }): (usize, &Row)| {
         let [bank_column, size_column] = Vec::from_iter(cells.keys().copied()).try_into().ok()?;
         parse_bank(&cells[&bank_column], separator)?;
@@ -117,12 +122,67 @@ fn find_layout(rows: &[Row], separator: Option<char>) -> Option<TableLayout> {
             bank_column,
             size_column,
             last_column: size_column,
+            can_split_size: false,
         })
     };
-    let rows = || rows.iter().enumerate();
-    rows()
-        .find_map(read_header)
-        .or_else(|| rows().find_map(read_data))
+    Ok(rows.iter().enumerate().find_map(read_data))
+}
+
+/// Lists the columns that `header` gives one of `names`, in the order of `names`.
+fn list_columns(header: &Row, names: &[&str]) -> Vec<usize> {
+    let list_named = |&name: &&str| {
+        let cells = header.cells.iter();
+        let named =
+            cells.filter(|(_, cell)| cell.to_lowercase().replace([' ', '_', '-'], "") == name);
+        Vec::from_iter(named.map(|(&column, _)| column))
+    };
+    names.iter().flat_map(list_named).collect()
+}
+
+/// Returns the one of `columns` that holds ids. `bank` may hold names, and `id` may hold row numbers.
+fn select_bank_column(
+    header: &Row,
+    columns: &[usize],
+    data: &[Row],
+    separator: Option<char>,
+) -> anyhow::Result<usize> {
+    let parse_cell = |row: &Row, column| parse_bank(row.cells.get(&column)?, separator);
+    let has_id = |&column: &usize| data.iter().any(|row| parse_cell(row, column).is_some());
+    let mut with_ids = columns.iter().copied().filter(has_id);
+    let selected = with_ids.next().unwrap_or(columns[0]);
+    for other in with_ids {
+        let differs = |row: &&Row| {
+            parse_cell(row, other).is_some_and(|bank| parse_cell(row, selected) != Some(bank))
+        };
+        if let Some(Row { line, .. }) = data.iter().find(differs) {
+            bail!(
+                "line {line}: the columns {:?} and {:?} name different banks; remove or rename the one that does not hold the banks' ids",
+                header.cells[&selected],
+                header.cells[&other]
+            );
+        }
+    }
+    Ok(selected)
+}
+
+/// Returns false if the cell after the size is a number in each row, as in a column of numbers, and
+/// one of them cannot be the rest of a size.
+fn is_split_possible(data: &[Row], size_column: usize) -> bool {
+    let is_number = |row: &Row| {
+        let cell = row.cells.get(&(size_column + 1));
+        cell.is_some_and(|cell| cell.parse::<f64>().is_ok())
+    };
+    !data.iter().all(is_number) || data.iter().all(|row| looks_split(row, size_column))
+}
+
+/// Returns whether the size and the cell after it have the form of one number, such as 60,000.
+fn looks_split(row: &Row, size_column: usize) -> bool {
+    let has_digits = |column, counts: std::ops::RangeInclusive<usize>| {
+        (row.cells.get(&column)).is_some_and(|cell: &String| {
+            counts.contains(&cell.len()) && cell.bytes().all(|byte| byte.is_ascii_digit())
+        })
+    };
+    has_digits(size_column, 1..=3) && has_digits(size_column + 1, 3..=3)
 }
 
 fn read_rows(
@@ -131,7 +191,7 @@ fn read_rows(
     separator: Option<char>,
 ) -> anyhow::Result<BTreeMap<BankId, u64>> {
     let mut sizes = BTreeMap::new();
-    for Row { line, cells } in rows {
+    for row @ Row { line, cells } in rows {
         let get_cell = |column| cells.get(&column).map_or("", String::as_str);
         let (bank, size) = (get_cell(layout.bank_column), get_cell(layout.size_column));
         let bank = parse_bank(bank, separator).with_context(|| {
@@ -141,6 +201,13 @@ fn read_rows(
         if let Some((_, cell)) = cells.range(layout.last_column + 1..).next() {
             bail!("line {line}: the cell {cell:?} is beyond the last column");
         }
+        let next_cell = get_cell(layout.size_column + 1);
+        ensure!(
+            !(looks_split(row, layout.size_column)
+                && (layout.can_split_size
+                    || (separator == Some(',') && next_cell.starts_with('0')))),
+            "line {line}: the size of bank {bank} is either {size} or {size},{next_cell}; write sizes without separators, or remove the column after `size`"
+        );
         let size = parse_whole_number(size, separator).filter(|&size| size > 0).with_context(|| {
             format!(
                 "line {line}: the size of bank {bank} is {size:?}; expected a whole number from 1 to below {MAX_SIZE:e}, such as 60000, best without separators"
@@ -218,6 +285,8 @@ mod tests {
             b"\xef\xbb\xbfBank,Size\r\nbank-1,\"1,200,000\"\r\nBank 2,\"4,500\"\r\n,\r\n",
             b"Sizes, 2026;;\r;;\rName;Bank ID;Size\rZ\xfcrich, AG;1;1.200.000,00\rB;2;4.500\r",
             b",rows,bank\n\n, 1.2E+06 ,1E+00\n,4500.0,2.0\n",
+            b"id,bank,size\n1,bank-1,1200000\n2,bank-2,4500",
+            b"id,bank,size,branches\n2,Second Bank,4500,120\n1,First Bank,1200000,7",
             "sep=;\nMember;Rows\n1;1\u{a0}200\u{a0}000\n2;4'500\n".as_bytes(),
             &Vec::from_iter(utf16.flat_map(u16::to_le_bytes)),
         ] {
@@ -242,6 +311,16 @@ mod tests {
             ("1;4,5", r#"is "4,5""#),
             ("1,\"4,5,6\"", r#"is "4,5,6""#),
             ("1,5\n2,60,000", r#"line 2: the cell "000" is beyond"#),
+            ("bank,size,comment\n1,60,000", "either 60 or 60,000"),
+            (
+                "bank,size,comment\n1,300,\n2,4,500",
+                "line 3: the size of bank 2 is either",
+            ),
+            (
+                "id,bank,size\n1,2,5\n2,1,6",
+                r#"line 2: the columns "bank" and "id""#,
+            ),
+            ("bank,size,Size\n1,5,6", "several columns are named `size`"),
             ("1,0", r#"is "0""#),
             ("1,-5", r#"is "-5""#),
             ("1,NaN", r#"is "NaN""#),
