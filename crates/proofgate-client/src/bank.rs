@@ -1,5 +1,8 @@
 //! A bank: one durable submission per round, and the verified model before and after it.
 
+mod outcomes;
+mod resend;
+
 use std::{
     path::PathBuf,
     sync::Arc,
@@ -8,10 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    AbortReason, Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
-    RoundResult, Statement, Submission, state::Phase,
+    Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
+    Submission, state::Phase,
 };
-use proofgate_model::{ClipReport, Model};
+use proofgate_model::Model;
 use proofgate_proof::{prepare_prover, prove};
 use proofgate_proto::{
     bank::{CurrentRound, RoundInfo},
@@ -20,11 +23,11 @@ use proofgate_proto::{
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
-    Round, SendOptions, Session, Update,
+    ReceiptFile, Round, SendOptions, Session, Update,
     deadline::prepare_connections,
     delivery::ModelHolder,
     fingerprint::UpdateFingerprint,
-    read_receipt, run_blocking, run_computation,
+    run_blocking, run_computation,
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
     upload_record::UploadRecord,
@@ -92,7 +95,7 @@ impl Bank {
 
     /// Waits for an open round that was not returned before and has no submission of this bank.
     pub async fn await_next_round(&self) -> Result<Round, Error> {
-        let saved_round = self.access_store(Store::list_submissions).await?.pop();
+        let saved_round = self.list_saved_rounds().await.pop();
         let joined_round = self.0.history.lock().joined.map(|(round, _)| round);
         self.await_round(saved_round.max(joined_round).unwrap_or(0) + 1)
             .await
@@ -104,15 +107,27 @@ impl Bank {
     /// The submissions of earlier rounds are completed first, including those of a process that
     /// crashed: they are sent, uploaded again on request, and removed once their round has ended.
     pub async fn await_round(&self, min_round: u64) -> Result<Round, Error> {
-        let (current, deadline, info) = self.find_round(min_round).await?;
-        let announcement = &current.announcement;
-        let (base, models) = (announcement.statement.base, &self.0.models);
-        let certificate = (info.latest_certificate.as_ref()).map(|latest| &latest.statement);
-        let model = models
-            .obtain_model(base, certificate, None, &info.sources)
-            .await?;
-        models.begin_round(announcement, &info.sources);
-        Ok(self.join_round(current, model, deadline))
+        let mut selected = self.find_round(min_round).await?;
+        loop {
+            let (current, deadline, info) = selected;
+            let announcement = &current.announcement;
+            let (base, models) = (announcement.statement.base, &self.0.models);
+            let certificate = (info.latest_certificate.as_ref()).map(|latest| &latest.statement);
+            match (models.obtain_model(base, certificate, None, &info.sources)).await {
+                Ok(model) => {
+                    models.begin_round(announcement, &info.sources);
+                    return Ok(self.join_round(current, model, deadline));
+                }
+                // The model may have expired during its download.
+                Err(error @ Error::NotFound(_)) => {
+                    selected = Box::pin(self.find_round(min_round)).await?;
+                    if selected.0.announcement.statement.base == base {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(Box::pin(self.explain_failure(error)).await),
+            }
+        }
     }
 
     /// Waits for the round in progress or the next one, for a caller that has trained `model`, and
@@ -157,22 +172,17 @@ impl Bank {
         }
     }
 
-    /// A denial is a refusal only if the bank has no submission that may be in a model.
-    async fn explain_failure(&self, error: Error) -> Error {
-        match self.access_store(Store::list_submissions).await {
-            Ok(rounds) if rounds.is_empty() => self.0.session.explain_denial(error).await,
-            _ => error,
-        }
-    }
-
     /// Returns the round that [`Self::await_round`] selects, and its deadline.
     async fn find_round(
         &self,
         mut min_round: u64,
     ) -> Result<(CurrentRound, Instant, RoundInfo), Error> {
         loop {
-            self.complete_submissions(min_round).await?;
-            let mut info = match self.0.session.await_round(min_round).await {
+            let wait = async {
+                self.complete_submissions(min_round).await?;
+                self.0.session.await_round(min_round).await
+            };
+            let mut info = match Box::pin(wait).await {
                 Ok(info) => info,
                 Err(error) => return Err(Box::pin(self.explain_failure(error)).await),
             };
@@ -208,19 +218,12 @@ impl Bank {
         round: &Round,
         update: impl Into<Update>,
     ) -> Result<Accepted, Error> {
-        let Some(accepted) = self.find_receipt(round.get_number()).await else {
+        let Some(accepted) = self.load_receipt(round.get_number()).await? else {
             return self.send(&self.prepare(round, update).await?).await;
         };
         let update = update.into();
         let fingerprint = run_computation(move || UpdateFingerprint::compute(&update)).await;
-        let submission = accepted.receipt.acceptance.submission;
-        match self
-            .holds_update(submission, accepted.clipping, fingerprint)
-            .await?
-        {
-            true => Ok(accepted),
-            false => Err(Error::AlreadySubmitted(accepted.into())),
-        }
+        self.check_same_update(accepted, fingerprint).await
     }
 
     /// Clips, quantizes and proves `update`, and saves the submission durably. Nothing is sent.
@@ -236,17 +239,14 @@ impl Bank {
         let (number, update) = (round.get_number(), update.into());
         let (fingerprint, update) =
             run_computation(move || (UpdateFingerprint::compute(&update), update)).await;
-        let mut prepared = match self.load_submission(number).await? {
+        let prepared = match self.load_submission(number).await? {
             Some(prepared) => prepared,
             None => self.create_submission(round, update, fingerprint).await?,
         };
-        if prepared.is_resumed {
-            let submission = prepared.get_header().compute_digest();
-            prepared.holds_other_update = !self
-                .holds_update(submission, prepared.clipping, fingerprint)
-                .await?;
-        }
-        Ok(prepared)
+        Ok(PreparedSubmission {
+            fingerprint: Some(fingerprint),
+            ..prepared
+        })
     }
 
     async fn create_submission(
@@ -256,21 +256,14 @@ impl Bank {
         fingerprint: UpdateFingerprint,
     ) -> Result<PreparedSubmission, Error> {
         let (number, session) = (round.get_number(), &self.0.session);
-        // Without a receipt, even a submission for an ended round is sent: only the service refuses.
-        if session.get_ended_round() >= number
-            && let Some(accepted) = self.find_receipt(number).await
-        {
-            return Err(Error::AlreadySubmitted(accepted.into()));
-        }
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
+        // A submission for an ended round enters no sum. It is sent all the same: only the service refuses.
+        let may_enter_sum = session.get_ended_round() < number;
+        if may_enter_sum {
+            Box::pin(self.check_resend(&round.announcement.statement, fingerprint)).await?;
+        }
         let model = round.announcement.statement.base.model.hash;
         let weights = fingerprint.weights_digest;
-        let earlier_round = self
-            .access_store(move |store| store.read_sent_round(model, weights))
-            .await?;
-        if let Some(earlier_round) = earlier_round.filter(|&earlier| earlier < number) {
-            Box::pin(self.check_resend(earlier_round, number)).await?;
-        }
         let (bank, announcement, start) =
             (self.clone(), round.announcement.clone(), Instant::now());
         let proven =
@@ -278,8 +271,10 @@ impl Bank {
         let header = proven.submission.header.clone();
         let submission = header.statement.compute_digest();
         let save = move |store: &Store| {
-            store.save_sent_round(model, weights, number)?;
-            store.save_update_digest(submission, fingerprint.digest)?;
+            if may_enter_sum && store.read_sent_round(model, weights)? < Some(number) {
+                store.save_sent_round(model, weights, number)?;
+            }
+            store.save_update_digests(submission, fingerprint.digests)?;
             store.save_submission(proven)
         };
         let saved = self.access_store(save).await?;
@@ -290,45 +285,43 @@ impl Bank {
         })
     }
 
-    /// Checks that the update of `round` may be sent again in `next_round`, which trains the same model. If the
-    /// sum of `round` is known, the same updates without one bank's would reveal that bank's.
-    async fn check_resend(&self, round: u64, next_round: u64) -> Result<(), Error> {
-        let session = &self.0.session;
-        let certificates = session.list_certificates(round, round).await?;
-        let is_unsafe = match certificates[0].statement.result {
-            // Only an operator's abort can follow the seal, and no signature shows that it did not.
-            RoundResult::Aborted(AbortReason::Operator { .. }) => true,
-            RoundResult::Aborted(_) => false,
-            // Without a replacement the steps have added up to zero, as in a test with empty updates.
-            RoundResult::Published(_) => (session.list_certificates(round, next_round - 1).await?)
-                .iter()
-                .any(|later| later.statement.get_replacement().is_some()),
-        };
-        match is_unsafe {
-            true => Err(Error::RepeatedUpdate { round }),
-            false => Ok(()),
+    /// Returns the outcome that the state directory has for the round of `prepared`. Without one, sends
+    /// `prepared` until it has an outcome, and stores that. A refusal is [`Error::Refused`].
+    pub async fn send(&self, prepared: &PreparedSubmission) -> Result<Accepted, Error> {
+        // Another process removes its submission only after it has stored the outcome, so this one never
+        // sends a second commitment.
+        let round = prepared.get_header().round;
+        if let Some(accepted) = self.load_receipt(round).await? {
+            return self.check_given_update(prepared, accepted).await;
+        }
+        if let Some(refusal) = self.load_refusal(round).await? {
+            return Err(refusal.into());
+        }
+        let result = (self.send_with_options(prepared, SendOptions::default())).await;
+        if result.is_err()
+            && let Some(accepted) = self.find_receipt(round).await
+        {
+            return self.check_given_update(prepared, accepted).await;
+        }
+        result
+    }
+
+    /// Returns `accepted`, unless it is for another update than the caller gave for `prepared`.
+    async fn check_given_update(
+        &self,
+        prepared: &PreparedSubmission,
+        accepted: Accepted,
+    ) -> Result<Accepted, Error> {
+        let is_own_proof = !prepared.is_resumed
+            && accepted.receipt.acceptance.submission == prepared.get_header().compute_digest();
+        match prepared.fingerprint.filter(|_| !is_own_proof) {
+            Some(fingerprint) => self.check_same_update(accepted, fingerprint).await,
+            None => Ok(accepted),
         }
     }
 
-    /// Returns whether `submission` was made from the update with `fingerprint`.
-    async fn holds_update(
-        &self,
-        submission: Digest,
-        clipping: Option<ClipReport>,
-        fingerprint: UpdateFingerprint,
-    ) -> Result<bool, Error> {
-        let stored = self.access_store(move |store| store.read_update_digest(submission));
-        Ok(fingerprint.is_match(stored.await?, clipping))
-    }
-
-    /// Sends `prepared` until it has an outcome, and stores the verified receipt.
-    /// A refusal is [`Error::Refused`].
-    pub async fn send(&self, prepared: &PreparedSubmission) -> Result<Accepted, Error> {
-        self.send_with_options(prepared, SendOptions::default())
-            .await
-    }
-
-    /// Does the same as [`Self::send`], with the deviations in `options`.
+    /// Sends `prepared` with the deviations in `options`, and returns the service's answer even if the
+    /// state directory has an outcome. For tests and simulations.
     pub async fn send_with_options(
         &self,
         prepared: &PreparedSubmission,
@@ -364,13 +357,12 @@ impl Bank {
                     receipt: *receipt,
                     clipping: prepared.clipping,
                 };
-                let accepted = self
-                    .access_store(|store| store.save_receipt(&accepted).map(|()| accepted))
-                    .await?;
-                match prepared.holds_other_update {
-                    true => Err(Error::AlreadySubmitted(accepted.into())),
-                    false => Ok(accepted),
-                }
+                let file = ReceiptFile {
+                    accepted: accepted.clone(),
+                    committee_changes: session.get_committees().get_changes_after(0).to_vec(),
+                };
+                self.access_store(|store| store.save_receipt(file)).await?;
+                self.check_given_update(prepared, accepted).await
             }
             Outcome::Refused(refusal) => Err(refusal.into()),
         };
@@ -404,72 +396,28 @@ impl Bank {
         Ok(self.await_certificate(round).await?.certificate)
     }
 
+    /// Does the same as [`Self::await_round_result`] for the round of `accepted`.
+    pub async fn await_receipt_result(
+        &self,
+        accepted: &Accepted,
+    ) -> Result<Arc<Endorsed<Certificate>>, Error> {
+        let round = accepted.receipt.get_round();
+        Ok(self.await_end(round, None).await?.certificate)
+    }
+
     async fn await_certificate(&self, round: &Round) -> Result<CertifiedRound, Error> {
-        let prepared = self.ensure_outcome(round.get_number()).await?;
-        let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
-        let (number, deadline) = (round.get_number(), Some(round.deadline));
-        let end = Box::pin(self.0.session.await_end(number, deadline, outgoing));
-        let certified = self.0.models.await_certificate(number, end).await?;
+        let number = round.get_number();
+        match self.ensure_outcome(number).await {
+            Err(Error::File(error)) => {
+                tracing::warn!(round = number, %error, "the saved submission is completed later");
+            }
+            result => result?,
+        }
+        let certified = self.await_end(number, Some(round.deadline)).await?;
         let base = round.announcement.statement.base;
         crate::chain::check_abort(&certified.certificate.statement, base)
             .map_err(|error| Error::Inconsistent(error.to_string()))?;
         Ok(certified)
-    }
-
-    /// Returns the stored receipt of `round`, if there is a valid one.
-    pub async fn find_receipt(&self, round: u64) -> Option<Accepted> {
-        let path = self.get_receipt_path(round);
-        let accepted = run_blocking(move || read_receipt(&path)).await.ok()?;
-        let receipt = &accepted.receipt;
-        let is_own = receipt.get_round() == round && receipt.acceptance.bank == self.get_id();
-        (is_own && receipt.verify(&self.0.session.get_committees()).is_ok()).then_some(accepted)
-    }
-
-    /// Completes and removes the submissions before `first_kept_round`. Returns the rounds of the others.
-    async fn complete_submissions(&self, first_kept_round: u64) -> Result<Vec<u64>, Error> {
-        let mut rounds = self.access_store(Store::list_submissions).await?;
-        let kept_rounds =
-            rounds.split_off(rounds.partition_point(|&round| round < first_kept_round));
-        for round in rounds {
-            let prepared = Box::pin(self.ensure_outcome(round)).await?;
-            if self.0.session.get_ended_round() < round {
-                let joined = self.0.history.lock().joined;
-                let deadline = joined
-                    .filter(|(joined, _)| *joined == round)
-                    .map(|(_, deadline)| deadline);
-                let outgoing = prepared.as_ref().map(|prepared| &prepared.outgoing);
-                let end = Box::pin(self.0.session.await_end(round, deadline, outgoing));
-                self.0.models.await_certificate(round, end).await?;
-            }
-            self.0.session.save_chain().await?;
-            self.access_store(move |store| store.remove_submission(round))
-                .await?;
-        }
-        Ok(kept_rounds)
-    }
-
-    /// Returns the submission of `round`, if there is one, after sending it unless it has an outcome.
-    async fn ensure_outcome(&self, round: u64) -> Result<Option<PreparedSubmission>, Error> {
-        let decided = self.0.history.lock().decided.clone();
-        if let Some(prepared) = decided.filter(|prepared| prepared.get_header().round == round) {
-            return Ok(Some(prepared));
-        }
-        // A corrupt file costs at most its own round.
-        let loaded = self
-            .load_submission(round)
-            .await
-            .inspect_err(|error| tracing::warn!(%error, "the saved submission is skipped"));
-        let Ok(Some(prepared)) = loaded else {
-            return Ok(None);
-        };
-        match self.send(&prepared).await {
-            Ok(_) => {}
-            Err(Error::Refused(refusal)) => {
-                tracing::warn!(round, %refusal, "the resumed submission was refused")
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(Some(prepared))
     }
 
     async fn load_submission(&self, round: u64) -> Result<Option<PreparedSubmission>, Error> {
@@ -502,7 +450,7 @@ impl Bank {
             outgoing,
             clipping: saved.clipping,
             is_resumed,
-            holds_other_update: false,
+            fingerprint: None,
             body_length,
             preparation_time: None,
         }

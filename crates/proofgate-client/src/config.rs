@@ -89,6 +89,11 @@ impl Default for ClientConfig {
 }
 
 impl ClientConfig {
+    /// Returns `path`, or else `bank.toml` if the current directory has that file.
+    pub fn find_bank_file(path: Option<&Path>) -> Option<&Path> {
+        path.or(Some(Path::new("bank.toml")).filter(|it| it.exists()))
+    }
+
     /// Reads and checks the file at `path`, and makes its paths absolute.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;

@@ -1,6 +1,6 @@
 //! The errors of banks and operators.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use proofgate_core::{Digest, Principal, Refusal, Role};
 use proofgate_model::ModelError;
@@ -51,6 +51,17 @@ pub enum Error {
     RepeatedUpdate {
         /// The earlier round.
         round: u64,
+    },
+    /// The bank has sent the same weights in another cluster, such as the one from which this one was restored. Nothing was sent.
+    #[error(
+        "this update was already sent in round {round} of another cluster, as {} records; sending it again could reveal another bank's update. Train again with fresh randomness",
+        directory.display()
+    )]
+    RepeatedInOtherCluster {
+        /// The round in that cluster.
+        round: u64,
+        /// The bank's state for that cluster.
+        directory: PathBuf,
     },
     /// The service refused an operator's action.
     #[error("the operation was refused: {0}")]

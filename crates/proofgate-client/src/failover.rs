@@ -16,7 +16,9 @@ use proofgate_core::{Committee, CoordinatorId};
 use proofgate_transport::{Code, Endpoint, Status, run_hedged, split_into_chunks};
 use tokio::time::{sleep, sleep_until};
 
-use crate::{Error, Session, answer_error::AnswerError, observation::Request};
+use crate::{
+    Error, Session, answer_error::AnswerError, observation::Request, session::sleep_while_running,
+};
 
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
@@ -158,10 +160,16 @@ impl Session {
         check: impl Fn(&R::Response) -> Result<(), AnswerError>,
     ) -> Result<R::Response, Error> {
         self.cross_check_committee();
-        let timeout = self.0.timeouts.request.saturating_add(schedule.wait);
-        let call = self.call_until_answered(&request, schedule, &check);
-        self.run_with_timeout("request", Some(timeout), Box::pin(call))
-            .await
+        let timeout = self.0.timeouts.request;
+        let expire = async {
+            sleep(schedule.wait).await;
+            sleep_while_running(timeout).await;
+        };
+        tokio::select! {
+            biased;
+            result = Box::pin(self.call_until_answered(&request, schedule, &check)) => result,
+            () = Box::pin(expire) => Err(self.describe_timeout("request", timeout)),
+        }
     }
 
     /// Does the same with the shortest hedge delay, however slow an earlier call was, since the round waits only briefly.
@@ -190,7 +198,7 @@ impl Session {
         }
     }
 
-    async fn wait_for_committee_change(&self) {
+    pub(crate) async fn wait_for_committee_change(&self) {
         let get_version = || self.get_committees().get_latest().version;
         let known_version = get_version();
         while get_version() == known_version {

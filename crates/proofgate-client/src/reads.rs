@@ -84,7 +84,7 @@ impl Session {
         if let Some(certificate) = &info.latest_certificate {
             self.advance_head(certificate).await?;
         }
-        self.save_chain().await?;
+        self.save_chain_or_warn().await;
         if let Some(current) = &mut info.current {
             // The time is not signed, so it is limited to what the announcement permits.
             let announcement = &current.announcement.statement;

@@ -11,8 +11,8 @@ use std::{
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, BankSigned, Commitment, CommitteeChain, Digest, Header, Refusal, RefusalNotice, Signed,
-    Statement, Violation,
+    BankId, BankSigned, Commitment, Committee, CommitteeChain, Digest, Endorsed, Header, Refusal,
+    RefusalNotice, Signed, Statement, Violation,
 };
 use proofgate_proto::{
     FileError,
@@ -20,11 +20,12 @@ use proofgate_proto::{
 };
 use proofgate_transport::{Endpoint, Rpc, Status, run_hedged};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Session, run_blocking, storage};
 
 const FORMAT_VERSION: u8 = 1;
+const REFUSAL_DIRECTORY: &str = "refusals";
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,6 +35,9 @@ pub struct SignedRefusal {
     format_version: u8,
     /// The signed notices.
     pub notices: [Signed<RefusalNotice>; 2],
+    /// The signed changes that lead from the founding coordinators to the signers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    committee_changes: Vec<Endorsed<Committee>>,
 }
 
 /// Why a [`SignedRefusal`] proves nothing.
@@ -48,9 +52,10 @@ pub enum RefusalError {
 }
 
 impl SignedRefusal {
-    /// Checks both signatures, and returns what they cover.
+    /// Checks both signatures against `committees`, extended by the changes in the file, and returns what they cover.
     pub fn verify(&self, committees: &CommitteeChain) -> Result<&RefusalNotice, RefusalError> {
         let [first, second] = &self.notices;
+        let committees = committees.clone().with_changes(&self.committee_changes);
         committees.verify_refusal(first)?;
         committees.verify_refusal(second)?;
         let is_independent = committees.share_committee([first.signer, second.signer]);
@@ -64,15 +69,29 @@ impl SignedRefusal {
 /// Reads a file at [`Session::get_refusal_path`], without verifying it.
 pub fn read_refusal(path: &Path) -> Result<SignedRefusal, FileError> {
     let bytes = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
-    let refusal: SignedRefusal =
-        serde_json::from_slice(&bytes).map_err(|error| FileError::new(path, error))?;
+    decode_refusal(&bytes).map_err(|cause| FileError::new(path, cause))
+}
+
+fn decode_refusal(bytes: &[u8]) -> Result<SignedRefusal, String> {
+    let refusal: SignedRefusal = serde_json::from_slice(bytes).map_err(|it| it.to_string())?;
     match refusal.format_version {
         FORMAT_VERSION => Ok(refusal),
-        found => Err(FileError::new(
-            path,
-            format!("format_version is {found}; expected {FORMAT_VERSION}"),
+        found => Err(format!(
+            "format_version is {found}; expected {FORMAT_VERSION}"
         )),
     }
+}
+
+/// Returns the intact refusals of `round` in a session's `directory`, without verifying them.
+pub(crate) fn list_refusals(directory: &Path, round: u64) -> Result<Vec<SignedRefusal>, FileError> {
+    let (prefix, mut refusals) = (format!("round-{round}-"), Vec::new());
+    for path in storage::list_paths(&directory.join(REFUSAL_DIRECTORY))? {
+        if (path.file_name()).is_some_and(|name| name.to_string_lossy().starts_with(&prefix)) {
+            let bytes = storage::read_optional(&path)?;
+            refusals.extend(bytes.and_then(|bytes| decode_refusal(&bytes).ok()));
+        }
+    }
+    Ok(refusals)
 }
 
 /// The round, the bank and the subject of a [`RefusalNotice`].
@@ -86,7 +105,7 @@ impl Session {
 
     fn get_notice_path(&self, (round, _, subject): NoticeScope) -> PathBuf {
         let name = format!("round-{round}-{subject:.16}.json");
-        self.get_directory().join("refusals").join(name)
+        self.get_directory().join(REFUSAL_DIRECTORY).join(name)
     }
 
     /// Returns the refusal of `header` that two coordinators sign, after one has answered `claimed`.
@@ -102,7 +121,14 @@ impl Session {
             commitment: commitment.cloned(),
         };
         let scope = get_header_scope(&header.statement);
-        let result = self.obtain_signed_refusal(request, scope).await;
+        // The coordinators that the bank knows may have been replaced, all but the one that has answered.
+        let result = tokio::select! {
+            result = Box::pin(self.obtain_signed_refusal(request, scope)) => result,
+            () = Box::pin(self.wait_for_committee_change()) => return None,
+        };
+        if result.is_err() {
+            _ = timeout(CALL_TIMEOUT, Box::pin(self.get_round())).await;
+        }
         if let Err(status) = &result {
             let cause = status.message();
             self.record_cause(format!("the refusal ({claimed}) is not confirmed: {cause}"));
@@ -163,6 +189,7 @@ impl Session {
         let signed = SignedRefusal {
             format_version: FORMAT_VERSION,
             notices,
+            committee_changes: self.get_committees().get_changes_after(0).to_vec(),
         };
         if let Err(error) = run_blocking(move || storage::replace_json(&path, &signed)).await {
             tracing::warn!(%error, "cannot save the signed refusal");

@@ -38,7 +38,7 @@ impl Session {
         })
     }
 
-    /// Turns the `error` of a bank that has no submission into a refusal, if two coordinators sign that
+    /// Turns the `error` of a bank that has no undecided submission into a refusal, if two coordinators sign that
     /// its key is revoked.
     pub(crate) async fn explain_denial(&self, error: Error) -> Error {
         match is_denial(&error) {
@@ -63,6 +63,6 @@ impl Session {
     }
 }
 
-fn is_denial(error: &Error) -> bool {
+pub(crate) fn is_denial(error: &Error) -> bool {
     matches!(error, Error::Rejected { code, .. } if *code == Code::PermissionDenied)
 }

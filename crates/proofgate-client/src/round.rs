@@ -10,7 +10,7 @@ use proofgate_core::{
 };
 use proofgate_model::{ClipReport, Model, RoundReport};
 
-use crate::{Error, submission::Outgoing};
+use crate::{Error, fingerprint::UpdateFingerprint, submission::Outgoing};
 
 /// A verified round that the bank can take part in.
 #[derive(Clone, Debug)]
@@ -42,8 +42,8 @@ pub struct PreparedSubmission {
     pub clipping: Option<ClipReport>,
     /// Whether the round already had this submission.
     pub is_resumed: bool,
-    /// Whether it holds another update than the given one, so that its acceptance is an error.
-    pub(crate) holds_other_update: bool,
+    /// The update that the caller gave. A receipt for another one is an error.
+    pub(crate) fingerprint: Option<UpdateFingerprint>,
     pub(crate) body_length: usize,
     /// How long this process took to prepare it.
     pub(crate) preparation_time: Option<Duration>,

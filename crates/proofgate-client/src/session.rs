@@ -20,6 +20,7 @@ use crate::{
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TIMEOUT_STEP: Duration = Duration::from_secs(1);
 const CHAIN_FILE: &str = "chain.bin";
 
 /// The calls of one bank or operator, with failover and verification. Clones share their state.
@@ -51,6 +52,8 @@ pub(crate) struct SessionState {
     directory: PathBuf,
     /// The committee version and the ended round in `CHAIN_FILE`. The lock orders its writes.
     saved_position: Arc<tokio::sync::Mutex<(u32, u64)>>,
+    /// The latest position whose failed write was logged.
+    unsaved_position: Mutex<Option<(u32, u64)>>,
 }
 
 impl Session {
@@ -108,6 +111,7 @@ impl Session {
             observer: Mutex::default(),
             directory,
             saved_position: Arc::new(saved_position.into()),
+            unsaved_position: Mutex::default(),
         })))
     }
 
@@ -195,6 +199,16 @@ impl Session {
         .await
     }
 
+    /// Does the same as [`Self::save_chain`], and logs a failure once per position. A later call tries again.
+    pub(crate) async fn save_chain_or_warn(&self) {
+        if let Err(error) = self.save_chain().await {
+            let position = Some(get_position(&self.0.chain.lock()));
+            if std::mem::replace(&mut *self.0.unsaved_position.lock(), position) != position {
+                tracing::warn!(%error, "cannot save the verified certificate");
+            }
+        }
+    }
+
     /// Passes the result of a call to the observer, and keeps a failure for the next timeout error.
     pub(crate) fn observe<R: Request>(
         &self,
@@ -249,8 +263,11 @@ impl Session {
         let Some(timeout) = timeout else {
             return work.await;
         };
-        (tokio::time::timeout(timeout, work).await)
-            .unwrap_or_else(|_| Err(self.describe_timeout(setting, timeout)))
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = sleep_while_running(timeout) => Err(self.describe_timeout(setting, timeout)),
+        }
     }
 
     pub(crate) fn describe_timeout(&self, setting: &'static str, timeout: Duration) -> Error {
@@ -259,6 +276,19 @@ impl Session {
             setting,
             timeout,
             last_cause: last_cause.unwrap_or("no node has answered".into()),
+        }
+    }
+}
+
+/// Sleeps until this process has run for `duration`. The time for which it is suspended says nothing about
+/// the service, so a step that ends more than [`MAX_TIMEOUT_STEP`] late is repeated.
+pub(crate) async fn sleep_while_running(duration: Duration) {
+    let mut remaining = duration;
+    while !remaining.is_zero() {
+        let (start, step) = (tokio::time::Instant::now(), remaining.min(MAX_TIMEOUT_STEP));
+        tokio::time::sleep(step).await;
+        if start.elapsed() <= step + MAX_TIMEOUT_STEP {
+            remaining = remaining.saturating_sub(start.elapsed());
         }
     }
 }

@@ -5,14 +5,14 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use proofgate_core::{
-    Certificate, Committee, Digest, Endorsed, Receipt, Submission,
+    Certificate, Committee, Digest, Endorsed, Statement, Submission,
     encoding::{self, DecodeError},
     v1::{self, Upgrade},
 };
@@ -22,11 +22,12 @@ use proofgate_transport::pki::sync_directory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::Accepted;
+use crate::{ReceiptFile, fingerprint::UpdateDigests};
 
 const FORMAT_VERSION: u8 = 1;
 const CHAIN_FORMAT_VERSION: u8 = 2;
 const SUBMISSION_FORMAT_VERSION: u8 = 2;
+const UPDATE_DIGESTS_FORMAT_VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = 32;
 
 /// The committee changes and the newest certificate.
@@ -37,13 +38,6 @@ pub(crate) type SavedChain = (Vec<Endorsed<Committee>>, Option<Arc<Endorsed<Cert
 pub(crate) struct SavedSubmission {
     pub submission: Submission,
     pub clipping: Option<ClipReport>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct ReceiptFile {
-    format_version: u8,
-    receipt: Receipt,
-    clipping: Option<ClipReport>,
 }
 
 /// The submissions and receipts of one bank in one cluster.
@@ -69,16 +63,29 @@ impl Store {
             .join(format!("{submission}.bin"))
     }
 
-    /// Returns the digest of the update in `submission`. Release 0.1 stored none.
-    pub fn read_update_digest(&self, submission: Digest) -> Result<Option<Digest>, FileError> {
-        read_record(&self.get_fingerprint_path(submission))
+    /// Returns the digests of the update in `submission`. Release 0.1 stored none.
+    pub fn read_update_digests(
+        &self,
+        submission: Digest,
+    ) -> Result<Option<UpdateDigests>, FileError> {
+        let upgrade = |with_metrics| UpdateDigests {
+            with_metrics,
+            without_metrics: None,
+        };
+        read_checked(&self.get_fingerprint_path(submission), |record| {
+            encoding::decode_upgraded(UPDATE_DIGESTS_FORMAT_VERSION, record, upgrade)
+        })
     }
 
-    /// Stores the digest of the update in `submission` durably. It would confirm a guess of the
-    /// update, so it is not part of the receipt, which banks hand to auditors.
-    pub fn save_update_digest(&self, submission: Digest, update: Digest) -> Result<(), FileError> {
+    /// Stores the digests of the update in `submission` durably. They would confirm a guess of the
+    /// update, so they are not part of the receipt, which banks hand to auditors.
+    pub fn save_update_digests(
+        &self,
+        submission: Digest,
+        digests: UpdateDigests,
+    ) -> Result<(), FileError> {
         let path = self.get_fingerprint_path(submission);
-        replace_record(&path, FORMAT_VERSION, &update)?;
+        replace_record(&path, UPDATE_DIGESTS_FORMAT_VERSION, &digests)?;
         sync_parent(&path).map_err(|error| FileError::new(&path, error))
     }
 
@@ -99,7 +106,7 @@ impl Store {
         read_record(&self.get_sent_round_path(model, weights))
     }
 
-    /// Replaces what [`Self::read_sent_round`] returns. [`Self::save_update_digest`] syncs the directory.
+    /// Replaces what [`Self::read_sent_round`] returns. [`Self::save_update_digests`] syncs the directory.
     pub fn save_sent_round(
         &self,
         model: Digest,
@@ -113,28 +120,64 @@ impl Store {
         )
     }
 
+    /// Lists the stores that this bank has in the same state directory for other clusters.
+    pub fn list_other_clusters(&self) -> Result<Vec<Self>, FileError> {
+        let get_principal = |path: &Path| {
+            let (principal, _) = path.file_name()?.to_str()?.rsplit_once('-')?;
+            Some(principal.to_owned())
+        };
+        let directories = list_paths(get_parent(&self.directory))?.into_iter();
+        Ok(directories
+            .filter(|path| get_principal(path) == get_principal(&self.directory))
+            .filter(|path| *path != self.directory && path.is_dir())
+            .map(|directory| Self { directory })
+            .collect())
+    }
+
     /// Lists the rounds that have a saved submission, oldest first.
     pub fn list_submissions(&self) -> Result<Vec<u64>, FileError> {
-        let entries = skip_missing(
-            &self.directory,
-            fs::read_dir(&self.directory).and_then(Iterator::collect::<io::Result<Vec<_>>>),
-        )?;
-        let parse_round = |entry: &fs::DirEntry| {
-            entry
-                .file_name()
-                .to_str()?
-                .strip_prefix("submission-")?
-                .strip_suffix(".bin")?
-                .parse()
-                .ok()
-        };
-        let mut rounds: Vec<u64> = entries.iter().flatten().filter_map(parse_round).collect();
-        rounds.sort_unstable();
-        Ok(rounds)
+        list_rounds(&self.directory, "submission-", ".bin")
+    }
+
+    /// Lists the rounds that have a receipt file, oldest first.
+    pub fn list_receipts(&self) -> Result<Vec<u64>, FileError> {
+        list_rounds(get_parent(&self.get_receipt_path(0)), "round-", ".json")
     }
 
     pub fn read_submission(&self, round: u64) -> Result<Option<SavedSubmission>, FileError> {
         read_submission_file(&self.get_submission_path(round))
+    }
+
+    /// Does the same as [`Self::read_submission`], but skips a corrupt file, which costs at most its own
+    /// round. A failure to read the file may pass, and is an error.
+    pub fn read_intact_submission(&self, round: u64) -> Result<Option<SavedSubmission>, FileError> {
+        let path = self.get_submission_path(round);
+        let Some(bytes) = read_optional(&path)? else {
+            return Ok(None);
+        };
+        Ok(decode_checked(&path, &bytes, decode_submission)
+            .inspect_err(|error| tracing::warn!(%error, "the saved submission is skipped"))
+            .ok())
+    }
+
+    /// Returns the receipt file of `round`. One that a power loss has truncated counts as missing.
+    pub fn read_receipt(&self, round: u64) -> Result<Option<ReceiptFile>, FileError> {
+        let bytes = read_optional(&self.get_receipt_path(round))?;
+        Ok(bytes.and_then(|bytes| ReceiptFile::decode(&bytes).ok()))
+    }
+
+    /// Returns the digest and the clipping report of the receipted or saved submission of `round`.
+    pub fn describe_submission(
+        &self,
+        round: u64,
+    ) -> Result<Option<(Digest, Option<ClipReport>)>, FileError> {
+        Ok(match self.read_receipt(round)?.map(|file| file.accepted) {
+            Some(accepted) => Some((accepted.receipt.acceptance.submission, accepted.clipping)),
+            None => self.read_intact_submission(round)?.map(|saved| {
+                let header = &saved.submission.header.statement;
+                (header.compute_digest(), saved.clipping)
+            }),
+        })
     }
 
     /// Saves `saved` durably and returns it, or returns the submission that its round already has.
@@ -160,18 +203,29 @@ impl Store {
 
     /// Writes a receipt without syncing it. Until [`Self::remove_submission`] syncs it, sending the
     /// saved submission again recovers it.
-    pub fn save_receipt(&self, accepted: &Accepted) -> Result<(), FileError> {
-        let path = self.get_receipt_path(accepted.receipt.get_round());
-        let Accepted { receipt, clipping } = accepted.clone();
-        let format_version = FORMAT_VERSION;
-        replace_json(
-            &path,
-            &ReceiptFile {
-                format_version,
-                receipt,
-                clipping,
-            },
-        )
+    pub fn save_receipt(&self, file: ReceiptFile) -> Result<(), FileError> {
+        let round = file.accepted.receipt.get_round();
+        let path = self.get_receipt_path(round);
+        write_json(&path, &file.into_encoding()).map_err(|error| {
+            let cause = format!("{error}; the update was accepted in round {round}, and the next call saves its receipt");
+            FileError::new(&path, cause)
+        })
+    }
+
+    /// Checks that a submission of `length` bytes fits, once the saved ones are removed.
+    pub fn check_free_space(&self, length: u64) -> Result<(), FileError> {
+        let saved_lengths = self.list_submissions()?.into_iter().map(|round| {
+            fs::metadata(self.get_submission_path(round)).map_or(0, |metadata| metadata.len())
+        });
+        let mut bytes = io::repeat(u8::MAX).take(length.saturating_sub(saved_lengths.sum()));
+        let directory = find_existing_ancestor(&self.directory);
+        let mut write = || {
+            let mut file = NamedTempFile::new_in(directory)?;
+            io::copy(&mut bytes, &mut file)?;
+            file.as_file().sync_all()
+        };
+        let operation = format!("save a submission of {length} bytes");
+        write().map_err(describe_failure(directory, &operation))
     }
 
     /// Removes the submission of an ended round, after making its receipt durable.
@@ -193,12 +247,7 @@ impl Store {
 /// Checks that a bank can keep its files in `directory`, and leaves nothing behind. While `directory`
 /// does not exist, its nearest ancestor is tried.
 pub(crate) fn check_directory(directory: &Path) -> Result<(), FileError> {
-    let is_missing =
-        |path: &Path| (path.symlink_metadata()).is_err_and(|it| it.kind() == ErrorKind::NotFound);
-    let mut existing = directory;
-    while is_missing(existing) && get_parent(existing) != existing {
-        existing = get_parent(existing);
-    }
+    let existing = find_existing_ancestor(directory);
     try_file_operations(existing)?;
     if existing == directory {
         // A run as another user leaves subdirectories that this one cannot write.
@@ -212,6 +261,16 @@ pub(crate) fn check_directory(directory: &Path) -> Result<(), FileError> {
         }
     }
     Ok(())
+}
+
+/// Returns `path`, or its nearest ancestor that exists.
+fn find_existing_ancestor(mut path: &Path) -> &Path {
+    let is_missing =
+        |path: &Path| (path.symlink_metadata()).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+    while is_missing(path) && get_parent(path) != path {
+        path = get_parent(path);
+    }
+    path
 }
 
 /// Does in `directory` each operation with which a [`Store`] saves a file.
@@ -248,24 +307,30 @@ fn describe_failure(directory: &Path, operation: &str) -> impl FnOnce(io::Error)
     }
 }
 
-/// Reads a receipt file that a bank wrote. [`Receipt::verify`] or an audit verifies it.
-pub fn read_receipt(path: &Path) -> Result<Accepted, FileError> {
-    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    let file: ReceiptFile = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| FileError::new(path, error))?;
-    if file.format_version != FORMAT_VERSION {
-        return Err(FileError::new(
-            path,
-            format!(
-                "format_version is {}; this release reads version {FORMAT_VERSION}",
-                file.format_version
-            ),
-        ));
-    }
-    Ok(Accepted {
-        receipt: file.receipt,
-        clipping: file.clipping,
-    })
+/// Lists the entries of `directory`; none if it is missing.
+pub(crate) fn list_paths(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let paths = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    Ok(skip_missing(directory, paths)?.unwrap_or_default())
+}
+
+/// Lists the numbers between `prefix` and `suffix` in the file names of `directory`, in ascending order.
+fn list_rounds(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<u64>, FileError> {
+    let parse_round = |path: &PathBuf| {
+        let name = path.file_name()?.to_str()?;
+        name.strip_prefix(prefix)?
+            .strip_suffix(suffix)?
+            .parse()
+            .ok()
+    };
+    let mut rounds = Vec::from_iter(list_paths(directory)?.iter().filter_map(parse_round));
+    rounds.sort_unstable();
+    Ok(rounds)
+}
+
+/// Reads the file at `path`. A missing file is `None`.
+pub(crate) fn read_optional(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    skip_missing(path, fs::read(path))
 }
 
 pub(crate) fn read_body(path: &Path) -> Result<Bytes, FileError> {
@@ -279,6 +344,10 @@ fn read_existing_submission(path: &Path) -> Result<SavedSubmission, FileError> {
 
 /// A missing file is `None`.
 fn read_submission_file(path: &Path) -> Result<Option<SavedSubmission>, FileError> {
+    read_checked(path, decode_submission)
+}
+
+fn decode_submission(record: &[u8]) -> Result<SavedSubmission, DecodeError> {
     let upgrade =
         |(submission, clipping): (Submission, Option<(f64, f64, usize)>)| SavedSubmission {
             submission,
@@ -289,9 +358,7 @@ fn read_submission_file(path: &Path) -> Result<Option<SavedSubmission>, FileErro
                 are_statistics_clipped: false,
             }),
         };
-    read_checked(path, |record| {
-        encoding::decode_upgraded(SUBMISSION_FORMAT_VERSION, record, upgrade)
-    })
+    encoding::decode_upgraded(SUBMISSION_FORMAT_VERSION, record, upgrade)
 }
 
 /// Reads a versioned record and checks its checksum. A missing file is `None`.
@@ -321,13 +388,19 @@ fn read_checked<T>(
     path: &Path,
     decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
 ) -> Result<Option<T>, FileError> {
-    let Some(bytes) = skip_missing(path, fs::read(path))? else {
-        return Ok(None);
-    };
+    let bytes = read_optional(path)?;
+    (bytes.map(|bytes| decode_checked(path, &bytes, decode))).transpose()
+}
+
+fn decode_checked<T>(
+    path: &Path,
+    bytes: &[u8],
+    decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+) -> Result<T, FileError> {
     match bytes.split_last_chunk::<CHECKSUM_BYTES>() {
-        Some((record, checksum)) if Digest::compute(record).0 == *checksum => decode(record)
-            .map(Some)
-            .map_err(|error| FileError::new(path, error)),
+        Some((record, checksum)) if Digest::compute(record).0 == *checksum => {
+            decode(record).map_err(|error| FileError::new(path, error))
+        }
         _ => Err(FileError::new(
             path,
             "the file is corrupt: its checksum does not match",
@@ -337,11 +410,12 @@ fn read_checked<T>(
 
 /// Replaces the JSON file at `path` atomically, without syncing it.
 pub(crate) fn replace_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    let replace = || {
-        write_temporary_file(path, &serde_json::to_vec(value)?)?.persist(path)?;
-        Ok(())
-    };
-    replace().map_err(|error: io::Error| FileError::new(path, error))
+    write_json(path, value).map_err(|error| FileError::new(path, error))
+}
+
+fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    write_temporary_file(path, &serde_json::to_vec(value)?)?.persist(path)?;
+    Ok(())
 }
 
 /// Replaces the record at `path` atomically.

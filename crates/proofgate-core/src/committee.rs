@@ -171,7 +171,7 @@ impl CommitteeChain {
     }
 
     /// Returns this chain with those of `changes` that extend it.
-    pub(crate) fn with_changes(mut self, changes: &[Endorsed<Committee>]) -> Self {
+    pub fn with_changes(mut self, changes: &[Endorsed<Committee>]) -> Self {
         for change in changes {
             _ = self.extend(change.clone());
         }

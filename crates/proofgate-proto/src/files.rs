@@ -46,10 +46,10 @@ fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
     } else {
         ""
     };
-    let assignment = line.split_once('=');
-    let key = assignment.map_or(String::new(), |(key, _)| {
-        format!(" ({})", key.trim().escape_debug())
-    });
+    // What precedes a `=` inside a value, such as a password, is no key.
+    let is_key = |key: &&str| (key.chars()).all(|it| it.is_alphanumeric() || "_-.".contains(it));
+    let key = line.split_once('=').map(|(key, _)| key.trim());
+    let key = (key.filter(is_key)).map_or(String::new(), |key| format!(" ({key})"));
     format!("line {}{key}: {}{hint}", line_index + 1, error.message())
 }
 

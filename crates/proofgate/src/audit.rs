@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Subcommand;
 use proofgate_client::{
+    ReceiptFile,
     audit::{self, AuditBundle, AuditReport},
     read_receipt, read_refusal,
 };
@@ -121,6 +122,7 @@ impl AuditCommand {
                 client,
             } => {
                 let bundle = client
+                    .apply_bank_default()
                     .open_session()?
                     .fetch_audit_bundle(round, proofs)
                     .await?;
@@ -241,14 +243,14 @@ impl ReceiptCommand {
             consortium,
             client,
         } = self;
-        let receipt = read_receipt(&path)?.receipt;
+        let file = ReceiptFile::read(&path)?;
         let committees = match consortium {
             Some(consortium) => load_consortium(&consortium)?.to_chain()?.into(),
-            None => client.open_session()?.get_committees(),
+            None => client.apply_bank_default().open_session()?.get_committees(),
         };
-        receipt
-            .verify(&committees)
+        file.verify(&committees)
             .with_context(|| format!("{} is not a valid receipt", path.display()))?;
+        let receipt = file.accepted.receipt;
         let (round, acceptance) = (receipt.get_round(), receipt.acceptance);
         print_line(format_args!(
             "verified: a majority of coordinators accepted submission {} of bank {} in round {round}",

@@ -13,6 +13,11 @@ use serde::Deserialize;
 
 const INDEX_SUFFIX: &str = ".index.json";
 
+/// Transformers puts the variant of a checkpoint before the extension: `model.safetensors.index.fp16.json`.
+fn is_index_name(name: &str) -> bool {
+    name.contains(".index.") && name.ends_with(".json")
+}
+
 #[derive(Deserialize)]
 struct Index {
     /// The file name of each tensor's shard.
@@ -36,7 +41,7 @@ pub fn read_checkpoint(
     read_file: impl FnOnce(&Path) -> anyhow::Result<Vec<u8>>,
 ) -> anyhow::Result<Vec<u8>> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    if name.ends_with(INDEX_SUFFIX) {
+    if is_index_name(&name) {
         return merge_shards(path)
             .with_context(|| format!("cannot read the sharded checkpoint {}", path.display()));
     }
@@ -56,7 +61,9 @@ fn find_index(path: &Path, name: &str) -> Option<PathBuf> {
     let entries = fs::read_dir(path.with_file_name(".")).ok()?.flatten();
     entries
         .map(|entry| path.with_file_name(entry.file_name()))
-        .filter(|candidate| candidate.to_string_lossy().ends_with(INDEX_SUFFIX))
+        .filter(|candidate| {
+            is_index_name(&candidate.file_name().unwrap_or_default().to_string_lossy())
+        })
         .find(|candidate| {
             Index::read(candidate).is_ok_and(|index| {
                 let shards = index.list_shards();
@@ -152,6 +159,10 @@ mod tests {
         let expected = format!("pass its index, {},", index.display());
         assert!(describe_error(&second).contains(&expected));
         assert_eq!(read(&other).unwrap(), fs::read(&other).unwrap());
+
+        let variant = index.with_extension("fp16.json");
+        fs::copy(&index, &variant).unwrap();
+        assert_eq!(read(&variant).unwrap(), merged);
 
         for (name, expected) in [("a", "more than one shard"), ("c", r#"lacks tensor "b""#)] {
             write_shard(&second, name, 2);

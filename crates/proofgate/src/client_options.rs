@@ -11,7 +11,7 @@ const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ClientOptions {
-    /// A bank's or an operator's configuration file. Without one, consortium.toml, identity/ and state/ are in the current directory
+    /// A bank's or an operator's configuration file. The commands of a bank default to bank.toml, if it exists. Without a file, consortium.toml, identity/ and state/ are in the current directory
     #[arg(long, global = true, env = "PROOFGATE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The longest time without an answer from any node [default: the file's timeouts.request, or 30s]
@@ -20,6 +20,14 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// Returns the options for a command that banks run, whose default file is `bank.toml`.
+    pub fn apply_bank_default(&self) -> Self {
+        Self {
+            config: ClientConfig::find_bank_file(self.config.as_deref()).map(Into::into),
+            timeout: self.timeout,
+        }
+    }
+
     pub fn load_config(&self) -> anyhow::Result<ClientConfig> {
         let mut config = ClientConfig::default();
         config.timeouts.request = INTERACTIVE_TIMEOUT;

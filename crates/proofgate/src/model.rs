@@ -38,7 +38,7 @@ impl ModelCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self::Get(options) = self;
         let base = options.base.as_deref().map(read_base_model).transpose()?;
-        let session = options.client.open_session()?;
+        let session = options.client.apply_bank_default().open_session()?;
         // A bank trains next, and must not learn only afterwards that it cannot submit.
         if session.get_identity().get_principal().role == proofgate_core::Role::Bank {
             session.check_state_directory()?;

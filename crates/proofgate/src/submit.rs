@@ -1,12 +1,12 @@
 //! Submits trained weights from a safetensors file.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail};
 use clap::Args;
-use proofgate_client::{Bank, Error};
+use proofgate_client::{Accepted, Bank, Error, Round, Update};
 use proofgate_core::RoundResult;
-use proofgate_model::read_safetensors;
+use proofgate_model::{Model, read_safetensors};
 use serde_json::json;
 
 use crate::{
@@ -70,43 +70,51 @@ impl SubmitOptions {
             }
         }
 
-        let bank = Bank::open(&self.client.load_config()?)?;
-        tracing::info!("waiting for an open round");
-        let round = match bank.await_round_for_model(base.into()).await {
-            Err(Error::StaleModel {
-                round,
-                expected,
-                actual,
-            }) => bail!(
-                "round {round} trains model {expected}, but --base is model {actual}; run `proofgate model get` and train again"
-            ),
-            round => round?,
-        };
-        let prepared = bank.prepare(&round, update).await?;
-        let (accepted, holds_other_update) = match bank.send(&prepared).await {
-            Err(Error::AlreadySubmitted(first)) => (*first, true),
-            accepted => (accepted?, false),
-        };
-        let (number, stored_path) = (
-            round.get_number(),
-            bank.get_receipt_path(round.get_number()),
-        );
-        let submission = accepted.receipt.acceptance.submission;
-        if holds_other_update {
-            let receipt_path = stored_path.display().to_string();
-            if self.json {
-                print_json(&json!({
-                    "outcome": "already_submitted",
-                    "round": number,
-                    "submission": submission,
-                    "receipt_path": receipt_path,
-                }))?;
-            }
-            bail!(
-                "{} was not used: this bank has already submitted other weights in round {number}, which were accepted as submission {submission}; the receipt is {receipt_path}",
-                self.trained.display()
-            );
+        let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;
+        let (base, update) = (Arc::new(base), Arc::new(Update::from(update)));
+        if let Some(accepted) = (bank.find_update_receipt(base.clone(), update.clone())).await? {
+            self.report_receipt(&bank, &accepted, true)?;
+            return self.await_publication(&bank, &accepted, None).await;
         }
+        let update = Arc::into_inner(update).expect("the search has released the update");
+        let round = await_round(&bank, base).await?;
+        let prepared = bank.prepare(&round, update).await?;
+        let accepted = match bank.send(&prepared).await {
+            Err(Error::AlreadySubmitted(first)) => return self.report_conflict(&bank, &first),
+            accepted => accepted?,
+        };
+        self.report_receipt(&bank, &accepted, prepared.is_resumed)?;
+        self.await_publication(&bank, &accepted, Some(&round)).await
+    }
+
+    /// Reports that the round has `accepted` for other weights of this bank, and fails.
+    fn report_conflict(&self, bank: &Bank, accepted: &Accepted) -> anyhow::Result<()> {
+        let number = accepted.receipt.get_round();
+        let submission = accepted.receipt.acceptance.submission;
+        let receipt_path = bank.get_receipt_path(number).display().to_string();
+        if self.json {
+            print_json(&json!({
+                "outcome": "already_submitted",
+                "round": number,
+                "submission": submission,
+                "receipt_path": receipt_path,
+            }))?;
+        }
+        bail!(
+            "{} was not used: this bank has already submitted other weights in round {number}, which were accepted as submission {submission}; the receipt is {receipt_path}",
+            self.trained.display()
+        );
+    }
+
+    fn report_receipt(
+        &self,
+        bank: &Bank,
+        accepted: &Accepted,
+        is_resumed: bool,
+    ) -> anyhow::Result<()> {
+        let number = accepted.receipt.get_round();
+        let submission = accepted.receipt.acceptance.submission;
+        let stored_path = bank.get_receipt_path(number);
         if let Some(path) = &self.receipt {
             write_file(path, read_bytes(&stored_path)?)?;
         }
@@ -116,7 +124,7 @@ impl SubmitOptions {
                 "outcome": "accepted",
                 "round": number,
                 "submission": submission,
-                "is_resumed": prepared.is_resumed,
+                "is_resumed": is_resumed,
                 "clipping": accepted.clipping,
                 "receipt_path": receipt_path.to_string(),
             }))?;
@@ -141,19 +149,48 @@ impl SubmitOptions {
             {
                 print_line("clipped: the change of the running statistics exceeded its bounds")?;
             }
-            if prepared.is_resumed {
+            if is_resumed {
                 print_line(format_args!(
                     "this bank had already submitted these weights in round {number}"
                 ))?;
             }
         }
-        if self.wait
-            && let RoundResult::Aborted(reason) =
-                &bank.await_round_result(&round).await?.statement.result
-        {
+        Ok(())
+    }
+
+    /// With `--wait`, fails if the round is aborted. `round` is `None` if an earlier call has submitted.
+    async fn await_publication(
+        &self,
+        bank: &Bank,
+        accepted: &Accepted,
+        round: Option<&Round>,
+    ) -> anyhow::Result<()> {
+        if !self.wait {
+            return Ok(());
+        }
+        let certificate = match round {
+            Some(round) => bank.await_round_result(round).await?,
+            None => bank.await_receipt_result(accepted).await?,
+        };
+        if let RoundResult::Aborted(reason) = &certificate.statement.result {
+            let number = certificate.statement.round;
             bail!("round {number} was aborted, which voids its receipts: {reason}");
         }
         Ok(())
+    }
+}
+
+async fn await_round(bank: &Bank, base: Arc<Model>) -> anyhow::Result<Round> {
+    tracing::info!("waiting for an open round");
+    match bank.await_round_for_model(base).await {
+        Err(Error::StaleModel {
+            round,
+            expected,
+            actual,
+        }) => bail!(
+            "round {round} trains model {expected}, but --base is model {actual}; run `proofgate model get` and train again"
+        ),
+        round => Ok(round?),
     }
 }
 

@@ -20,15 +20,16 @@ use self::{
     link::{evaluate_link, measure_link},
     nodes::{NodeAnswer, NodeProbe, probe_nodes},
 };
-use crate::{BankConfig, Error, Session};
+use crate::{BankConfig, Error, Session, run_blocking, storage::Store};
 
 /// The default time that each step of a check gets.
 pub const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(5);
-const DEFAULT_CONFIG_FILE: &str = "bank.toml";
 /// Deadlines are durations, so only certificates depend on the clock. They are backdated by an hour.
 const MAX_CLOCK_OFFSET_SECONDS: f64 = 60.0;
 /// The link is measured to the first of this many nodes that serves the transfers.
 const MAX_LINK_ATTEMPTS: usize = 3;
+/// The length of a body comes unsigned from one coordinator, so no more than this is written.
+const MAX_SPACE_CHECK_BYTES: u64 = 1 << 29;
 
 /// Checks the bank that `config_path` configures. The default is `bank.toml` if that exists, or else
 /// the default paths. Each step of a connection, and each call, gets `timeout`.
@@ -58,7 +59,7 @@ fn open_session(config_path: Option<&Path>, diagnosis: &mut Diagnosis) -> Result
         let remedy = "correct the file, or name the bank's configuration with --config";
         Problem::new(Severity::Error, "configuration", error, remedy)
     };
-    let config_path = config_path.or(Some(Path::new(DEFAULT_CONFIG_FILE)).filter(|it| it.exists()));
+    let config_path = BankConfig::find_bank_file(config_path);
     let config = config_path.map(BankConfig::load).transpose();
     let config = config
         .map_err(|error| describe(error.into()))?
@@ -80,19 +81,10 @@ fn open_session(config_path: Option<&Path>, diagnosis: &mut Diagnosis) -> Result
             remedy,
         ));
     }
-    let mut add_state_problem = |error: Error| {
-        let remedy = "give the bank's user a writable state_directory that lasts across restarts";
-        diagnosis.add_problem(Problem::new(
-            Severity::Error,
-            "state_directory",
-            error,
-            remedy,
-        ));
-    };
     let session = match Session::new(&config, &consortium, identity.clone()) {
         Ok(session) => {
             if let Err(error) = session.check_state_directory() {
-                add_state_problem(error.into());
+                diagnosis.add_problem(describe_state_problem(error));
             }
             session
         }
@@ -104,11 +96,16 @@ fn open_session(config_path: Option<&Path>, diagnosis: &mut Diagnosis) -> Result
                 ..config
             };
             let session = Session::new(&config, &consortium, identity).map_err(describe)?;
-            add_state_problem(error);
+            diagnosis.add_problem(describe_state_problem(error));
             session
         }
     };
     session.require_role(Role::Bank).map_err(describe)
+}
+
+fn describe_state_problem(error: impl Into<Error>) -> Problem {
+    let remedy = "give the bank's user a writable state_directory that lasts across restarts";
+    Problem::new(Severity::Error, "state_directory", error.into(), remedy)
 }
 
 struct Checker {
@@ -127,8 +124,9 @@ impl Checker {
         // The answer may have brought a newer committee.
         self.probe_only([self.list_coordinators(), targets.clone(), sources].concat())
             .await;
-        self.report_nodes(&targets);
+        self.report_nodes();
         self.check_host();
+        self.check_free_space().await;
         self.check_link(&targets).await;
     }
 
@@ -218,12 +216,12 @@ impl Checker {
         None
     }
 
-    /// A bank moves to other nodes, so a node's problem costs a round only if too few are left.
-    fn report_nodes(&mut self, upload_targets: &[Endpoint]) {
+    /// A bank moves to other nodes, and every coordinator takes uploads. So a node's problem costs a round
+    /// only if no majority of the coordinators is left.
+    fn report_nodes(&mut self) {
         let coordinators = self.list_coordinators();
         let lacks_majority = self.list_reachable(&coordinators).len()
             < Committee::compute_majority(coordinators.len());
-        let lacks_target = self.list_reachable(upload_targets).is_empty();
         for NodeProbe { endpoint, result } in &self.probes {
             let (answer, failure) = (result.as_ref().ok(), result.as_ref().err());
             self.diagnosis.nodes.push(NodeResult {
@@ -234,9 +232,7 @@ impl Checker {
                 problem: failure.map(|failure| failure.code),
             });
             let Some(failure) = failure else { continue };
-            let is_needed = (lacks_majority && coordinators.contains(endpoint))
-                || (lacks_target && upload_targets.contains(endpoint));
-            let severity = if is_needed {
+            let severity = if lacks_majority && coordinators.contains(endpoint) {
                 Severity::Error
             } else {
                 Severity::Warning
@@ -275,12 +271,27 @@ impl Checker {
         }
     }
 
+    /// Checks that the state directory can hold a submission, unless it has another problem.
+    async fn check_free_space(&mut self) {
+        let problems = &self.diagnosis.problems;
+        let is_usable = problems.iter().all(|it| it.code != "state_directory");
+        let Some(round) = self.diagnosis.requirements.as_ref().filter(|_| is_usable) else {
+            return;
+        };
+        let length = round.upload_bytes.min(MAX_SPACE_CHECK_BYTES);
+        let directory = self.session.get_directory().to_owned();
+        if let Err(error) = run_blocking(move || Store { directory }.check_free_space(length)).await
+        {
+            self.diagnosis.add_problem(describe_state_problem(error));
+        }
+    }
+
     /// Measures the link to the node that would get the bank's next body.
     async fn check_link(&mut self, upload_targets: &[Endpoint]) {
-        let candidates = match upload_targets {
-            [] => self.list_reachable(&self.list_coordinators()),
-            targets => self.list_reachable(targets),
-        };
+        let mut candidates = self.list_reachable(upload_targets);
+        if candidates.is_empty() {
+            candidates = self.list_reachable(&self.list_coordinators());
+        }
         let mut problem = None;
         for endpoint in candidates.iter().take(MAX_LINK_ATTEMPTS) {
             match measure_link(self.session.get_client(), endpoint, self.timeout).await {

@@ -225,10 +225,8 @@ async fn a_resend_gets_its_receipt_although_the_saved_body_was_removed() {
     let accepted = bank.send(&prepared).await.unwrap();
     std::fs::remove_file(get_submission_path(&bank, 1)).unwrap();
     (0..3).for_each(|index| cluster.set_fault(index, Fault::Slow(Duration::from_millis(100))));
-    assert_eq!(
-        bank.send(&prepared).await.unwrap().receipt,
-        accepted.receipt
-    );
+    let resent = bank.send_with_options(&prepared, Default::default()).await;
+    assert_eq!(resent.unwrap().receipt, accepted.receipt);
 }
 
 #[tokio::test]

@@ -51,3 +51,17 @@ async fn a_certificate_of_another_role_is_refused() {
         Err(Error::WrongRole { .. })
     ));
 }
+
+#[test]
+fn a_syntax_error_shows_no_password() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("bank.toml");
+    for text in ["proxy: \"http://bank:TOKEN==@host:3128\"", "proxy TOKEN=="] {
+        std::fs::write(&path, text).unwrap();
+        let error = BankConfig::load(&path).unwrap_err().to_string();
+        assert!(
+            error.contains("line 1") && !error.contains("TOKEN"),
+            "{error}"
+        );
+    }
+}

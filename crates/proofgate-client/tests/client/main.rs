@@ -11,5 +11,6 @@ mod floor;
 mod mock_cluster;
 mod mock_service;
 mod scripted;
+mod stored_outcomes;
 mod wrong_outcomes;
 mod wrong_rounds;

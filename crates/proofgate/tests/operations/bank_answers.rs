@@ -51,8 +51,9 @@ async fn a_revoked_key_gets_the_outcome_in_the_log() {
         wait_until_denied(bank).await;
     }
 
-    assert_eq!(banks[0].send(&prepared[0]).await.unwrap(), accepted);
-    assert_eq!(shell.expect_exit(SUBMIT, 1, "is revoked"), "");
+    let resent = banks[0].send_with_options(&prepared[0], SendOptions::default());
+    assert_eq!(resent.await.unwrap(), accepted);
+    assert_eq!(shell.read_json(SUBMIT)["outcome"], "accepted");
     for (bank, prepared) in banks.iter().zip(&prepared).skip(1) {
         let error = bank.send(prepared).await.unwrap_err();
         assert!(
@@ -163,7 +164,8 @@ async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
         .submit(&round, vec![STEP; DIMENSION])
         .await
         .unwrap();
-    assert_eq!(bank.send(&prepared).await.unwrap(), accepted);
+    let resent = bank.send_with_options(&prepared, SendOptions::default());
+    assert_eq!(resent.await.unwrap(), accepted);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

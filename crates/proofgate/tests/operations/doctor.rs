@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofgate_core::{BankId, RoundSettings};
+use proofgate_core::{BankId, Role, RoundSettings};
 use proofgate_proto::link_probe::{MAX_PROBE_BYTES, ProbeDownload};
 use proofgate_transport::{Code, Endpoint};
 use serde_json::Value;
@@ -166,6 +166,16 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
     }
     assert!(!shell.directory.join("state").exists());
 
+    // A coordinator takes the upload of a bank that reaches no ingest node.
+    let ingest_address = cluster.get_listen_address(cluster.list_nodes(Role::Ingest)[0]);
+    let blocked = shell.with_variable("BLOCKED_PORT", ingest_address.port());
+    let diagnosis = blocked.read_json(DOCTOR);
+    assert!(diagnosis["nodes"][3]["problem"].is_string(), "{diagnosis}");
+    assert!(diagnosis["link"].is_object(), "{diagnosis}");
+
+    let script = format!("trap '' XFSZ; ulimit -f 1; {DOCTOR}");
+    let cause = "cannot save a submission of";
+    expect_problem(&shell, &script, "error", "state_directory", cause);
     let faulty = shell.with_variable("HOST_FAULTS", "clock_behind");
     expect_problem(&faulty, DOCTOR, "warning", "clock", "s behind the nodes'");
     let faulty = shell.with_variable("HOST_FAULTS", "two_years_later");

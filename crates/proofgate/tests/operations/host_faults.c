@@ -52,6 +52,14 @@ int setsockopt(int socket, int level, int name, const void *value, socklen_t len
     return fail_with(EPERM);
 }
 
+/* A firewall that rejects the IPv4 port in the variable BLOCKED_PORT. */
+int connect(int socket, const struct sockaddr *address, socklen_t length) {
+    const char *port = getenv("BLOCKED_PORT");
+    if (port && address->sa_family == AF_INET && ntohs(((const struct sockaddr_in *)address)->sin_port) == atoi(port))
+        return fail_with(ECONNREFUSED);
+    return syscall(SYS_connect, socket, address, length);
+}
+
 int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints, struct addrinfo **result) {
     typeof(getaddrinfo) *next = dlsym(RTLD_NEXT, "getaddrinfo");
     return has_fault("no_dns") ? EAI_NONAME : next(host, port, hints, result);

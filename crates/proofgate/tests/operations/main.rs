@@ -17,6 +17,7 @@ mod membership;
 mod monitoring;
 mod page;
 mod releases;
+mod repeated_submit;
 mod replacement;
 mod retention;
 mod rounds;

@@ -1,0 +1,111 @@
+//! `proofgate submit`, repeated by a caller that has not seen its result.
+
+use std::{fs, time::Duration};
+
+use proofgate_core::{BankId, Role, RoundSettings};
+use serde_json::Value;
+
+use crate::support::{
+    assert_contains,
+    cluster::{TestCluster, create_settings},
+    command::Shell,
+    train_model, wait_until,
+};
+
+const GET_MODEL: &str = "proofgate model get --output model.safetensors";
+const SUBMIT: &str =
+    "proofgate submit trained.safetensors --base model.safetensors --receipt receipt.json --json";
+
+/// Starts a cluster in which round time stands still, except at the end of [`publish_round`].
+async fn start_cluster(retained_rounds: u32) -> TestCluster {
+    let settings = RoundSettings {
+        duration: Duration::from_secs(1),
+        retained_rounds,
+        ..create_settings()
+    };
+    let cluster = TestCluster::create(0, 0, settings);
+    let directory = cluster.get_directory().get_path();
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.set_environment(node, "PROOFGATE_FAILPOINTS", directory.to_str());
+    }
+    fs::write(directory.join("tick"), "fail").unwrap();
+    cluster.start_nodes().await
+}
+
+/// Runs a round in which the bank of `shell` submits. Returns the output of its command.
+async fn publish_round(cluster: &TestCluster, shell: &Shell) -> Value {
+    let round = cluster.open_round().await;
+    shell.run_script(GET_MODEL);
+    train_model(&shell.directory, 1.0);
+    let output = shell.read_json(SUBMIT);
+    let failpoint = cluster.get_directory().get_path().join("tick");
+    fs::remove_file(&failpoint).unwrap();
+    let session = cluster.operator.get_session();
+    session.await_certificate(round, None, None).await.unwrap();
+    fs::write(failpoint, "fail").unwrap();
+    output
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_receipt_is_returned_after_its_round_and_to_a_revoked_bank() {
+    let cluster = start_cluster(1).await;
+    let shell = cluster.get_bank_shell(1);
+    let first = publish_round(&cluster, &shell).await;
+    let path = shell.directory.join("receipt.json");
+    let receipt = fs::read(&path).unwrap();
+    let repeat_submission = |options: &str| {
+        fs::remove_file(&path).unwrap();
+        let repeated = shell.read_json(&format!("{SUBMIT} {options}"));
+        for key in ["outcome", "round", "submission"] {
+            assert_eq!(repeated[key], first[key]);
+        }
+        assert_eq!(repeated["is_resumed"], true);
+        assert_eq!(fs::read(&path).unwrap(), receipt);
+    };
+
+    // No round is open, and then the outcome has expired.
+    repeat_submission("--wait");
+    for _ in 0..2 {
+        publish_round(&cluster, &cluster.get_bank_shell(2)).await;
+    }
+    repeat_submission("");
+    cluster.run_operator("revoke bank-1");
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let is_denied = async || bank.get_session().get_round().await.is_err();
+    wait_until("the bank is denied", is_denied).await;
+    repeat_submission("");
+
+    train_model(&shell.directory, 2.0);
+    let output = shell.expect_exit(SUBMIT, 3, "revoked bank");
+    assert_contains(&output, "\"revoked_bank\"");
+    let error = bank.await_next_round().await.unwrap_err().to_string();
+    assert_contains(&error, "refused: revoked bank");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_update_of_release_0_1_is_not_sent_again_after_a_rollback() {
+    let cluster = start_cluster(12).await;
+    let shell = cluster.get_bank_shell(1);
+    for _ in 0..2 {
+        publish_round(&cluster, &shell).await;
+    }
+    shell.run_script("rm -r state/*/updates");
+    cluster.run_operator("rollback 1");
+    cluster.open_round().await;
+    shell.expect_error(SUBMIT, "already sent in round 2");
+    train_model(&shell.directory, 2.0);
+    shell.run_script(SUBMIT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_commands_of_a_bank_read_its_configuration_file_by_default() {
+    let cluster = start_cluster(12).await;
+    let shell = Shell::new(cluster.get_bank_shell(1).directory);
+    let config = "consortium = '../../consortium.toml'\nstate_directory = 'other-state'";
+    shell.write_file("bank.toml", config);
+    publish_round(&cluster, &shell).await;
+    shell.run_script(
+        "proofgate receipt verify other-state/*/receipts/round-1.json
+        proofgate audit fetch --output round.audit",
+    );
+}
