@@ -31,7 +31,10 @@ def find_variances(arrays: Sequence[NDArray[Any]], is_excluded: Callable[[int], 
             indices.append(index)
             continue
         has_offset = following is not None and following.shape == array.shape
-        is_scale = has_offset and (len(run) == 2 or _has_values([array, following], [1, 0]))
+        # JAX sorts the leaves of a tree, which puts "batch_stats" before all parameters.
+        follows_matrix = any(earlier.ndim > 1 for earlier in arrays[:index])
+        is_scale = has_offset and follows_matrix
+        is_scale = is_scale and (len(run) == 2 or _has_values([array, following], [1, 0]))
         is_mean = has_offset and _is_counter(arrays, index + 2)
         # Single values are positive by chance too often to mean anything in a shorter run.
         if has_matrix and not is_scale and not is_mean and (array.size > 1 or len(run) >= 4):

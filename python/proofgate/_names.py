@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import pairwise
 
 # What torch.compile, Opacus, activation checkpointing and PEFT insert into the names of a module.
 _WRAPPER_PATTERN = re.compile(
@@ -33,7 +34,7 @@ def match_names(local_names: Collection[str], model_names: Collection[str]) -> d
     matches = {name: name for name in local_names if name in model_names}
     local_keys = _index_names(name for name in local_names if name not in matches)
     model_keys = _index_names(name for name in model_names if name not in matches)
-    for key in local_keys.keys() & model_keys.keys():
+    for key in sorted(local_keys.keys() & model_keys.keys()):
         matches[local_keys.pop(key)] = model_keys.pop(key)
     candidates = [
         {local: model for model, local in _match_with_prefix(model_keys, local_keys).items()},
@@ -51,6 +52,7 @@ def match_aliases(
 
     A name whose alias is None matches only itself, and only if no other name has that alias.
     """
+    aliases = _rename_adapter(aliases, model_names)
     names = {name: name for name in local_names if name in model_names or name not in aliases}
     names |= {alias: name for name, alias in aliases.items() if alias and name not in model_names}
     return {names[alias]: name for alias, name in match_names(names, model_names).items()}
@@ -62,7 +64,39 @@ def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
     return any(re.fullmatch(expression, name, re.DOTALL) for expression in expressions)
 
 
+def format_names(names: Sequence[str], limit: int = 5) -> str:
+    remainder = f" and {len(names) - limit} more" if len(names) > limit else ""
+    return ", ".join(f'"{name}"' for name in names[:limit]) + remainder or "no tensor"
+
+
+def _rename_adapter(
+    aliases: Mapping[str, str | None], model_names: Collection[str]
+) -> Mapping[str, str | None]:
+    """Give `aliases` the name of the model's adapter, if that has one name other than "default"."""
+    components = (alias.split(".") for alias in aliases.values() if alias)
+    containers = {
+        first for each in components for first, rest in pairwise(each) if rest == "default"
+    }
+    adapters = {
+        adapter
+        for name in model_names
+        for container, adapter in pairwise(name.split("."))
+        if container in containers and adapter not in ("weight", "bias", "embedding")
+    }
+    if len(adapters) != 1:
+        return aliases
+    adapter = adapters.pop()
+    return {
+        name: alias
+        and ".".join(adapter if each == "default" else each for each in alias.split("."))
+        for name, alias in aliases.items()
+    }
+
+
 def _normalize_name(name: str) -> str:
+    # A model of release 0.3 can have the text of a tuple as a name.
+    if name.startswith("('"):
+        name = ".".join(re.findall(r"[^(),' ]+", name))
     name = _WRAPPER_PATTERN.sub("", _ADAPTER_PATTERN.sub(r"\1.default", name.replace("/", ".")))
     for suffix, saved_suffix in _SAVED_SUFFIXES.items():
         if name.endswith(suffix):

@@ -50,13 +50,20 @@ def infer_training_dtypes(
 
 
 def restore_training_dtypes(
-    tensors: list[EncodedTensor], get_start: GetStart
+    tensors: list[EncodedTensor], get_start: GetStart, loaded_dtypes: Mapping[str, str]
 ) -> list[EncodedTensor]:
-    """Encode each widened tensor in the dtype of its training, which changes no value."""
+    """Encode each widened tensor in the dtype of its training, which changes no value.
+
+    `loaded_dtypes` has the dtypes that are known, because `load_into` has rounded to them.
+    """
     arrays = {
         tensor[0]: decode_tensor(*tensor) for tensor in tensors if tensor[1] in ("F32", "F64")
     }
-    dtypes = infer_training_dtypes(arrays, get_start)
+    dtypes = infer_training_dtypes(arrays, get_start) | {
+        name: dtype_name
+        for name, dtype_name in loaded_dtypes.items()
+        if name in arrays and _fits_dtype(arrays[name], dtype_name)
+    }
     return [
         (name, dtypes[name], shape, _encode_narrow(arrays[name], dtypes[name]))
         if name in dtypes

@@ -10,6 +10,8 @@ from typing import Any
 import numpy as np
 
 from proofgate._adapters import find_adapter_aliases, find_peft_model
+from proofgate._extra_state import is_extra_state, list_extra_tensors
+from proofgate._keras import classify_variables, is_keras_model, list_wrapped_modules
 from proofgate._storage import (
     OffloadedTensor,
     find_offloaded_tensors,
@@ -51,10 +53,6 @@ def is_torch_module(value: object) -> bool:
     return torch is not None and isinstance(value, torch.nn.Module)
 
 
-def is_keras_model(value: object) -> bool:
-    return hasattr(value, "get_weights") and hasattr(value, "non_trainable_weights")
-
-
 def list_positions(count: int) -> list[str]:
     """Return the names that Flower gives to the arrays of a list."""
     return [str(index) for index in range(count)]
@@ -72,7 +70,8 @@ def read_source(weights: Any, leaf_names: Collection[str] = ()) -> Source:
         for name, (parent, key) in iterate_leaves(weights, leaf_names):
             if name in tensors:
                 raise InvalidTensorError(f'tensor "{name}" occurs more than once')
-            tensors[name] = parent[key]
+            value = parent[key]
+            tensors |= list_extra_tensors(name, value) if is_extra_state(name) else {name: value}
         # JAX lists the leaves of a tree in another order than its dicts have.
         is_flat = not any(isinstance(value, Mapping) for value in weights.values())
         return Source(
@@ -96,12 +95,12 @@ def iterate_leaves(
 ) -> Iterator[tuple[str, tuple[Any, Any]]]:
     """Yield the name of each tensor in `tree`, with the mapping that holds it and its key there."""
     for key, value in tree.items():
-        name = f"{prefix}{key}"
-        is_extra_state = name.endswith("_extra_state") and not hasattr(value, "shape")
+        # Flax flattens a tree into a dict whose keys are tuples.
+        name = prefix + ".".join(map(str, key if isinstance(key, tuple) else [key]))
         # Each bank keeps its own random keys, such as those of dropout in Flax.
-        if is_extra_state or str(getattr(value, "dtype", "")).startswith("key<"):
+        if str(getattr(value, "dtype", "")).startswith("key<"):
             continue
-        if isinstance(value, Mapping) and name not in leaf_names:
+        if isinstance(value, Mapping) and name not in leaf_names and not is_extra_state(name):
             yield from iterate_leaves(value, leaf_names, f"{name}.")
         else:
             yield name, (tree, key)
@@ -112,12 +111,12 @@ def find_ties(tensors: Mapping[str, Any]) -> dict[str, str]:
     first_names: dict[Hashable, str] = {}
     ties = {}
     for name, value in tensors.items():
-        if (identity := _identify_memory(value)) and first_names.setdefault(identity, name) != name:
+        if (identity := identify_memory(value)) and first_names.setdefault(identity, name) != name:
             ties[name] = first_names[identity]
     return ties
 
 
-def _identify_memory(value: Any) -> Hashable:
+def identify_memory(value: Any) -> Hashable:
     """Return None except for PyTorch's memory: `[np.zeros(3)] * 2` is not meant as a tie."""
     torch = sys.modules.get("torch")
     if torch is None:
@@ -160,36 +159,48 @@ def _read_torch_module(module: Any) -> Source:
     source.offloaded = find_offloaded_tensors(module, source.tensors)
     source.has_adapter = find_peft_model(module) is not None
     source.adapter_aliases = find_adapter_aliases(module, source.tensors)
+    # The parameters of a module from `torch.jit.load` are plain tensors.
+    parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
     for name, tensor in source.tensors.items():
-        is_plain = isinstance(tensor, torch.Tensor) and name not in source.quantized_names
-        if not is_plain or torch.nn.parameter.is_lazy(tensor):
+        is_plain = isinstance(tensor, torch.Tensor | np.ndarray)
+        if not is_plain or name in source.quantized_names or torch.nn.parameter.is_lazy(tensor):
             continue
-        if isinstance(tensor, torch.nn.Parameter):
+        if isinstance(tensor, torch.nn.Parameter) or name in parameter_names:
             (source.parameter_names if tensor.requires_grad else source.frozen_names).add(name)
         elif "running_" not in name and _has_infinity(source, name):
             source.frozen_names.add(name)  # An attention mask.
-        elif tensor.dim() <= 1:
+        elif tensor.ndim <= 1:
             source.buffer_names.add(name)
     return source
 
 
 def _has_infinity(source: Source, name: str) -> bool:
     tensor = source.read_value(name)
+    if isinstance(tensor, np.ndarray):
+        return tensor.dtype.kind == "f" and bool(np.isinf(tensor).any())
     return not is_meta_tensor(tensor) and bool(tensor.isinf().any())
 
 
 def _read_keras_model(model: Any) -> Source:
     # Generated layer names, such as dense_3, depend on what the process has built before.
     source = Source({}, is_positional=True)
-    for index, (variable, array) in enumerate(zip(model.weights, model.get_weights(), strict=True)):
+    entries = zip(model.weights, model.get_weights(), classify_variables(model), strict=True)
+    for index, (variable, array, kind) in enumerate(entries):
         name = getattr(variable, "path", variable.name)
         if name in source.tensors:
             name = f"{index}/{name}"
         source.tensors[name] = array
-        if variable.trainable:
-            source.parameter_names.add(name)
-        elif any(word in name.rpartition("/")[2] for word in ("moving_", "mean", "var")):
+        # Other state is treated like a buffer of PyTorch: a matrix counts as trained.
+        if kind == "statistic" or (kind == "state" and np.squeeze(array).ndim <= 1):
             source.buffer_names.add(name)
         else:
-            source.frozen_names.add(name)
+            (source.frozen_names if kind == "frozen" else source.parameter_names).add(name)
+    # Keras tracks only the parameters of a wrapped module. Its other tensors follow the variables.
+    for prefix, module in list_wrapped_modules(model).items():
+        wrapped, parameter_ids = _read_torch_module(module), set(map(id, module.parameters()))
+        for name, tensor in wrapped.tensors.items():
+            if id(tensor) not in parameter_ids:
+                source.tensors[prefix + name] = tensor
+        source.buffer_names |= {prefix + name for name in wrapped.buffer_names}
+        source.frozen_names |= {prefix + name for name in wrapped.frozen_names}
     return source

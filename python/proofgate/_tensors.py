@@ -26,13 +26,28 @@ _DTYPE_NAMES = {dtype: name for name, dtype in _NUMPY_DTYPES.items()}
 
 def encode_tensors(weights: Mapping[str, Any]) -> list[EncodedTensor]:
     """Copy each tensor in its own dtype, whatever its strides, byte order or device."""
-    tensors = []
-    for name, value in weights.items():
+    tensors = {}
+    # Reading a sharded tensor is a collective call, which all ranks must make in one order.
+    for name in sorted(weights):
         try:
-            tensors.append((name, *_encode_tensor(value)))
+            tensors[name] = (name, *_encode_tensor(weights[name]))
         except (TypeError, ValueError, RuntimeError) as error:
             raise InvalidTensorError(f'tensor "{name}" cannot be read: {error}') from error
-    return tensors
+    return [tensors[name] for name in weights]
+
+
+def read_array(name: str, tensor: Any) -> NDArray[Any]:
+    return decode_tensor(*encode_tensors({name: tensor})[0])
+
+
+def is_float(tensor: Any) -> bool:
+    return "float" in str(getattr(tensor, "dtype", type(tensor)))
+
+
+def get_narrow_dtype(tensor: Any) -> str | None:
+    """Return "BF16" or "F16" if `tensor` has that dtype."""
+    dtype = str(getattr(tensor, "dtype", "")).removeprefix("torch.")
+    return {"bfloat16": "BF16", "float16": "F16"}.get(dtype)
 
 
 def _encode_tensor(value: Any) -> tuple[str, tuple[int, ...], bytes]:

@@ -9,6 +9,8 @@ from os import PathLike
 from pathlib import Path
 
 from proofgate import _native
+from proofgate._kept import Origin
+from proofgate._ranks import get_training_seconds, stop_agreement
 from proofgate._tensors import Weights
 from proofgate.errors import AlreadySubmittedError
 from proofgate.model import Model
@@ -96,11 +98,11 @@ class Round:
     metric that the operator has declared.
     """
 
-    def __init__(self, native: _native.Round) -> None:
-        self._native = native
+    def __init__(self, native: _native.Round, bank_key: str) -> None:
+        self._native, self._bank_key = native, bank_key
         self._end: RoundEnd | None = None
         self.number = native.get_number()
-        self.model = Model(native.get_model())
+        self.model = Model(native.get_model(), Origin(bank_key, native))
         self.l2_bound, self.coordinate_bound = native.get_bounds()
         self.metric_ranges = native.get_metric_ranges()
 
@@ -117,9 +119,10 @@ class Round:
         """The time until training should stop, or 0.
 
         It leaves the time that this bank needs to prove and upload an update, and a margin for one
-        outage: 15 s, or a quarter of the round if that is less.
+        outage: 15 s, or a quarter of the round if that is less. After `load_into` a sharded
+        module, it reaches 0 after the same step of the optimizer on all ranks.
         """
-        return self._native.get_training_seconds()
+        return get_training_seconds(self._native)
 
     @property
     def silence_timeout_seconds(self) -> float:
@@ -132,10 +135,11 @@ class Round:
         `weights` is the trained module or Keras model, or its tensors by name or as a list.
         `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
 
-        A round has one submission per bank. Repeating a call returns the same receipt, and a call
-        with other weights raises `AlreadySubmittedError`. Also raises `InvalidTensorError`,
-        `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
+        A round has one submission per bank. A call with the same weights returns the same receipt,
+        whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
+        `InvalidTensorError`, `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
+        stop_agreement()
         values = {name: float(value) for name, value in (metrics or {}).items()}
         digest, path, clipping, conflict = self._native.submit(
             self.model._encode_trained(weights), values
@@ -149,9 +153,8 @@ class Round:
         """Wait until the round is published or aborted."""
         if self._end is None:
             model, participant_count, abort_reason, report = self._native.await_end()
-            self._end = RoundEnd(
-                Model(model), participant_count, abort_reason, _parse_report(report)
-            )
+            next_model = Model(model, Origin(self._bank_key))
+            self._end = RoundEnd(next_model, participant_count, abort_reason, _parse_report(report))
         return self._end
 
 
@@ -161,13 +164,14 @@ class Bank:
     def __init__(self, config_path: str | PathLike[str]) -> None:
         self._native = _native.Bank(config_path)
         self.id = self._native.get_id()
+        self._key = self._native.get_key()
 
     def await_next_round(self) -> Round:
         """Wait for an open round that this bank has not joined yet.
 
         A submission that is unfinished, even from a process that crashed, is completed first.
         """
-        return Round(self._native.await_next_round())
+        return Round(self._native.await_next_round(), self._key)
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:
         """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort.
@@ -182,4 +186,4 @@ class Bank:
 
     def fetch_model(self, round_number: int | None = None) -> Model:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""
-        return Model(self._native.fetch_model(round_number))
+        return Model(self._native.fetch_model(round_number), Origin(self._key))

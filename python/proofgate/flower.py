@@ -32,6 +32,7 @@ from flwr.common import (
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
+from proofgate._kept import LoadHistory
 from proofgate._precision import infer_training_dtypes, round_array
 from proofgate._sources import list_positions
 from proofgate.bank import Bank, Receipt
@@ -62,7 +63,8 @@ def run_client(
     Each round sends the train message of Flower's FedAvg, with `train_config` and "server-round".
     If the operator has declared metrics, the evaluate message comes first, and the declared ones
     among the metrics of both replies are reported. `node_config` and `run_config` go into the
-    `Context`. With `keep_statistics`, the client gets its own running statistics back.
+    `Context`. With `keep_statistics`, the client gets its own running statistics back, until the
+    operator replaces the model.
 
     The number of examples does not set the bank's weight. A round is logged and skipped if the
     client fails, has 0 examples or diverges, and if the submission is refused or fails.
@@ -74,19 +76,20 @@ def run_client(
     context = Context(0, bank.id, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
     kept_arrays: _Arrays = {}
+    history = LoadHistory()
     receipts = []
     for training_round in bank.iterate_rounds(round_count):
         model, number = training_round.model, training_round.number
         order = _find_order(model, tensor_names)
         arrays = model.convert_to_initial_dtypes()
-        # The operator may have replaced the model by one with other tensors.
-        arrays |= {
+        kept_names = history.select_kept_names(model._native, model._origin, keep_statistics)
+        history.record_load(model._native, model._origin, model)
+        kept_arrays = {
             name: array
             for name, array in kept_arrays.items()
-            if name in model
-            and model.get_role(name) in kept_roles
-            and array.shape == arrays[name].shape
+            if name in kept_names and array.shape == arrays[name].shape
         }
+        arrays |= kept_arrays
         arrays = {name: arrays[name] for name in order or model}
         exchange = _Exchange(app, context, number, arrays, order)
         evaluation: _Metrics = {}
@@ -101,7 +104,7 @@ def run_client(
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)
             continue
-        kept_names = [name for name in model if model.get_role(name) in kept_roles]
+        kept_names = {name for name in model if model.get_role(name) in kept_roles}
         kept_arrays = {name: trained[name] for name in kept_names if name in trained}
         metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
         try:

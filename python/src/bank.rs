@@ -39,6 +39,12 @@ impl Bank {
         self.0.get_id().0
     }
 
+    /// Returns a text that identifies this bank in this cluster.
+    fn get_key(&self) -> String {
+        let committees = self.0.get_session().get_committees();
+        format!("{}-{}", self.get_id(), committees.get_latest().cluster_id)
+    }
+
     fn await_next_round(&self, py: Python<'_>) -> PyResult<Round> {
         // Reading the expiry logs it if it is near, even while no connection is opened.
         self.0.get_session().get_identity().get_expiry();
@@ -137,6 +143,15 @@ impl Round {
             clipping,
             conflict,
         ))
+    }
+
+    /// Returns whether an operator has replaced the model between `earlier_round` and this round.
+    /// A replacement takes a round of its own, so consecutive rounds need no call.
+    fn follows_replacement(&self, py: Python<'_>, earlier_round: u64) -> PyResult<bool> {
+        let session = self.bank.get_session();
+        let call = session.list_certificates(earlier_round + 1, self.get_number() - 1);
+        let certificates = run_call(py, call)?;
+        Ok((certificates.iter()).any(|it| it.statement.get_replacement().is_some()))
     }
 
     /// Waits for the end of the round without obtaining its model, which may have expired.

@@ -4,7 +4,10 @@ use std::{sync::LazyLock, time::Duration};
 
 use proofgate_client::Error;
 use pyo3::prelude::*;
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
 
 use crate::{
     errors::{ProofgateError, convert_error},
@@ -40,24 +43,22 @@ pub fn run_call<T: Send>(
         ));
     }
     let result = py.detach(|| {
-        runtime.block_on(async {
-            tokio::select! {
-                biased;
-                result = call => result.map_err(convert_error),
-                exception = wait_for_signal() => Err(exception),
+        let mut call = Box::pin(call);
+        // Python's handlers run between two calls of `block_on`, so that they may call the package.
+        let result = loop {
+            let slice = async { timeout(SIGNAL_CHECK_INTERVAL, &mut call).await };
+            if let Ok(result) = runtime.block_on(slice) {
+                break result.map_err(convert_error);
             }
-        })
+            let poll = |py: Python<'_>| py.check_signals().and_then(|()| forward_warnings(py));
+            if let Some(Err(exception)) = Python::try_attach(poll) {
+                break Err(exception);
+            }
+        };
+        let _context = runtime.enter();
+        drop(call);
+        result
     });
     forward_warnings(py)?;
     result
-}
-
-async fn wait_for_signal() -> PyErr {
-    loop {
-        tokio::time::sleep(SIGNAL_CHECK_INTERVAL).await;
-        let poll = |py: Python<'_>| py.check_signals().and_then(|()| forward_warnings(py));
-        if let Some(Err(exception)) = Python::try_attach(poll) {
-            return exception;
-        }
-    }
 }

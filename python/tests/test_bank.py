@@ -178,6 +178,24 @@ def test_ctrl_c_interrupts_a_wait(create_cluster):
         assert "KeyboardInterrupt" in process.communicate(timeout=60)[1]
 
 
+def test_a_signal_handler_can_call_the_package_during_a_wait(create_cluster, join_round):
+    cluster = create_cluster(WEIGHTS, duration="1h")
+    expected_hash = join_round(cluster).model.hash
+    # The handler acts only on a signal that interrupts the wait for round 2.
+    script = """def handle_signal(_, frame):
+    if frame.f_code.co_name == "await_next_round":
+        signal.signal(signal.SIGALRM, signal.SIG_IGN)
+        print(bank.fetch_model().hash)
+        sys.exit(0)
+bank.await_next_round()
+signal.signal(signal.SIGALRM, handle_signal)
+signal.setitimer(signal.ITIMER_REAL, 0.2, 0.2)
+bank.await_next_round()"""
+    with start_script(script, cluster) as process:
+        output, errors = process.communicate(timeout=120)
+    assert (process.returncode, output.strip()) == (0, expected_hash), errors
+
+
 def test_a_forked_process_fails_instead_of_hanging(create_cluster):
     script = "os.wait() if os.fork() else bank.await_next_round()"
     with start_script(script, create_cluster(WEIGHTS)) as process:

@@ -1,0 +1,13 @@
+# A Keras variable that is neither trained nor a statistic kept its initial value
+
+**Found by:** a reading of the journal.
+
+**Symptom:** The vector of `SpectralNormalization` was frozen, and so was reset in every round.
+
+**Cause:** Keras does not mark which non-trainable variables its layers change.
+
+**Fix:** Such a variable counts like a buffer of PyTorch if the code of its layer's `call`, or of a method that this names, has an assignment.
+
+**Rejected:** treating every non-trainable variable as state would let banks change constants. A trial forward pass needs inputs, which a subclassed model does not declare. An assignment in a free function or a callback is still not seen.
+
+**Test:** `test_a_variable_that_its_layer_assigns_is_submitted` in `python/tests/test_keras.py`.

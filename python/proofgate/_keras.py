@@ -1,0 +1,63 @@
+"""The tensors of a Keras model, and what its layers do with them."""
+
+import inspect
+import re
+from collections.abc import Iterator
+from typing import Any, Literal
+
+# Keras' own names of running statistics. A substring would not do: "variable" is its default name.
+_STATISTIC_PATTERN = re.compile(r"((moving|running)_.*|(.*_)?(mean|var|variance))(:0)?")
+_ASSIGNMENTS = {"assign", "assign_add", "assign_sub", "_assign_moving_average"}
+
+VariableKind = Literal["parameter", "frozen", "statistic", "state"]
+
+
+def is_keras_model(value: object) -> bool:
+    return hasattr(value, "get_weights") and hasattr(value, "non_trainable_weights")
+
+
+def classify_variables(model: Any) -> list[VariableKind]:
+    """Return the kind of each of `model.weights`.
+
+    A variable that was created as non-trainable is a statistic by its name. Under any other name
+    it is state if its layer assigns variables when it is called, and otherwise a constant.
+    """
+    kinds: dict[int, VariableKind] = {}
+    for layer in model._flatten_layers():
+        own = vars(layer)
+        for variable in own.get("_non_trainable_variables", own.get("_non_trainable_weights", ())):
+            if _STATISTIC_PATTERN.fullmatch(variable.name.rpartition("/")[2]):
+                kinds[id(variable)] = "statistic"
+            elif layer.trainable and _assigns_variables(type(layer)):
+                kinds[id(variable)] = "state"
+    kinds |= {id(variable): "parameter" for variable in model.trainable_weights}
+    return [kinds.get(id(variable), "frozen") for variable in model.weights]
+
+
+def _assigns_variables(layer_class: type) -> bool:
+    """Return whether `call`, or a method that it names, names an assignment."""
+    pending, names = ["call"], {"call"}
+    while pending:
+        name = pending.pop()
+        for method in (vars(base).get(name) for base in layer_class.__mro__):
+            if code := getattr(inspect.unwrap(method), "__code__", None) if method else None:
+                new_names = set(_list_code_names(code)) - names - {"build"}
+                names |= new_names
+                pending += new_names
+    return not names.isdisjoint(_ASSIGNMENTS)
+
+
+def _list_code_names(code: Any) -> Iterator[str]:
+    yield from code.co_names
+    for constant in filter(inspect.iscode, code.co_consts):
+        yield from _list_code_names(constant)
+
+
+def list_wrapped_modules(model: Any) -> dict[str, Any]:
+    """Return the PyTorch module of each `TorchModuleWrapper`, by the prefix of its names."""
+    wrappers = [
+        layer
+        for layer in model._flatten_layers()
+        if any(base.__name__ == "TorchModuleWrapper" for base in type(layer).__mro__)
+    ]
+    return {f"torch_module_{index}/": layer.module for index, layer in enumerate(wrappers)}

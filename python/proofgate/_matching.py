@@ -1,0 +1,222 @@
+"""Pairs the tensors of a module with those of the model, and refuses a module that differs."""
+
+import re
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import cached_property
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from proofgate import _native
+from proofgate._checkpoints import list_unsaved_names
+from proofgate._names import format_names, match_aliases, matches_pattern
+from proofgate._sources import Source, find_ties, identify_memory, list_positions
+from proofgate._storage import is_meta_tensor
+from proofgate._targets import is_obsolete_buffer
+from proofgate._tensors import decode_tensor, is_float, read_array
+from proofgate.errors import InvalidTensorError
+
+
+class Matcher:
+    """The verified tensors of a model, as a module's tensors are compared with them."""
+
+    def __init__(self, native: _native.Model) -> None:
+        self.native = native
+
+    @cached_property
+    def order(self) -> list[str] | None:
+        names = self.native.list_names()
+        if set(names) == set(positions := list_positions(len(names))):
+            return positions
+        return names if len(names) == 1 else self.native.get_order()
+
+    @cached_property
+    def names(self) -> dict[str, None]:
+        return dict.fromkeys(self.order or self.native.list_names())
+
+    @cached_property
+    def _ties(self) -> dict[str, str]:
+        return self.native.get_ties()
+
+    def get_tie_source(self, name: str) -> str:
+        """Return the one name that all names of a tied tensor have in common."""
+        return self._ties.get(name, name)
+
+    def get_role(self, name: str) -> Literal["trained", "statistic", "frozen", "local"]:
+        return self.native.get_role(name)
+
+    def copy_array(self, name: str) -> NDArray[Any]:
+        return decode_tensor(*self.native.copy_tensor(name))
+
+    def match_source(self, source: Source, skip: Sequence[str] = ()) -> dict[str, str]:
+        """Map each name of `source` that has a counterpart to the name in the model."""
+        local_names, order = list(source.tensors), self.order
+        is_bare_list = local_names == list_positions(len(local_names))
+        matches = match_aliases(local_names, source.adapter_aliases, self.names)
+        is_model_a_list = order == list_positions(len(self.names)) and not matches
+        if order is None and is_bare_list:
+            raise TypeError(
+                "weights is a list, but the model does not record the order of its tensors;"
+                " expected a mapping from names to tensors"
+            )
+        if order is None or not (source.is_positional or (is_model_a_list and source.is_ordered)):
+            return {name: matches[name] for name in local_names if name in matches}
+        if len(local_names) != len(order):
+            local_names = [name for name in local_names if not matches_pattern(name, skip)]
+            order = [name for name in order if not matches_pattern(name, skip)]
+        if len(local_names) != len(order):
+            unpaired = local_names[len(order) :] or order[len(local_names) :]
+            raise InvalidTensorError(
+                f"found {len(local_names)} tensors; expected {len(order)}, which leaves"
+                f" {format_names(unpaired)} without a counterpart"
+            )
+        _check_order(local_names, order)
+        return dict(zip(local_names, order, strict=True))
+
+    def list_unmatched_names(
+        self, module: Any, source: Source, matches: dict[str, str], skip: Sequence[str]
+    ) -> tuple[set[str], set[str]]:
+        """Return the names that only `module` has, and those that only the model has.
+
+        Raises `InvalidTensorError` if one of them may change what the module computes.
+        """
+        module_only = source.tensors.keys() - matches - list_tied_names(source, matches)
+        own_names = source.quantized_names | _list_own_base(source, matches)
+        unsaved_suffixes = tuple(f".{name}" for name in list_unsaved_names(module))
+        own_names |= {name for name in module_only if f".{name}".endswith(unsaved_suffixes)}
+        missing_names = [
+            name
+            for name in sorted(module_only)
+            if not (matches_pattern(name, skip) or name in own_names or is_counter(name))
+        ]
+        # A tied tensor is loaded if the module has any of its names.
+        loaded_sources = set(map(self.get_tie_source, matches.values()))
+        model_only = {
+            name for name in self.names if self.get_tie_source(name) not in loaded_sources
+        }
+        unexpected_names = [
+            name
+            for name in sorted(model_only)
+            if not (matches_pattern(name, skip) or is_obsolete_buffer(module, name))
+            and not is_counter(name)
+            # Integers are indices, such as position_ids, which a module can compute itself.
+            and (is_float(self.copy_array(name)) or source.quantized_names)
+        ]
+        if missing_names or unexpected_names:
+            raise InvalidTensorError(
+                f"the module does not match the model: only the module has"
+                f" {format_names(missing_names)}, and only the model has"
+                f" {format_names(unexpected_names)}; pass patterns as skip if that is intended"
+            )
+        return module_only, model_only
+
+    def check_loadable(self, name: str, source: Source, local_name: str) -> None:
+        """Fail unless the tensor `local_name` of `source` can hold and train the tensor `name`."""
+        tensor, role = source.tensors[local_name], self.get_role(name)
+        if local_name in source.quantized_names:
+            return _check_quantized(name, self.copy_array(name), tensor)
+        # A lazy PyTorch parameter takes the shape of what is loaded into it.
+        shape = self.native.get_shape(name)
+        if not hasattr(tensor, "materialize") and list(np.shape(tensor)) != shape:
+            raise InvalidTensorError(
+                f'tensor "{name}" has shape {list(np.shape(tensor))}, expected {shape}'
+            )
+        if role in ("trained", "statistic") and not is_float(tensor):
+            raise InvalidTensorError(
+                f'tensor "{local_name}" has dtype {getattr(tensor, "dtype", type(tensor))};'
+                " expected a float"
+            )
+        if local_name not in source.offloaded:
+            if is_meta_tensor(tensor):
+                raise InvalidTensorError(
+                    f'tensor "{local_name}" is on the device "meta", which holds no values;'
+                    " allocate it on another device, as with to_empty() or in device_map"
+                )
+        elif role == "trained" and local_name in source.parameter_names:
+            raise InvalidTensorError(
+                f'accelerate has offloaded tensor "{local_name}", so no optimizer can train it;'
+                " assign it a device in device_map, or call requires_grad_(False) on it to load it"
+                " and leave it unchanged"
+            )
+
+    def check_ties(self, source: Source, matches: Mapping[str, str]) -> None:
+        """Fail unless the tensors of `matches` can be loaded and trained as they share memory."""
+        ties = find_ties({local_name: source.tensors[local_name] for local_name in matches})
+        for local_name, first_name in ties.items():
+            arrays = [self.copy_array(matches[each]) for each in (local_name, first_name)]
+            if not np.array_equal(arrays[0], arrays[1], equal_nan=is_float(arrays[0])):
+                raise InvalidTensorError(
+                    f'the module ties tensor "{local_name}" to "{first_name}", but the model has'
+                    " different values for them; untie them in the module"
+                )
+        first_names: dict[str, str] = {}
+        for local_name, name in matches.items():
+            is_trained = local_name in source.parameter_names and self.get_role(name) == "trained"
+            if (
+                is_trained
+                and local_name not in ties
+                and identify_memory(source.tensors[local_name])
+            ):
+                first_name = first_names.setdefault(self.get_tie_source(name), local_name)
+                if first_name != local_name:
+                    raise InvalidTensorError(
+                        f'the model ties tensor "{local_name}" to "{first_name}", but the module'
+                        " would train them separately; tie them in the module"
+                    )
+
+
+def list_tied_names(source: Source, matches: Mapping[str, str]) -> set[str]:
+    """Return the other names of the tensors that have a name in `matches`."""
+    matched_first = {name: source.tensors[name] for name in matches} | source.tensors
+    ties = find_ties(matched_first)
+    return {name for name in ties if name not in matches and ties[name] in matches}
+
+
+def is_counter(name: str) -> bool:
+    return name.endswith("num_batches_tracked")
+
+
+def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:
+    """Fail if both sides have the same names in another order, but for the numbers of Keras."""
+    local_keys, keys = (
+        [re.sub(r"_\d+(?=/|$)", "", name) for name in each] for each in (local_names, names)
+    )
+    if local_keys != keys and sorted(local_keys) == sorted(keys):
+        index = next(index for index, key in enumerate(keys) if key != local_keys[index])
+        raise InvalidTensorError(
+            f'tensor "{local_names[index]}" is at the position of "{names[index]}" in the model;'
+            " create the layers in the order of the initial model"
+        )
+
+
+def _list_own_base(source: Source, matches: Mapping[str, str]) -> set[str]:
+    """Return the tensors of a PEFT module that the bank loads itself.
+
+    That is its frozen base, except for the layers of a kind that the model has.
+    """
+    if not source.has_adapter:
+        return set()
+
+    def get_layer_kind(name: str) -> str:
+        return re.sub(r"\d+", "", name.rpartition(".")[0])
+
+    frozen_names = source.tensors.keys() - source.parameter_names
+    base_names = {name for name in frozen_names if name not in source.adapter_aliases}
+    shared_kinds = {get_layer_kind(name) for name in base_names if name in matches}
+    inactive_names = {name for name in frozen_names if source.adapter_aliases.get(name, "") is None}
+    return inactive_names | {
+        name for name in base_names if get_layer_kind(name) not in shared_kinds
+    }
+
+
+def _check_quantized(name: str, array: NDArray[Any], tensor: Any) -> None:
+    """Fail unless the entry `tensor` of a quantized weight already equals `array`."""
+    with suppress(InvalidTensorError):
+        if np.array_equal(read_array(name, tensor), array):
+            return
+    raise InvalidTensorError(
+        f'tensor "{name}" is quantized in the module, so the model\'s values cannot be loaded;'
+        " if the module was quantized from the same weights, pass a pattern for it as skip"
+    )

@@ -1,0 +1,110 @@
+"""Selects from a bank's weights what it has trained, under the names of the model."""
+
+import logging
+from collections.abc import Sequence
+from typing import Any
+
+from proofgate._loading import Load, find_module_loads
+from proofgate._matching import Matcher, is_counter, list_tied_names
+from proofgate._names import format_names, match_names
+from proofgate._precision import restore_training_dtypes
+from proofgate._sources import Source, read_source
+from proofgate._storage import is_meta_tensor
+from proofgate._tensors import EncodedTensor, Weights, encode_tensors
+from proofgate.errors import InvalidTensorError
+
+_logger = logging.getLogger("proofgate")
+
+
+def encode_trained(
+    matcher: Matcher, own_loads: Sequence[Load], weights: Weights
+) -> list[EncodedTensor]:
+    """Encode `weights` for a submission. `own_loads` were made through the round's `Model`."""
+    source = read_source(weights, matcher.names)
+    loads = _find_loads(matcher, own_loads, weights, source)
+    if conversion := next(filter(None, (load.conversion for load in loads)), None):
+        source = conversion.convert_source(source)
+    matches = _find_matches(matcher, loads, source)
+    skipped_names = _find_skipped_names(matcher, loads, set(matches.values()))
+    absent_names = {name for load in loads for name in load.absent_names}
+    ignored_names = {
+        name
+        for load in loads
+        # The weights can be those of a wrapper of the loaded module, or the other way round.
+        for name, loaded_name in match_names(
+            source.tensors, dict.fromkeys(load.local_names)
+        ).items()
+        if loaded_name in load.module_only_names
+    }
+    ignored_names |= source.quantized_names | list_tied_names(source, matches)
+    tensors = {}
+    for local_name, value in source.tensors.items():
+        if (name := matches.get(local_name)) is None:
+            if not (local_name in ignored_names or is_counter(local_name)):
+                tensors[local_name] = value
+            continue
+        has_values = not (is_meta_tensor(value) or local_name in source.quantized_names)
+        if name not in skipped_names and (has_values or name not in absent_names):
+            tensors[name] = value
+    submitted_sources = set(map(matcher.get_tie_source, tensors))
+    for name in sorted(skipped_names | absent_names):
+        is_submitted = matcher.get_tie_source(name) in submitted_sources
+        if matcher.get_role(name) != "frozen" and not is_submitted:
+            tensors[name] = matcher.copy_array(name)
+    omitted_names = sorted(matcher.names.keys() - tensors)
+    if statistics := [name for name in omitted_names if matcher.get_role(name) == "statistic"]:
+        _logger.warning(
+            "the running statistics %s were not submitted, and count as unchanged",
+            format_names(statistics),
+        )
+    # An unknown name may be tied to a frozen tensor, which only their values can show.
+    if tensors.keys() <= matcher.names.keys():
+        tensors = {
+            name: value for name, value in tensors.items() if not _is_ignored(matcher, name, value)
+        }
+    return restore_training_dtypes(
+        encode_tensors(tensors),
+        lambda name: matcher.copy_array(name) if name in matcher.names else None,
+        loads[0].narrow_dtypes if len(loads) == 1 else {},
+    )
+
+
+def _find_loads(
+    matcher: Matcher, own_loads: Sequence[Load], weights: Weights, source: Source
+) -> list[Load]:
+    """Return the loads that may have preceded the training of `weights`."""
+    if loads := find_module_loads(weights, source, matcher.native.compute_hash()):
+        return loads
+    # The weights are a copy, as on another device, or they are arrays.
+    loads = [load for load in own_loads if load.is_trainable] or list(own_loads)
+    return [load for load in loads if set(load.local_names) == source.tensors.keys()] or loads
+
+
+def _find_matches(matcher: Matcher, loads: Sequence[Load], source: Source) -> dict[str, str]:
+    for load in reversed(loads):
+        if set(load.local_names) == source.tensors.keys():
+            return load.matches
+    return matcher.match_source(source)
+
+
+def _find_skipped_names(matcher: Matcher, loads: Sequence[Load], names: set[str]) -> set[str]:
+    skipped_names = {name for load in loads for name in load.skipped_names}
+    if unclear_names := [
+        name
+        for name in sorted(skipped_names & names)
+        if matcher.get_role(name) in ("trained", "statistic")
+        and any(name not in load.skipped_names and name in load.matches.values() for load in loads)
+    ]:
+        raise InvalidTensorError(
+            f"load_into has loaded {format_names(unclear_names)} into one module and skipped that"
+            " for another, and the weights do not show which of them was trained; pass the module"
+            " itself to submit"
+        )
+    return skipped_names
+
+
+def _is_ignored(matcher: Matcher, name: str, value: Any) -> bool:
+    """Return whether `value` has the shape of the frozen tensor `name`, and needs no copy."""
+    shape = getattr(value, "shape", None)
+    is_frozen = matcher.get_role(name) == "frozen"
+    return is_frozen and shape is not None and list(shape) == matcher.native.get_shape(name)

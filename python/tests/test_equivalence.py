@@ -1,0 +1,268 @@
+"""After `load_into` a module computes what the model does, and `submit` sends what it has trained.
+
+These tests need no cluster.
+"""
+
+import copy
+import io
+import itertools
+from collections import namedtuple
+
+import accelerate
+import numpy as np
+import peft
+import proofgate
+import pytest
+import torch
+from proofgate._tensors import decode_tensor
+from torch import nn
+
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+ROWS = torch.linspace(-2, 2, 64).reshape(8, 8)
+
+
+@pytest.fixture
+def write_model(tmp_path):
+    return lambda *arguments: proofgate.write_initial_model(tmp_path / "model", *arguments)
+
+
+def encode_submission(model, weights):
+    return {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(weights)}
+
+
+Scaler = namedtuple("Scaler", "offset factor")
+
+
+class ScaledLinear(nn.Linear):
+    """Keeps a fitted scaler in its extra state."""
+
+    def __init__(self):
+        super().__init__(8, 8)
+        self.state = {"scaler": Scaler(torch.randn(8), torch.rand(()).item()), "version": 1}
+
+    def get_extra_state(self):
+        return self.state
+
+    def set_extra_state(self, state):
+        self.state = state
+
+    def forward(self, rows):
+        return super().forward((rows - self.state["scaler"].offset) * self.state["scaler"].factor)
+
+
+def create_network(kind):
+    """Return a new random network with a frozen `base`, a trained `body` and a `head`."""
+    network = nn.Sequential()
+    network.base = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8)).requires_grad_(False)
+    network.body = nn.Sequential(
+        ScaledLinear() if kind == "extra_state" else nn.Linear(8, 8),
+        nn.BatchNorm1d(8),
+        nn.Linear(8, 8),
+    )
+    network.head = nn.Linear(8, 2)
+    if kind == "tied":
+        network.body[2].weight = network.body[0].weight
+    network(3 * torch.randn(16, 8))
+    if kind == "script":
+        torch.jit.save(torch.jit.script(network), file := io.BytesIO())
+        network = torch.jit.load(io.BytesIO(file.getvalue()))
+    if kind == "lora":
+        options = {"target_modules": ["body.0", "body.2"], "modules_to_save": ["head"]}
+        config = peft.LoraConfig(r=2, init_lora_weights=False, **options)
+        network = peft.get_peft_model(network, config)
+    return network.eval()
+
+
+WRAPPERS = {
+    "none": lambda network: network,
+    "compile": lambda network: torch.compile(network, backend="eager"),
+    "parallel": nn.DataParallel,
+}
+FORMS = {
+    "module": lambda network, wrapper: wrapper,
+    "inner_module": lambda network, wrapper: network,
+    "state": lambda network, wrapper: wrapper.state_dict(),
+    "copy": lambda network, wrapper: copy.deepcopy(network.state_dict()),
+}
+
+
+@pytest.mark.parametrize("kind", ["plain", "tied", "extra_state", "script", "lora"])
+@pytest.mark.parametrize("wrapper_name", WRAPPERS)
+def test_a_module_computes_the_model_and_submits_its_training(write_model, kind, wrapper_name):
+    if kind == "script" and wrapper_name == "compile":
+        wrapper_name = "none"  # PyTorch compiles no script module.
+    network = create_network(kind)
+    wrapper = WRAPPERS[wrapper_name](network)
+    # One module meets a new model in each iteration, as after `operator load-model`.
+    for form, skip, has_reference in itertools.product(FORMS, ([], ["*head.*"]), (False, True)):
+        initial = create_network(kind)
+        model = write_model(initial, ["*base.?.*"])
+        own_head = copy.deepcopy(network.head.state_dict())
+        model.load_into(wrapper, skip=skip)
+        if has_reference:
+            reference = create_network(kind).requires_grad_(False) if kind != "script" else None
+            if kind == "plain":
+                accelerate.cpu_offload(reference.body[0], "cpu")
+            if reference is not None:
+                model.load_into(reference)
+                assert reference(ROWS).equal(initial(ROWS))
+        if skip:
+            torch.testing.assert_close(network.head.state_dict(), own_head, rtol=0, atol=0)
+            initial.head.load_state_dict(own_head)
+        assert network(ROWS).equal(initial(ROWS))
+
+        expected = {name: model[name] for name in model if model.is_trained(name)}
+        for name, parameter in network.named_parameters(remove_duplicate=False):
+            assert model.is_trained(name) == parameter.requires_grad
+        for parameter in filter(lambda each: each.requires_grad, network.parameters()):
+            parameter.data += torch.randn_like(parameter)
+        for name, parameter in network.named_parameters(remove_duplicate=False):
+            if name in expected and not (skip and "head." in name):
+                expected[name] = parameter.detach().numpy()
+        submitted = encode_submission(model, FORMS[form](network, wrapper))
+        np.testing.assert_equal({name: submitted[name] for name in expected}, expected)
+
+
+def test_a_private_head_of_another_shape_is_not_submitted(write_model):
+    model, network = write_model(create_network("plain")), create_network("plain")
+    network.head = nn.Linear(8, 3)
+    model.load_into(network, skip="head.*")
+    model["head.bias"][:] = 7
+    # The same model, as `fetch_model` or `await_end` returns it.
+    for each in (model, proofgate.Model(model._native)):
+        submitted = encode_submission(each, network.state_dict())
+        np.testing.assert_equal(submitted["head.bias"], proofgate.Model(model._native)["head.bias"])
+
+
+def test_weights_that_may_be_of_either_of_two_modules_are_refused(write_model):
+    model, personal, shared = (create_network("plain") for _ in range(3))
+    model = write_model(model)
+    model.load_into(personal, skip="head.*")
+    model.load_into(shared)
+    shared.head.bias.data += 1
+    for network, expected in [(personal, model["head.bias"]), (shared, shared.head.bias.data)]:
+        for weights in (network, network.state_dict()):
+            np.testing.assert_array_equal(encode_submission(model, weights)["head.bias"], expected)
+    with pytest.raises(proofgate.InvalidTensorError, match='"head.bias".*pass the module itself'):
+        encode_submission(model, copy.deepcopy(shared.state_dict()))
+
+
+def test_changed_arrays_are_not_loaded(write_model):
+    initial, network = nn.Linear(2, 2), nn.Linear(2, 2)
+    model = write_model(initial)
+    model["bias"][:] = 7
+    model.load_into(network.state_dict())
+    assert network.bias.equal(initial.bias)
+
+
+def create_stack(layer_count, has_bias=True):
+    layers = [nn.Linear(2, 2, has_bias).requires_grad_(False) for _ in range(layer_count)]
+    return nn.ModuleDict({"base": nn.Sequential(*layers), "head": nn.Linear(2, 1)})
+
+
+@pytest.mark.parametrize("has_adapter", [False, True])
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ((1,), 'only the model has "[a-z_.]*base.1.bias'),
+        ((3,), 'only the module has "[a-z_.]*base.2.bias'),
+        ((2, False), 'only the model has "[a-z_.]*base.0.bias'),
+    ],
+)
+def test_a_module_with_other_frozen_layers_is_refused(write_model, options, message, has_adapter):
+    modules = [create_stack(2), create_stack(*options)]
+    if has_adapter:
+        config = peft.LoraConfig(r=1, target_modules=["head"])
+        modules = [peft.get_peft_model(module, config) for module in modules]
+    with pytest.raises(proofgate.InvalidTensorError, match=message):
+        write_model(modules[0]).load_into(modules[1])
+
+
+def test_a_module_without_the_running_statistics_is_refused(write_model):
+    model = write_model(nn.BatchNorm1d(2))
+    with pytest.raises(proofgate.InvalidTensorError, match='only the model has "running_mean'):
+        model.load_into(nn.BatchNorm1d(2, track_running_stats=False))
+
+
+def test_a_module_with_other_ties_is_refused(write_model):
+    tied, untied = create_network("tied"), create_network("plain")
+    with pytest.raises(proofgate.InvalidTensorError, match='module ties tensor "body.2.weight"'):
+        write_model(untied).load_into(tied)
+    with pytest.raises(proofgate.InvalidTensorError, match='model ties tensor "body.2.weight"'):
+        write_model(tied).load_into(untied)
+
+
+def test_extra_state_that_cannot_be_stored_is_refused(write_model):
+    model, layer = write_model(ScaledLinear()), ScaledLinear()
+    layer.state["encoder"] = object()
+    for call in (write_model, model.load_into):
+        with pytest.raises(proofgate.InvalidTensorError, match='"_extra_state.encoder"'):
+            call(layer)
+    model.load_into(layer, skip="*.encoder")
+    assert "_extra_state.scaler.0" in encode_submission(model, layer)
+
+
+@pytest.mark.parametrize("adapter_name", ["default", "fraud"])
+@pytest.mark.parametrize(
+    "create_config",
+    [
+        lambda **options: peft.LoraConfig(r=2, init_lora_weights=False, **options),
+        lambda **options: peft.LoraConfig(r=2, init_lora_weights=False, use_dora=True, **options),
+        lambda **options: peft.LoHaConfig(r=2, init_weights=False, **options),
+    ],
+)
+def test_an_adapter_is_loaded_onto_the_own_base(write_model, create_config, adapter_name):
+    base = create_network("plain")
+    initial, network = (
+        peft.get_peft_model(copy.deepcopy(base), create_config(target_modules=["body.0"]), name)
+        for name in ("operator", adapter_name)
+    )
+    adapter = peft.get_peft_model_state_dict(initial, adapter_name="operator")
+    for weights in (adapter, initial):
+        model = write_model(weights)
+        for parameter in filter(lambda each: each.requires_grad, network.parameters()):
+            parameter.data += 1
+        model.load_into(network)
+        assert network.eval()(ROWS).equal(initial.eval()(ROWS))
+        submitted = encode_submission(model, network)
+        for name in filter(model.is_trained, model):
+            np.testing.assert_array_equal(submitted[name], model[name])
+
+
+def test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error(write_model):
+    model, network = write_model(nn.Linear(2, 2)), nn.Linear(2, 2).bfloat16()
+    model.load_into(network)
+    weights = {name: (tensor + 1).float() for name, tensor in network.state_dict().items()}
+    assert {tensor[1] for tensor in model._encode_trained(weights)} == {"BF16"}
+
+
+def create_tree(value):
+    statistics = {"mean": np.full(2, value, "f4"), "var": np.full(2, value, "f4")}
+    return {"params": {"scale": np.ones(2)}, "batch_stats": statistics, "count": np.array(0)}
+
+
+@pytest.mark.parametrize("keep_statistics", [False, True])
+def test_a_tree_gets_the_statistics_first_and_then_keeps_what_a_module_does(
+    write_model, keep_statistics
+):
+    model = write_model(create_tree(5 + keep_statistics))
+    for _ in range(2):
+        tree = create_tree(1)
+        model.load_into(tree, keep_statistics=keep_statistics)
+        np.testing.assert_equal(tree, create_tree(5 + keep_statistics))
+        trained = create_tree(9) | {"count": np.array(3)}
+        model.load_into(trained, keep_statistics=keep_statistics)
+        assert trained["batch_stats"]["mean"][0] == (9 if keep_statistics else 5)
+        assert trained["count"] == 3
+
+
+def test_the_statistics_of_a_flattened_tree_are_not_trained(write_model):
+    flat = {("batch_stats", "norm", key): np.ones(2) for key in ("mean", "var")}
+    flat |= {("params", "norm", "bias"): np.zeros(2), ("params", "norm", "scale"): np.ones(2)}
+    flat["params", "dense", "kernel"] = np.ones((2, 2))
+    assert write_model(flat).get_role("batch_stats.norm.var") == "statistic"
+    write_model({str(key): value + 1 for key, value in flat.items()}).load_into(flat)
+    assert flat["params", "dense", "kernel"][0, 0] == 2
+    with pytest.raises(proofgate.InvalidTensorError, match="can be a running mean and variance"):
+        write_model(list(flat.values()))

@@ -1,0 +1,119 @@
+"""The roles of Keras variables, and models that match by position. These tests need no cluster."""
+
+import keras
+import numpy as np
+import proofgate
+import pytest
+import torch
+from proofgate._tensors import decode_tensor
+
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+ROWS = np.linspace(-2, 2, 32, dtype="f4").reshape(8, 4)
+
+
+@pytest.fixture
+def write_model(tmp_path):
+    return lambda *arguments: proofgate.write_initial_model(tmp_path / "model", *arguments)
+
+
+def create_model(*layers):
+    return keras.Sequential([keras.Input((4,)), *layers, keras.layers.Dense(1, name="head")])
+
+
+def list_roles(model):
+    return [model.get_role(name) for name in model]
+
+
+class Projection(keras.layers.Layer):
+    def __init__(self, shape, variable_name, is_parameter):
+        super().__init__()
+        self.factor = self.add_weight(shape=shape, name=variable_name, trainable=is_parameter)
+        self.trainable = not is_parameter
+
+    def call(self, rows):
+        return rows * keras.ops.sum(self.factor)
+
+
+class Centering(keras.layers.Layer):
+    def __init__(self, shape):
+        super().__init__()
+        self.center = self.add_weight(shape=shape, trainable=False)
+
+    def call(self, rows, training=False):
+        if training:
+            self.update_center(rows)
+        return rows - keras.ops.sum(self.center)
+
+    def update_center(self, rows):
+        self.center.assign_add(keras.ops.ones_like(self.center))
+
+
+@pytest.mark.parametrize("is_parameter", [False, True])
+@pytest.mark.parametrize("name", [None, "covariates", "meaning"])
+@pytest.mark.parametrize("shape", [(4,), (4, 4)])
+def test_a_variable_that_nothing_changes_is_frozen(write_model, shape, name, is_parameter):
+    model = write_model(create_model(Projection(shape, name, is_parameter)))
+    assert list_roles(model) == ["frozen", "trained", "trained"]
+
+
+@pytest.mark.parametrize(
+    ("create_layer", "expected"),
+    [
+        (lambda: keras.layers.SpectralNormalization(keras.layers.Dense(4)), "statistic"),
+        (lambda: keras.layers.BatchNormalization(renorm=True), "statistic"),
+        (lambda: Centering((4,)), "statistic"),
+        (lambda: Centering((4, 4)), "trained"),
+    ],
+)
+def test_a_variable_that_its_layer_assigns_is_submitted(write_model, create_layer, expected):
+    model, network = write_model(create_model(create_layer())), create_model(create_layer())
+    model.load_into(network)
+    network(ROWS, training=True)
+    submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    for name, variable in zip(model, network.weights, strict=True):
+        assert model.get_role(name) == ("trained" if variable.trainable else expected)
+        np.testing.assert_array_equal(submitted[name], variable.numpy())
+
+
+def test_the_buffers_of_a_wrapped_pytorch_module_are_loaded_and_submitted(write_model):
+    def create_network():
+        module = torch.nn.BatchNorm1d(4)
+        module.running_mean.normal_()
+        return create_model(keras.layers.TorchModuleWrapper(module, output_shape=(None, 4)))
+
+    initial, network = create_network(), create_network()
+    model = write_model(initial)
+    assert list_roles(model) == [*["trained"] * 4, "statistic", "statistic", "local"]
+    model.load_into(network)
+    assert network(ROWS, training=False).equal(initial(ROWS, training=False))
+    network(ROWS, training=True)
+    submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    expected = network.layers[0].module.running_mean
+    np.testing.assert_array_equal(submitted["torch_module_0/running_mean"], expected)
+
+
+def test_the_functions_that_have_embedded_a_normalization_are_traced_again(write_model):
+    initial, network = (create_model(keras.layers.Normalization()) for _ in range(2))
+    network.predict_on_batch(ROWS)
+    assert network.predict_function is not None
+    write_model(initial).load_into(network)
+    assert network.predict_function is None
+
+
+def test_layers_in_another_order_are_refused(write_model):
+    initial, network = (
+        create_model(*(keras.layers.Dense(4, name=name) for name in names))
+        for names in (["payer", "payee"], ["payee", "payer"])
+    )
+    with pytest.raises(proofgate.InvalidTensorError, match='payee/kernel" is at the position of'):
+        write_model(initial).load_into(network)
+
+
+def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):
+    model, network = write_model(create_model()), create_model(keras.layers.Dense(4, name="own"))
+    with pytest.raises(proofgate.InvalidTensorError, match="found 4 tensors; expected 2"):
+        model.load_into(network)
+    model.load_into(network, skip="*own/*")
+    submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    np.testing.assert_equal(submitted, dict(model))

@@ -1,0 +1,95 @@
+"""Ranks under FSDP2 whose hash seeds and clocks differ. These tests need no cluster."""
+
+import os
+import subprocess
+import sys
+from datetime import timedelta
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import peft
+import proofgate
+import torch
+from proofgate._tensors import decode_tensor
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+RANK_COUNT = 2
+ROWS = torch.ones(2, 4)
+
+
+def create_layers(seed):
+    torch.manual_seed(seed)
+    return nn.Sequential(*(nn.Linear(4, 4, bias=False) for _ in range(6)))
+
+
+def create_pairs():
+    """Yield the operator's module and weights, and a bank's module whose names differ from them."""
+    initial, network = create_layers(0), create_layers(1)
+    for index, layer in enumerate(network):
+        network[index] = torch.compile(layer, backend="eager")
+    yield initial, initial, network
+
+    config = peft.LoraConfig(r=4, target_modules=r"\d", init_lora_weights=False)
+    bases = [create_layers(0), create_layers(0)]
+    initial, network = (peft.get_peft_model(base, config) for base in bases)
+    yield initial, peft.get_peft_model_state_dict(initial), network
+
+
+def check_loading_and_submission(path):
+    for initial, weights, network in create_pairs():
+        model = proofgate.write_initial_model(path, weights)
+        model.load_into(fully_shard(network))
+        for parameter, expected in zip(network.parameters(), initial.parameters(), strict=True):
+            assert parameter.full_tensor().equal(expected)
+        state = network.state_dict()
+        for weights in (network, {name: state[name] for name in set(state)}):
+            tensors = model._encode_trained(weights)
+            np.testing.assert_equal(
+                {each[0]: decode_tensor(*each) for each in tensors}, dict(model)
+            )
+
+
+def check_end_of_training(rank, path):
+    """The clock of rank 0 runs out after 3 steps, and that of rank 1 after 5."""
+    model, step_count = proofgate.write_initial_model(path, create_layers(0)), 0
+    native = SimpleNamespace(
+        get_number=lambda: 1,
+        get_model=lambda: model._native,
+        get_bounds=lambda: (1, 1),
+        get_metric_ranges=dict,
+        get_training_seconds=lambda: max(0.0, 3.0 + 2 * rank - step_count),
+        get_remaining_seconds=lambda: 20.0 - step_count,
+    )
+    training_round, network = proofgate.Round(native, "bank"), fully_shard(create_layers(1))
+    optimizer = torch.optim.SGD(network.parameters(), 0.01)
+    training_round.model.load_into(network)
+    while training_round.training_seconds > 0:
+        network(ROWS).sum().backward()
+        step_count += 1
+        optimizer.step()
+        # One rank alone may read it, as for a log line.
+        assert rank == 0 or training_round.training_seconds >= 0
+    assert step_count == 3
+
+
+def test_ranks_load_submit_and_stop_alike(tmp_path):
+    ranks = [
+        subprocess.Popen(
+            [sys.executable, __file__, tmp_path, str(rank)],
+            env=os.environ | {"PYTHONHASHSEED": str(rank + 1), "GLOO_SOCKET_IFNAME": "lo"},
+        )
+        for rank in range(RANK_COUNT)
+    ]
+    assert [rank.wait() for rank in ranks] == [0] * RANK_COUNT
+
+
+if __name__ == "__main__":
+    directory, rank = Path(sys.argv[1]), int(sys.argv[2])
+    store = torch.distributed.FileStore(str(directory / "store"), RANK_COUNT)
+    options = {"rank": rank, "world_size": RANK_COUNT, "timeout": timedelta(seconds=300)}
+    torch.distributed.init_process_group("gloo", store=store, **options)
+    check_loading_and_submission(directory / str(rank))
+    check_end_of_training(rank, directory / str(rank))
+    torch.distributed.destroy_process_group()
