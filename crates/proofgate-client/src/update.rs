@@ -79,7 +79,7 @@ impl Update {
                 channel,
                 ?model,
                 ?trained,
-                "the change of the running statistics exceeds the round's bounds, and was clipped; this channel changed most, so check the unit of its input"
+                "the change of the running statistics exceeds the round's bounds, and is clipped unless other banks share it; this channel changed most, so check the unit of its input"
             );
         }
         for metric in plan.list_metrics() {

@@ -120,12 +120,14 @@ impl Statement for Announcement {
             report,
             step_bits,
             min_variance_ratio,
+            levels,
         } = plan;
         if base.profile != UpdateProfile::EMPTY
             || statistics.is_some()
             || report.is_some()
             || step_bits.is_some()
             || min_variance_ratio.is_some()
+            || levels.is_some()
             || operator_chain.is_some()
         {
             return hash_fields(Self::DOMAIN, self);

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Optimizer, OptimizerKind, ReportPlan, SegmentPlan, StepBits, TrainingPlan, TrainingSettings,
+    LevelPlan, Optimizer, OptimizerKind, ReportPlan, SegmentPlan, StepBits, TrainingPlan,
+    TrainingSettings,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -16,6 +17,15 @@ enum StepField<T> {
     Unset,
     Bits(u8),
     Extended(T),
+}
+
+/// The [`StepField`] of a plan, with one more variant for version 3 of the rules.
+#[derive(Serialize, Deserialize)]
+enum PlanStepField {
+    Unset,
+    Bits(u8),
+    Extended(Option<u8>, f64),
+    Levels(Option<u8>, Option<f64>, LevelPlan),
 }
 
 /// The fields of the settings that precede `step_bits`, in order.
@@ -40,7 +50,7 @@ type EncodedPlan = (
     Optimizer,
     Option<SegmentPlan>,
     Option<ReportPlan>,
-    StepField<(Option<u8>, f64)>,
+    PlanStepField,
 );
 
 impl From<TrainingSettings> for EncodedSettings {
@@ -135,11 +145,13 @@ impl From<TrainingPlan> for EncodedPlan {
             report,
             step_bits,
             min_variance_ratio,
+            levels,
         } = plan;
-        let step_field = match (step_bits, min_variance_ratio) {
-            (None, None) => StepField::Unset,
-            (Some(bits), None) => StepField::Bits(bits),
-            (bits, Some(ratio)) => StepField::Extended((bits, ratio)),
+        let step_field = match (step_bits, min_variance_ratio, levels) {
+            (None, None, None) => PlanStepField::Unset,
+            (Some(bits), None, None) => PlanStepField::Bits(bits),
+            (bits, Some(ratio), None) => PlanStepField::Extended(bits, ratio),
+            (bits, ratio, Some(levels)) => PlanStepField::Levels(bits, ratio, levels),
         };
         (weights, optimizer, statistics, report, step_field)
     }
@@ -147,10 +159,11 @@ impl From<TrainingPlan> for EncodedPlan {
 
 impl From<EncodedPlan> for TrainingPlan {
     fn from((weights, optimizer, statistics, report, step_field): EncodedPlan) -> Self {
-        let (step_bits, min_variance_ratio) = match step_field {
-            StepField::Unset => (None, None),
-            StepField::Bits(bits) => (Some(bits), None),
-            StepField::Extended((bits, ratio)) => (bits, Some(ratio)),
+        let (step_bits, min_variance_ratio, levels) = match step_field {
+            PlanStepField::Unset => (None, None, None),
+            PlanStepField::Bits(bits) => (Some(bits), None, None),
+            PlanStepField::Extended(bits, ratio) => (bits, Some(ratio), None),
+            PlanStepField::Levels(bits, ratio, levels) => (bits, ratio, Some(levels)),
         };
         Self {
             dimension: weights.dimension,
@@ -162,6 +175,7 @@ impl From<EncodedPlan> for TrainingPlan {
             report,
             step_bits,
             min_variance_ratio,
+            levels,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Finds the channels of a normalization layer whose input was constant during a bank's training.
+//! Finds the channels of a layer whose input was constant at a bank, for version 2 of the rules.
 //!
 //! Such a channel keeps the least fraction of its variance that the layer's momentum allows. No
 //! tensor states that fraction, so it is inferred. `journal/training-rules.md` has the alternatives.

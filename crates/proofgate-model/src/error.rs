@@ -127,6 +127,14 @@ pub enum SettingsError {
     UnusedWithFixedBound(&'static str),
     #[error("report is false, expected true while {0}")]
     ReportRequired(&'static str),
+    #[error(
+        "scale is {scale:?}, expected at most {max_scale:?} for an L2 bound of up to {l2_bound:?}; rounding would shrink dense updates that are inside the bound"
+    )]
+    CoarseScale {
+        scale: f64,
+        l2_bound: f64,
+        max_scale: f64,
+    },
     #[error("bits and scale are both set, expected at most one of them")]
     BitsAndScale,
     #[error("{parameter} is set, but it applies only to optimizer = \"{optimizer}\"")]

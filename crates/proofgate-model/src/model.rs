@@ -153,6 +153,12 @@ impl Model {
         layers.map(|layer| self.count_channels(layer)).sum()
     }
 
+    /// Lists the statistics tensors that hold variances or standard deviations.
+    pub fn list_spread_names(&self) -> impl Iterator<Item = &str> {
+        let layers = self.layout.annotations.statistics.iter();
+        layers.filter_map(|layer| Some(layer.spread.as_ref()?.get_name()))
+    }
+
     /// Returns the statistics in canonical order: layers as the header lists them, then channels.
     pub fn get_statistics(&self) -> Vec<Moments> {
         let layers = self.layout.annotations.statistics.iter();

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use crate::constant_inputs::find_constant_inputs;
 use crate::layout::UpdateRule;
+use crate::levels::compare_falls;
 use crate::tensor::{round_to_dtype, saturate_to_f32};
-use crate::{Dtype, Model, ModelError, Moments, Normalization, TensorView};
+use crate::{Dtype, Fall, Model, ModelError, Moments, Normalization, TensorView};
 
 /// What a bank contributes to a round, before clipping and quantization.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -15,13 +16,22 @@ pub struct ModelUpdate {
     pub weights: Vec<f32>,
     /// The model's and the bank's statistics, in canonical order. Empty means no change.
     pub statistics: Vec<[Moments; 2]>,
-    /// For each entry of `statistics`, whether the layer's input was constant. Empty means that none was.
-    pub constant_inputs: Vec<bool>,
+    /// For each entry of `statistics`, whether the layer's input may have been constant. Empty means that none was.
+    pub constant_inputs: Vec<InputEvidence>,
     /// The bank's values of the metrics that the operator declared, by name.
     pub metrics: BTreeMap<String, f64>,
     /// Groups of ranges of `weights` that are equal both in the model and after training. They are
     /// rounded alike, so tied tensors that a file stored as separate copies stay equal.
     pub equal_ranges: Vec<Vec<Range<usize>>>,
+}
+
+/// What a bank's statistics show about the input of one channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InputEvidence {
+    /// Whether version 2 of the rules takes the input for constant.
+    pub is_constant: bool,
+    /// What version 3 sends instead.
+    pub fall: Fall,
 }
 
 impl From<Vec<f32>> for ModelUpdate {
@@ -34,6 +44,11 @@ impl From<Vec<f32>> for ModelUpdate {
 }
 
 impl ModelUpdate {
+    pub(crate) fn get_evidence(&self, channel_index: usize) -> InputEvidence {
+        let evidence = self.constant_inputs.get(channel_index);
+        evidence.copied().unwrap_or_default()
+    }
+
     /// Gives each group of `equal_ranges` the rounding with the smallest norm among `values`, which
     /// are the quantized `weights`. Both bounds then still hold.
     pub(crate) fn equalize_rounding(&self, values: &mut [i16]) {
@@ -93,7 +108,10 @@ impl Model {
         update.equal_ranges = groups.filter(|ranges| ranges.len() > 1).collect();
         for layer in &self.layout.annotations.statistics {
             let (pairs, dtype) = self.compare_layer(layer, &matches)?;
-            (update.constant_inputs).extend(find_constant_inputs(&pairs, dtype));
+            let evidence = (find_constant_inputs(&pairs, dtype).into_iter())
+                .zip(compare_falls(&pairs, dtype))
+                .map(|(is_constant, fall)| InputEvidence { is_constant, fall });
+            update.constant_inputs.extend(evidence);
             update.statistics.extend(pairs);
         }
         Ok(update)

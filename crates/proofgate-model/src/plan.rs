@@ -4,7 +4,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Metric, ModelError, SettingsError, limits::MAX_DIMENSION};
+use crate::{LevelPlan, Metric, ModelError, SettingsError, limits::MAX_DIMENSION};
 
 /// The largest integer coordinate bound.
 pub const MAX_COORDINATE_BOUND: u16 = i16::MAX as u16;
@@ -26,7 +26,7 @@ pub struct TrainingPlan {
     pub scale: f64,
     /// The server step.
     pub optimizer: Optimizer,
-    /// The codes of the running statistics, two or three per channel.
+    /// The codes of the running statistics.
     #[serde(default)]
     pub statistics: Option<SegmentPlan>,
     /// The norms and the metrics.
@@ -35,10 +35,13 @@ pub struct TrainingPlan {
     /// The bits per coordinate of the compact step; `None` for the exact step.
     #[serde(default)]
     pub step_bits: Option<u8>,
-    /// The least fraction of a running variance that remains after the round. Only version 2 of the
-    /// rules sets it, and only with `statistics`, whose report then counts each bank's largest code.
+    /// The least fraction of a running variance that remains after the round. From version 2 of the
+    /// rules on, a plan with `statistics` has it or `levels`, and its report counts each bank's largest code.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_variance_ratio: Option<f64>,
+    /// Set if `statistics` has the levels of version 3 of the rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub levels: Option<LevelPlan>,
 }
 
 /// The size, the proven bounds and the scale of one segment.
@@ -97,7 +100,11 @@ impl TrainingPlan {
 
     /// Returns the oldest version of the training rules that a bank must implement to take part.
     pub fn get_required_version(&self) -> u32 {
-        self.min_variance_ratio.map_or(1, |_| 2)
+        match (self.levels, self.min_variance_ratio) {
+            (Some(_), _) => 3,
+            (None, Some(_)) => 2,
+            (None, None) => 1,
+        }
     }
 
     /// Returns the metrics that banks may report.

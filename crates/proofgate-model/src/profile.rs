@@ -25,17 +25,46 @@ const MAX_STEP_GAIN: f64 = 2.5;
 /// The fewest banks whose norms must justify a step gain.
 const MIN_UPPER_BANK_COUNT: u32 = 3;
 
-/// Returns the factor on the default L2 bound and learning rate of a round with weights.
+/// Derives the factor on the default L2 bound and learning rate of a round with weights.
 ///
 /// Heavy banks have most of the weight, but the median bank sets the bound. The gain is 1 if the norm
-/// that a quarter of the banks in `bins` reach is the median, and grows linearly until it is twice
-/// the median. `journal/step-gain.md` has the measurements.
-pub fn compute_step_gain(bins: &[NormBin]) -> f64 {
-    let bank_count: u32 = bins.iter().map(|bin| bin.count).sum();
-    let upper_count = bank_count.div_ceil(4).max(MIN_UPPER_BANK_COUNT);
-    let upper_norm = estimate_norm(bins, bank_count.saturating_sub(upper_count));
-    let excess = upper_norm / estimate_norm(bins, bank_count / 2) - 1.0;
-    clamp_bound(1.0 + (MAX_STEP_GAIN - 1.0) * excess, 1.0..=MAX_STEP_GAIN)
+/// that the upper banks reach is the median, and grows linearly with their ratio.
+/// `journal/step-gain.md` has the measurements.
+#[derive(Clone, Copy, Debug)]
+pub struct GainRule {
+    /// The upper banks are one in this many participants,
+    upper_divisor: u32,
+    /// and at least this many.
+    min_upper_count: u32,
+    slope: f64,
+}
+
+impl GainRule {
+    /// Returns the rule of `version` of the training rules, for a round with `min_participants`.
+    pub fn new(version: u32, min_participants: u32) -> Self {
+        if version < 3 {
+            return Self {
+                upper_divisor: 4,
+                min_upper_count: MIN_UPPER_BANK_COUNT,
+                slope: 1.5,
+            };
+        }
+        Self {
+            upper_divisor: 3,
+            // By default, that is over a quarter of the roster, however many honest banks are absent.
+            min_upper_count: MIN_UPPER_BANK_COUNT.max(min_participants / 2 + 1),
+            slope: 3.0,
+        }
+    }
+
+    /// Returns the gain for the norms in `bins`.
+    pub fn compute_gain(&self, bins: &[NormBin]) -> f64 {
+        let bank_count: u32 = bins.iter().map(|bin| bin.count).sum();
+        let upper_count = (bank_count.div_ceil(self.upper_divisor)).max(self.min_upper_count);
+        let upper_norm = estimate_norm(bins, bank_count.saturating_sub(upper_count));
+        let excess = upper_norm / estimate_norm(bins, bank_count / 2) - 1.0;
+        clamp_bound(1.0 + self.slope * excess, 1.0..=MAX_STEP_GAIN)
+    }
 }
 
 /// What a round's plan depends on besides the settings and the dimension.
@@ -93,8 +122,8 @@ pub struct RiseLimit {
     pub(crate) is_after_warm_up: bool,
     /// The multiple of the median that the L2 bound follows.
     pub(crate) l2_multiple: f64,
-    /// Whether that multiple grows with [`compute_step_gain`].
-    pub(crate) has_step_gain: bool,
+    /// Set if that multiple grows with the step gain.
+    pub(crate) gain_rule: Option<GainRule>,
 }
 
 impl RiseLimit {

@@ -14,7 +14,7 @@ use crate::{
         NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
     },
     plan::{ReportPlan, check_coordinate_steps},
-    profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, compute_step_gain},
+    profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE},
 };
 
 /// What the participants of a round reported, in sum.
@@ -80,8 +80,8 @@ pub fn evaluate_aggregate(
         });
         (gain * estimate_median(bins)).min(max_median)
     };
-    let gain = (rise_limit.filter(|limit| limit.has_step_gain))
-        .map_or(1.0, |_| compute_step_gain(&norm_histogram));
+    let gain = (rise_limit.and_then(|limit| limit.gain_rule))
+        .map_or(1.0, |rule| rule.compute_gain(&norm_histogram));
     let steady_median = plan.get_l2_bound() / rise_limit.map_or(1.0, |limit| limit.l2_multiple);
     let weights = NormSummary {
         median: limit_median(&norm_histogram, gain, steady_median, base.weights),

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use zeroize::Zeroizing;
 
+use crate::levels::{CODE_COUNT, Levels};
 use crate::quantization::quantize_segment;
 use crate::statistics::CodeLayout;
 use crate::{
-    ClipReport, ModelError, ModelUpdate, Moments, QuantizedUpdate, TrainingPlan, quantize,
+    ClipReport, LevelPlan, ModelError, ModelUpdate, Moments, QuantizedUpdate, SegmentPlan,
+    TrainingPlan, quantize,
 };
 
 /// The integers that a bank proves.
@@ -78,35 +80,28 @@ fn append_segments(
     let mut parts = Zeroizing::new(vec![values]);
     let (mut largest_change, mut statistics_norm) = (None, 0.0);
     if let Some(segment) = &plan.statistics {
-        let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
-        let mut largest_code = 0.0;
-        if !update.statistics.is_empty() {
-            let layout = CodeLayout::new(plan, segment, "statistics", update.statistics.len())?;
-            let channels = (codes.chunks_exact_mut(layout.code_count)).zip(&update.statistics);
-            for (index, (codes, &change @ [_, trained])) in channels.enumerate() {
-                if !trained.is_valid() {
-                    return Err(ModelError::InvalidStatistic {
-                        index,
-                        mean: trained.mean,
-                        variance: trained.variance,
-                    });
-                }
-                let is_constant = update.constant_inputs.get(index) == Some(&true);
-                layout.encode_channel(codes, change, is_constant);
-                // A decay is in units of the bound, so it must not set the next one.
-                let magnitude = codes[0].abs().max(codes[1].abs());
-                if magnitude >= largest_code {
-                    (largest_code, largest_change) = (magnitude, Some((index, change)));
-                }
-            }
+        if let Some(index) = (update.statistics.iter()).position(|[_, trained]| !trained.is_valid())
+        {
+            let Moments { mean, variance } = update.statistics[index][1];
+            return Err(ModelError::InvalidStatistic {
+                index,
+                mean,
+                variance,
+            });
         }
-        let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
-        parts.push(quantized.values);
-        clipping.are_statistics_clipped = quantized.clipping.is_clipped();
-        statistics_norm = match plan.get_required_version() {
-            1 => quantized.clipping.original_l2_norm,
-            _ => largest_code.into(),
+        let encoded = match plan.levels {
+            Some(levels) => encode_levels(segment, levels, update)?,
+            None => encode_codes(plan, segment, update, rng)?,
         };
+        let largest = encoded.magnitudes.iter().enumerate();
+        let largest = largest.max_by(|(_, first), (_, second)| first.total_cmp(second));
+        largest_change = largest.map(|(index, _)| (index, update.statistics[index]));
+        statistics_norm = match plan.get_required_version() {
+            1 => encoded.l2_norm,
+            _ => largest.map_or(0.0, |(_, &magnitude)| magnitude),
+        };
+        clipping.are_statistics_clipped = encoded.is_clipped;
+        parts.push(encoded.values);
     }
     if let Some(report) = &plan.report {
         parts.push(report.encode(plan, &clipping, statistics_norm, &update.metrics));
@@ -115,6 +110,65 @@ fn append_segments(
         values: parts.concat().into(),
         clipping,
         largest_change,
+    })
+}
+
+/// The statistics segment of one bank.
+struct EncodedStatistics {
+    values: Vec<i16>,
+    /// The larger absolute change of each channel, before clipping.
+    magnitudes: Zeroizing<Vec<f64>>,
+    /// Only version 1 of the rules reports it.
+    l2_norm: f64,
+    is_clipped: bool,
+}
+
+fn encode_levels(
+    segment: &SegmentPlan,
+    plan: LevelPlan,
+    update: &ModelUpdate,
+) -> Result<EncodedStatistics, ModelError> {
+    if !update.statistics.is_empty() {
+        segment.check_length("statistics", CODE_COUNT * update.statistics.len())?;
+    }
+    let (levels, mut values) = (Levels::new(segment), vec![0; segment.dimension]);
+    let channels = values.chunks_exact_mut(CODE_COUNT).zip(&update.statistics);
+    let (magnitudes, clip_flags): (Vec<_>, Vec<_>) = (channels.enumerate())
+        .map(|(index, (codes, &change))| {
+            levels.encode_channel(codes, change, update.get_evidence(index).fall)
+        })
+        .unzip();
+    Ok(EncodedStatistics {
+        values,
+        l2_norm: 0.0,
+        is_clipped: !plan.is_initial && clip_flags.contains(&true),
+        magnitudes: magnitudes.into(),
+    })
+}
+
+fn encode_codes(
+    plan: &TrainingPlan,
+    segment: &SegmentPlan,
+    update: &ModelUpdate,
+    rng: &mut impl Rng,
+) -> Result<EncodedStatistics, ModelError> {
+    let mut codes = Zeroizing::new(vec![0.0; segment.dimension]);
+    let mut magnitudes = Zeroizing::new(Vec::with_capacity(update.statistics.len()));
+    if !update.statistics.is_empty() {
+        let layout = CodeLayout::new(plan, segment, "statistics", update.statistics.len())?;
+        let channels = (codes.chunks_exact_mut(layout.code_count)).zip(&update.statistics);
+        for (index, (codes, &change)) in channels.enumerate() {
+            layout.encode_channel(codes, change, update.get_evidence(index).is_constant);
+            // A decay is in units of the bound, so it must not set the next one.
+            magnitudes.push(codes[0].abs().max(codes[1].abs()).into());
+        }
+    }
+    let quantized = quantize_segment(segment, &codes, &mut |bytes| rng.fill_bytes(bytes))?;
+    Ok(EncodedStatistics {
+        values: quantized.values,
+        magnitudes,
+        l2_norm: quantized.clipping.original_l2_norm,
+        is_clipped: quantized.clipping.is_clipped(),
     })
 }
 

@@ -1,5 +1,6 @@
 //! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
+use crate::levels::{CODE_COUNT, Levels};
 use crate::statistics::CodeLayout;
 use crate::step_source::{BLOCK_LENGTH, StepSource, update_value};
 use crate::{CompactStep, Model, ModelError, Moments, OptimizerState, TrainingPlan};
@@ -31,7 +32,13 @@ pub fn take_server_step(
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
     let mut statistics = model.get_statistics();
-    if let Some(segment) = &plan.statistics {
+    if let Some(segment) = plan.levels.and(plan.statistics) {
+        segment.check_length("the model's statistics", CODE_COUNT * statistics.len())?;
+        let (levels, channel_sums) = (Levels::new(&segment), statistics_sum.chunks(CODE_COUNT));
+        for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
+            *moments = levels.apply_change(*moments, sums, total_weight);
+        }
+    } else if let Some(segment) = &plan.statistics {
         let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;
         let unit = segment.scale / f64::from(total_weight);
         let channel_sums = statistics_sum.chunks_exact(layout.code_count);

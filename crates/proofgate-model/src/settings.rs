@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::levels::{CODE_COUNT, MAX_GROWTH_BOUND, MAX_LEVEL_BOUND};
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
 use crate::profile::{
     AdaptiveBound, INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, WARM_UP_ROUND_COUNT, clamp_bound,
@@ -15,12 +16,12 @@ use crate::profile::{
 use crate::resolution::Resolution;
 use crate::statistics::{CODE_BOUND, MIN_VARIANCE_RATIO};
 use crate::{
-    MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit, SegmentPlan, SettingsError,
-    StepBits, TrainingPlan, UpdateProfile,
+    GainRule, LevelPlan, MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit,
+    SegmentPlan, SettingsError, StepBits, TrainingPlan, UpdateProfile,
 };
 
-/// The latest version of the training rules. Release 0.2 has version 1.
-pub const RULES_VERSION: u32 = 2;
+/// The latest version of the training rules. Release 0.2 has version 1, and release 0.3 version 2.
+pub const RULES_VERSION: u32 = 3;
 
 /// The largest model that comes with its certificate, and so gains nothing from a compact step.
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
@@ -61,8 +62,8 @@ pub struct TrainingSettings {
     /// Bound on each coordinate. Default: the L2 bound, or less for a large roster and in
     /// the first round of an adaptive bound.
     pub coordinate_bound: Option<f64>,
-    /// Bits per signed integer coordinate, 2 to 16. Default: 16, or fewer for over 256 banks. Without
-    /// `coordinate_bound`, it is raised as far as sparse updates need. Conflicts with `scale`.
+    /// Bits per signed integer coordinate, 2 to 16. Default: 16, or fewer for over 256 banks. It is
+    /// raised as far as sparse and dense updates need. Conflicts with `scale`.
     pub bits: Option<u8>,
     /// Model units per integer step. Default: derived from `coordinate_bound` and `bits`.
     pub scale: Option<f64>,
@@ -108,7 +109,7 @@ impl Default for TrainingSettings {
 /// What a round's plan depends on besides the settings. All of it is signed.
 #[derive(Clone, Copy, Debug)]
 pub struct PlanInputs {
-    /// The number of the round among those of its model, from 1.
+    /// The number of the round among those of its model, from 1. Version 3 omits aborted rounds.
     pub round: u64,
     /// The number of enrolled banks.
     pub bank_count: u32,
@@ -118,7 +119,7 @@ pub struct PlanInputs {
     pub model_length: u64,
     /// The norms in the latest published round.
     pub profile: UpdateProfile,
-    /// In a round with weights, the [gain](crate::compute_step_gain) of those norms. Otherwise 1.
+    /// In a round with weights, the [gain](GainRule::compute_gain) of those norms. Otherwise 1.
     pub step_gain: f64,
 }
 
@@ -197,7 +198,7 @@ impl TrainingSettings {
     pub fn resolve_round(&self, inputs: &PlanInputs) -> Result<TrainingPlan, SettingsError> {
         let (dimension, profile) = (inputs.dimension, &inputs.profile);
         let versions = 1.0..=f64::from(RULES_VERSION);
-        check_range("version", self.get_version().into(), versions, "1 or 2")?;
+        check_range("version", self.get_version().into(), versions, "1 to 3")?;
         check_dimension(dimension)?;
         for (parameter, value) in [
             ("l2_bound", self.l2_bound),
@@ -208,18 +209,25 @@ impl TrainingSettings {
         }
         let initial = ((dimension as f64).sqrt() / 128.0).max(8.0);
         let l2_bound = self.resolve_l2_bound(initial, inputs)?;
-        let grid_bound = self.resolve_l2_bound(initial * INITIAL_BOUND_FRACTION, inputs)?;
+        let grid_bound = if self.has_limited_coordinates() {
+            l2_bound
+        } else {
+            self.resolve_l2_bound(initial * INITIAL_BOUND_FRACTION, inputs)?
+        };
         let (coordinate_bound, scale) = self.resolve_grid(grid_bound, inputs)?;
+        let squared_norm_bound = compute_squared_norm_bound(l2_bound, scale)?;
+        self.check_scale(dimension)?;
         let plan = TrainingPlan {
             dimension,
             coordinate_bound,
-            squared_norm_bound: compute_squared_norm_bound(l2_bound, scale)?,
+            squared_norm_bound,
             scale,
             optimizer: self.resolve_optimizer(inputs)?,
             statistics: self.resolve_statistics(profile)?,
             report: self.resolve_report(coordinate_bound, profile)?,
             step_bits: self.resolve_step_bits(inputs.model_length),
             min_variance_ratio: self.resolve_min_variance_ratio(inputs),
+            levels: self.resolve_levels(profile),
         };
         plan.validate()?;
         Ok(plan)
@@ -236,8 +244,14 @@ impl TrainingSettings {
             report_count: min_participants - min_participants / 3,
             is_after_warm_up: round >= WARM_UP_ROUND_COUNT,
             l2_multiple: self.get_l2_multiple(),
-            has_step_gain: has_weights && self.has_default_step(),
+            gain_rule: (has_weights && self.has_default_step())
+                .then(|| self.resolve_gain_rule(min_participants)),
         })
+    }
+
+    /// Returns the rule for the step gain of a round whose announcement has `min_participants`.
+    pub fn resolve_gain_rule(&self, min_participants: u32) -> GainRule {
+        GainRule::new(self.get_version(), min_participants)
     }
 
     /// Returns whether the operator has left the length of a step to the defaults. Only then does it
@@ -254,7 +268,8 @@ impl TrainingSettings {
             && values.iter().all(Option::is_none)
     }
 
-    fn get_version(&self) -> u32 {
+    /// Returns the version of the rules that these settings select.
+    pub fn get_version(&self) -> u32 {
         self.version.unwrap_or(1)
     }
 
@@ -268,9 +283,62 @@ impl TrainingSettings {
     }
 
     fn resolve_min_variance_ratio(&self, inputs: &PlanInputs) -> Option<f64> {
-        let is_warm_up = inputs.round <= WARM_UP_ROUND_COUNT || inputs.profile.statistics.is_none();
+        // Version 2 takes every round after one without a report for the model's first.
+        let is_warm_up = inputs.round <= WARM_UP_ROUND_COUNT
+            || self.get_version() == 2 && inputs.profile.statistics.is_none();
         let ratio = if is_warm_up { MIN_VARIANCE_RATIO } else { 0.5 };
-        (self.get_version() > 1 && inputs.profile.statistic_count > 0).then_some(ratio)
+        let has_codes = inputs.profile.statistic_count > 0 && !self.has_levels();
+        (self.get_version() > 1 && has_codes).then_some(ratio)
+    }
+
+    fn has_levels(&self) -> bool {
+        self.get_version() > 2 && self.statistics_bound.is_none()
+    }
+
+    fn resolve_levels(&self, profile: &UpdateProfile) -> Option<LevelPlan> {
+        (self.has_levels() && profile.statistic_count > 0).then_some(LevelPlan {
+            is_initial: profile.statistics.is_none(),
+        })
+    }
+
+    /// Returns whether `coordinate_bound` only limits a scale that otherwise follows the L2 bound.
+    fn has_limited_coordinates(&self) -> bool {
+        self.get_version() > 2 && self.coordinate_bound.is_some() && self.scale.is_none()
+    }
+
+    /// Returns the fewest steps of `scale` in the L2 bound. Rounding a dense update takes its squared
+    /// norm to about its L1 norm, so with fewer than `sqrt(dimension)` it shrinks far inside the bound.
+    fn get_min_l2_steps(&self, dimension: usize) -> f64 {
+        // The callers of `from_integer_bounds` submit integers, which need no rounding.
+        let has_integers = self.scale == Some(INTEGER_BOUNDS_SCALE) && self.report == Some(false);
+        if self.get_version() > 2 && self.scale.is_some() && !has_integers {
+            return dimension.isqrt() as f64;
+        }
+        1.0
+    }
+
+    /// Refuses a `scale` that is too coarse for the largest L2 bound that the settings allow.
+    fn check_scale(&self, dimension: usize) -> Result<(), SettingsError> {
+        let l2_bound = self.l2_bound.unwrap_or(self.get_max_l2_bound());
+        let min_steps = self.get_min_l2_steps(dimension);
+        match self.scale {
+            Some(scale) if count_steps(l2_bound, scale) < min_steps => {
+                Err(SettingsError::CoarseScale {
+                    scale,
+                    l2_bound,
+                    max_scale: l2_bound / min_steps,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn get_min_l2_bound(&self) -> f64 {
+        self.min_l2_bound.unwrap_or(DEFAULT_MIN_L2_BOUND)
+    }
+
+    fn get_max_l2_bound(&self) -> f64 {
+        (self.max_l2_bound).unwrap_or(DEFAULT_MAX_L2_BOUND.max(self.min_l2_bound.unwrap_or(0.0)))
     }
 
     /// An adaptive bound starts at `initial`.
@@ -302,16 +370,13 @@ impl TrainingSettings {
         };
         let mut bound = rule.compute_next(inputs.profile.weights);
         if self.scale.is_some() || self.coordinate_bound.is_some() {
-            // The scale does not follow the bound, which must remain a valid number of steps.
+            // The scale need not follow the bound, which must remain a valid number of steps.
             let (_, scale) = self.resolve_grid(bound, inputs)?;
-            bound = clamp_bound(bound, scale..=scale * MAX_L2_STEPS);
+            let min_steps = self.get_min_l2_steps(inputs.dimension);
+            bound = clamp_bound(bound, scale * min_steps..=scale * MAX_L2_STEPS);
         }
-        let ceiling = (self.max_l2_bound)
-            .unwrap_or(DEFAULT_MAX_L2_BOUND.max(self.min_l2_bound.unwrap_or(0.0)));
-        Ok(clamp_bound(
-            bound,
-            self.min_l2_bound.unwrap_or(DEFAULT_MIN_L2_BOUND)..=ceiling,
-        ))
+        let range = self.get_min_l2_bound()..=self.get_max_l2_bound();
+        Ok(clamp_bound(bound, range))
     }
 
     fn resolve_statistics(
@@ -324,8 +389,12 @@ impl TrainingSettings {
         if profile.statistic_count == 0 {
             return Ok(None);
         }
-        let has_decay = self.get_version() > 1 && self.statistics_bound.is_none();
-        let dimension = (profile.statistic_count).saturating_mul(if has_decay { 3 } else { 2 });
+        let code_count = match self.statistics_bound {
+            None if self.has_levels() => CODE_COUNT,
+            None if self.get_version() > 1 => 3,
+            _ => 2,
+        };
+        let dimension = profile.statistic_count.saturating_mul(code_count);
         check_dimension(dimension)?;
         let sqrt_dimension = (dimension as f64).sqrt();
         // The first round moves the statistics of raw features by many orders of magnitude, so an
@@ -344,6 +413,13 @@ impl TrainingSettings {
                 let range = VERSION_1_MIN_STATISTICS_BOUND..=CODE_BOUND * sqrt_dimension;
                 let bound = follow_median(4.0, 0.5, range);
                 (bound, bound)
+            }
+            None if self.has_levels() => {
+                let ceiling = (profile.statistics).map_or(MAX_GROWTH_BOUND, |_| MAX_LEVEL_BOUND);
+                let range = MIN_CODE_BOUND..=ceiling;
+                let bound = follow_median(STATISTICS_MULTIPLE, 0.25, range);
+                // Every level may be full.
+                (bound, bound * sqrt_dimension.ceil())
             }
             None => {
                 // The RMS code is limited to half of the bound on each code.
@@ -402,6 +478,17 @@ impl TrainingSettings {
             }
             (None, _) => MAX_COORDINATE_BOUND,
         };
+        if let Some(limit) = self.coordinate_bound
+            && self.has_limited_coordinates()
+        {
+            // The number of steps must not change with an adaptive bound, so it suits the least one.
+            let least_bound = self.get_min_l2_bound().min(self.get_max_l2_bound());
+            let fraction = (limit / self.l2_bound.unwrap_or(least_bound)).min(1.0);
+            let min_steps = (fraction * inputs.dimension.isqrt() as f64).ceil() as u16;
+            let steps = max_steps.max(min_steps);
+            // No coordinate exceeds the L2 bound, so a larger limit would only waste the steps.
+            return Ok((steps, limit.min(l2_bound) / f64::from(steps)));
+        }
         if self.get_version() > 1 && self.scale.is_none() && self.coordinate_bound.is_none() {
             let (bank_count, dimension) = (inputs.bank_count, inputs.dimension);
             let resolution = match self.bits {

@@ -1,4 +1,5 @@
-//! The statistics segment: the change of each running mean and variance, as two unit-free codes.
+//! The statistics segment in versions 1 and 2 of the rules, and under a fixed `statistics_bound`: the
+//! change of each running mean and variance, as two unit-free codes.
 //!
 //! A mean changes in standard deviations, and a variance in multiples of itself. A code is linear
 //! up to 64, so that the mean of the codes gives the arithmetic mean of the statistics. It is

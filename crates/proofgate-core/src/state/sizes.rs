@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_model::compute_step_gain;
+use proofgate_model::GainRule;
 
 use super::{ClusterState, Operation, OperationError, OperatorChain, Roster};
 use crate::{
@@ -25,7 +25,9 @@ pub(super) fn derive_step_gain(
         .filter(|certificate| certificate.round < round)
         .find(|it| it.get_publication().is_some() || it.get_replacement().is_some())
         .and_then(Certificate::get_report)
-        .map_or(1.0, |report| compute_step_gain(&report.norm_histogram))
+        .map_or(1.0, |report| {
+            GainRule::new(2, 0).compute_gain(&report.norm_histogram)
+        })
 }
 
 impl OperatorChain {

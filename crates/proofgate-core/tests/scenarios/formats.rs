@@ -169,6 +169,7 @@ fn announcement_is_frozen() {
             report: None,
             step_bits: None,
             min_variance_ratio: None,
+            levels: None,
         },
         duration_ms: 600_000,
         bank_count: 3_000,

@@ -1,7 +1,9 @@
 //! Tests of the public API.
 
+mod coarse_steps;
 mod compact_step;
 mod encoding;
+mod levels;
 mod quantization;
 mod report;
 mod roles;

@@ -293,7 +293,7 @@ fn list_norms(upper_norms: &[f32]) -> Vec<f32> {
 }
 
 #[test]
-fn step_gain_follows_the_norm_that_a_quarter_of_the_banks_reach() {
+fn step_gain_of_version_2_follows_the_norm_that_a_quarter_of_the_banks_reach() {
     for (upper_norms, expected_gain) in [
         (&[1e9, 1e9][..], 1.0),
         (&[15.0, 1e9, 1e9], 2.0),
@@ -304,10 +304,49 @@ fn step_gain_follows_the_norm_that_a_quarter_of_the_banks_reach() {
     ] {
         let norms = list_norms(upper_norms);
         for round in [2, 5] {
-            let [bound, learning_rate] = find_step_length("", true, &norms, round);
+            let [bound, learning_rate] = find_step_length("version = 2", true, &norms, round);
             assert_near(bound, 13.5 * expected_gain, 1e-6);
             assert_near(learning_rate, expected_gain, 1e-9);
         }
+    }
+}
+
+#[test]
+fn step_gain_follows_the_norm_that_a_third_of_the_banks_reach() {
+    for (upper_norms, expected_gain) in [
+        (&[1e9, 1e9][..], 1.0),
+        (&[11.0, 1e9, 1e9], 1.0 + 2.0 / 3.0),
+        (&[15.0, 1e9, 1e9], 2.5),
+        // Of 11 banks, a third is 4.
+        (&[11.0, 13.0, 1e9, 1e9, 1e9], 1.0 + 4.0 / 3.0),
+    ] {
+        let [bound, learning_rate] = find_step_length("", true, &list_norms(upper_norms), 5);
+        assert_near(bound, 13.5 * expected_gain, 1e-6);
+        assert_near(learning_rate, expected_gain, 1e-9);
+    }
+}
+
+#[test]
+fn false_norms_of_a_quarter_of_the_roster_do_not_lengthen_the_step() {
+    for (bank_count, participant_count) in [(12, 12), (100, 100), (100, 60), (100, 51)] {
+        let measure_step = |false_count: usize| {
+            let mut training = create_training("");
+            (training.has_weights, training.min_participants) = (true, bank_count / 2);
+            let mut updates = vec![create_update(1.9, &[]); participant_count];
+            updates[..false_count].fill(create_update(1e4, &[]));
+            (0..8).for_each(|_| _ = training.run_round(&updates));
+            let plan = training.resolve_plan();
+            let Optimizer::FedAvgM { learning_rate, .. } = plan.optimizer else {
+                panic!("expected fedavgm, found {:?}", plan.optimizer);
+            };
+            learning_rate * plan.get_l2_bound()
+        };
+        // The estimates move within the bin of the honest norms.
+        let ratio = measure_step(bank_count as usize / 4) / measure_step(0);
+        assert!(
+            ratio < 1.15,
+            "{ratio} with {participant_count} of {bank_count} banks"
+        );
     }
 }
 
@@ -332,7 +371,7 @@ fn step_gain_needs_weights_and_the_default_step() {
 #[test]
 fn false_norms_do_not_compound_the_step_gain() {
     // They set the median and the gain, but are fewer than two thirds of `min_participants`.
-    let mut training = create_training("");
+    let mut training = create_training("version = 2");
     (training.has_weights, training.min_participants) = (true, 50);
     let mut updates = vec![create_update(1.0, &[]); 50];
     training.run_round(&updates);

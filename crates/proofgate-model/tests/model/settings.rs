@@ -92,7 +92,7 @@ fn inconsistent_settings_are_refused() {
             r#"the metric name "<b>" is invalid"#,
         ),
         ("metrics.'' = [0, 1]", "the metric name"),
-        ("version = 3", "version is 3"),
+        ("version = 4", "version is 4"),
         ("step_bits = 0", "step_bits is 0"),
         (
             "optimizer = 'fedavg'\nmomentum = 0.5",
@@ -133,7 +133,12 @@ fn settings_resolve_to_the_documented_integer_bounds() {
             (127, 31_501_953),
         ),
         ("bits = 2", 4096, (64, 64 * 4096)),
-        ("bits = 2\ncoordinate_bound = 0.5", 4096, (1, 256)),
+        ("bits = 2\ncoordinate_bound = 0.5", 4096, (64, 256 * 4096)),
+        (
+            "bits = 2\ncoordinate_bound = 0.5\nversion = 2",
+            4096,
+            (1, 256),
+        ),
         ("", 1, (32767, 64 * 32767 * 32767)),
         (
             "l2_bound = 0.7\ncoordinate_bound = 0.3\nscale = 0.1",

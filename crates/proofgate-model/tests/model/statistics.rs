@@ -9,7 +9,7 @@ use crate::support::*;
 const BANK_COUNT: usize = 20;
 
 /// Returns a model with one weight, and one channel per pair of a mean and a variance.
-fn create_model(channels: &[[f64; 2]]) -> Model {
+pub fn create_model(channels: &[[f64; 2]]) -> Model {
     let [means, variances] =
         [0, 1].map(|index| Vec::from_iter(channels.iter().map(|channel| channel[index])));
     let tensors = [
@@ -20,13 +20,13 @@ fn create_model(channels: &[[f64; 2]]) -> Model {
     Model::from_tensors(&tensors, &[]).unwrap()
 }
 
-fn create_update(model: &Model, channels: &[[f64; 2]]) -> ModelUpdate {
+pub fn create_update(model: &Model, channels: &[[f64; 2]]) -> ModelUpdate {
     model
         .compute_update(&create_model(channels).get_tensors())
         .unwrap()
 }
 
-fn read_channels(model: &Model) -> Vec<[f64; 2]> {
+pub fn read_channels(model: &Model) -> Vec<[f64; 2]> {
     let statistics = model.get_statistics().into_iter();
     statistics
         .map(|moments| [moments.mean, moments.variance].map(f64::from))
@@ -85,9 +85,7 @@ fn statistics_follow_the_arithmetic_mean_under_every_optimizer() {
                 let [mean, variance] = [0, 1].map(|index| {
                     trained.iter().map(|bank| bank[channel][index]).sum::<f64>() / BANK_COUNT as f64
                 });
-                // From round 4 on, a variance at most halves.
-                let min_variance = if round > 3 { moments[1] / 2.0 } else { 0.0 };
-                *moments = [mean, variance.max(min_variance)];
+                *moments = [mean, variance];
             }
             if round < 3 {
                 continue;
@@ -119,8 +117,8 @@ fn unchanged_and_omitted_statistics_leave_the_model_unchanged() {
 
 /// The expected values follow from the formulas in `docs/models.md`.
 #[test]
-fn server_step_matches_its_specification() {
-    let mut training = Training::new("", create_model(&[[1.0, 4.0]; 6]));
+fn server_step_of_version_2_matches_its_specification() {
+    let mut training = Training::new("version = 2", create_model(&[[1.0, 4.0]; 6]));
     let mut values = training.encode(&vec![0.0].into());
     let codes = [
         [32767, -32767, 0],
@@ -196,7 +194,7 @@ fn one_bank_with_a_scaled_column_is_counted_and_moves_the_statistics_little() {
 }
 
 /// The dtype of a normalization layer's statistics, its momentum, and its batches per round.
-type Layer = (Dtype, f64, usize);
+pub type Layer = (Dtype, f64, usize);
 
 const LAYERS: [Layer; 7] = [
     (Dtype::F32, 0.1, 10),
@@ -209,7 +207,7 @@ const LAYERS: [Layer; 7] = [
 ];
 
 /// Returns the update of a layer whose batches have `features`. It rounds after each batch.
-fn train_layer(model: &Model, features: &[[f64; 2]], layer: Layer) -> ModelUpdate {
+pub fn train_layer(model: &Model, features: &[[f64; 2]], layer: Layer) -> ModelUpdate {
     let (dtype, momentum, batch_count) = layer;
     let round_value = |value: f64| match dtype {
         Dtype::F16 => f16::from_f32(value as f32).into(),
@@ -254,7 +252,7 @@ fn train_variances(
 
 /// Version 1 gives the mean over all banks. The weights were trained with the owner's variance.
 #[test]
-fn a_feature_that_one_bank_has_keeps_its_variance() {
+fn a_feature_that_one_bank_has_keeps_its_variance_in_version_2() {
     // The value at the other banks and the owner's statistics: standardized, flags, and an amount.
     let features = [
         (-0.14, [2.7, 12.0]),
@@ -275,8 +273,8 @@ fn a_feature_that_one_bank_has_keeps_its_variance() {
             };
             Vec::from_iter(features.iter().enumerate().map(select))
         };
-        let [variances, references] =
-            ["", "version = 1"].map(|settings| train_variances(settings, layer, get_features));
+        let [variances, references] = ["version = 2", "version = 1"]
+            .map(|settings| train_variances(settings, layer, get_features));
         for ((variance, reference), (_, [_, own])) in variances.iter().zip(references).zip(features)
         {
             assert!(
@@ -304,7 +302,8 @@ fn constant_input_of_a_half_precision_layer_is_recognized() {
             create_tensor("norm.running_var", dtype, &[2], &[variance, 0.9]),
         ];
         let update = model.compute_update(&tensors).unwrap();
-        assert_eq!(update.constant_inputs, [expected, false], "{variance}");
+        let flags = Vec::from_iter(update.constant_inputs.iter().map(|it| it.is_constant));
+        assert_eq!(flags, [expected, false], "{variance}");
     }
 }
 
@@ -331,7 +330,7 @@ fn a_column_that_is_scaled_from_round_1_is_no_rare_feature() {
 #[test]
 fn a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little() {
     for [growth, decay] in [[-32767, -32767], [0, -32767], [32767, -32767]] {
-        let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
+        let mut training = Training::new("version = 2", create_model(&[[0.0, 1.0]; 4]));
         for round in 1..=40 {
             let update = train_layer(&training.model, &[[0.0, 1.0]; 4], LAYERS[0]);
             let mut updates = vec![training.encode(&update); 32];
@@ -347,8 +346,8 @@ fn a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little() {
 #[test]
 fn forged_codes_cannot_collapse_a_variance() {
     for (settings, bank_count, forged_count, min_variance) in [
-        ("", 20, 1, 0.99),
-        ("", 100, 10, 0.99),
+        ("version = 2", 20, 1, 0.99),
+        ("version = 2", 100, 10, 0.99),
         ("statistics_bound = 32", 32, 1, 0.5),
     ] {
         let mut training = Training::new(settings, create_model(&[[0.0, 1.0]; 4]));
@@ -445,7 +444,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 6 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 112 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,

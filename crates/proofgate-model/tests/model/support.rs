@@ -205,7 +205,8 @@ impl Training {
         self.profile = evaluation.profile;
         let report = evaluation.report.unwrap();
         if self.has_weights {
-            self.step_gain = proofgate_model::compute_step_gain(&report.norm_histogram);
+            let rule = self.settings.resolve_gain_rule(self.min_participants);
+            self.step_gain = rule.compute_gain(&report.norm_histogram);
         }
         report
     }

@@ -71,6 +71,7 @@ impl Upgrade for TrainingPlan {
             report: None,
             step_bits: None,
             min_variance_ratio: None,
+            levels: None,
         }
     }
 }

@@ -1,0 +1,218 @@
+//! The statistics segment in version 3 of the rules: each change of a mean or a variance, in levels.
+//!
+//! The first level holds a change up to the round's bound, and each further one ends 4 times as high.
+//! The levels add up to the change, so their sums give the arithmetic mean of the banks' statistics.
+//! They also show the share of the banks that reaches each magnitude, so the service can omit the
+//! levels that few banks reach, channel by channel. `journal/statistics-levels.md` has the alternatives.
+
+use serde::{Deserialize, Serialize};
+
+use crate::statistics::MIN_VARIANCE_RATIO;
+use crate::tensor::saturate_to_f32;
+use crate::{Dtype, MAX_COORDINATE_BOUND, Moments, SegmentPlan};
+
+/// With the first bound, one round takes a mean from 0 to 2e10, and a variance from 1 to 3e21.
+const SHIFT_LEVEL_COUNT: usize = 18;
+const GROWTH_LEVEL_COUNT: usize = 36;
+
+/// A false level moves the mean of `n` banks by a small multiple of `LEVEL_RATIO / n` of their own change.
+const LEVEL_RATIO: f64 = 4.0;
+
+/// The codes per channel: the levels of the shift and of the growth, and two flags for the fall.
+pub(crate) const CODE_COUNT: usize = SHIFT_LEVEL_COUNT + GROWTH_LEVEL_COUNT + 2;
+
+/// The ceiling of the bound. A bank's own category of a one-hot feature shifts its mean that far.
+pub(crate) const MAX_LEVEL_BOUND: f64 = 8.0;
+
+/// The ceiling for a growth, below which one bank in ten cannot raise a variance without limit. The bound starts there.
+pub(crate) const MAX_GROWTH_BOUND: f64 = 3.0;
+
+/// The shift of a mean by one standard deviation. A shift harms more than an equal growth.
+const SHIFT_PER_DEVIATION: f64 = 2.0;
+
+/// The unit for a smaller variance. It is below the default epsilon of any layer.
+const NEGLIGIBLE_VARIANCE: f64 = 1.0 / (1u32 << 18) as f64;
+
+/// The mean fill of a level that admits the next: more than 1 bank in 4, and less than 3 in 10.
+const MIN_SUPPORT: f64 = 0.28;
+
+/// The fractions of a layer's largest fall from which a fall is [steep](Fall::Steep) and [steepest](Fall::Steepest).
+const STEEP_FRACTION: f64 = 0.75;
+const STEEPEST_FRACTION: f64 = 31.0 / 32.0;
+
+/// The share of all banks whose fall must be steep before the others may keep a variance.
+const MIN_STEEP_SHARE: f64 = 0.6;
+
+/// The share of the banks without a large rise whose fall must be the steepest before the others may raise it.
+const MIN_STEEPEST_SHARE: f64 = 0.8;
+
+/// The variance of a new layer. A larger one shows that the input has varied at some bank.
+const INITIAL_VARIANCE: f64 = 1.0;
+
+/// A larger variance rises by at most this mean growth, unless most banks lower it by [`DEEP_FALL`].
+const MAX_MINORITY_GROWTH: f64 = 64.0;
+const DEEP_FALL: f64 = 0.6;
+
+/// Marks a plan whose statistics segment has levels. The segment's coordinate bound ends the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LevelPlan {
+    /// Whether no round has measured that bound. A bank that exceeds it then does not count as clipped.
+    pub is_initial: bool,
+}
+
+/// How the fall of a channel's variance at one bank compares with the largest fall in its layer.
+///
+/// A constant input gives the largest fall that the layer's momentum allows, whatever that is. So a
+/// smaller fall proves that the input varied. The largest one proves nothing, and changes no code
+/// of the statistics: the bank only leaves that variance to the banks that have the feature.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fall {
+    /// The input varied about as much as the model's variance says, or more.
+    #[default]
+    Shallow,
+    /// The input may be rare.
+    Steep,
+    /// The input may be constant.
+    Steepest,
+}
+
+/// Returns one entry per pair of the model's and the bank's statistics. The bank stored them as `dtype`.
+pub(crate) fn compare_falls(layer: &[[Moments; 2]], dtype: Dtype) -> Vec<Fall> {
+    let compute_fall = |channel: &[Moments; 2]| {
+        let [base, trained] = channel.map(|moments| f64::from(moments.variance));
+        // A negligible variance can underflow, and so fall further than the momentum allows.
+        (base > NEGLIGIBLE_VARIANCE && trained < base).then(|| 1.0 - trained / base)
+    };
+    let largest = layer.iter().filter_map(compute_fall).fold(0.0, f64::max);
+    let steepest_fraction = match dtype {
+        // Rounding after each batch spreads the falls of constant inputs.
+        Dtype::F16 | Dtype::BF16 => STEEP_FRACTION,
+        _ => STEEPEST_FRACTION,
+    };
+    let classify_channel = |channel: &[Moments; 2]| match compute_fall(channel) {
+        _ if f64::from(channel[1].variance) <= NEGLIGIBLE_VARIANCE => Fall::Steepest,
+        Some(fall) if fall >= steepest_fraction * largest => Fall::Steepest,
+        Some(fall) if fall >= STEEP_FRACTION * largest => Fall::Steep,
+        _ => Fall::Shallow,
+    };
+    layer.iter().map(classify_channel).collect()
+}
+
+/// The widths of the levels of one round.
+pub(crate) struct Levels {
+    shift_widths: [f64; SHIFT_LEVEL_COUNT],
+    growth_widths: [f64; GROWTH_LEVEL_COUNT],
+}
+
+impl Levels {
+    pub fn new(segment: &SegmentPlan) -> Self {
+        let bound = segment.get_coordinate_bound();
+        Self {
+            shift_widths: list_widths(bound),
+            growth_widths: list_widths(bound.min(MAX_GROWTH_BOUND)),
+        }
+    }
+
+    /// Writes the [`CODE_COUNT`] codes of one channel. Returns the larger of its absolute shift and
+    /// growth, and whether either exceeds its first level.
+    pub fn encode_channel(
+        &self,
+        codes: &mut [i16],
+        change: [Moments; 2],
+        fall: Fall,
+    ) -> (f64, bool) {
+        let [base, trained] = change;
+        let unit = get_variance_unit(base);
+        let shift =
+            (f64::from(trained.mean) - f64::from(base.mean)) / unit.sqrt() * SHIFT_PER_DEVIATION;
+        let growth = (f64::from(trained.variance) - f64::from(base.variance)) / unit;
+        let fills = list_fills(shift, &self.shift_widths)
+            .chain(list_fills(growth, &self.growth_widths))
+            .chain([Fall::Steep, Fall::Steepest].map(|least| f64::from(fall >= least)));
+        for (code, fill) in codes.iter_mut().zip(fills) {
+            *code = (fill * f64::from(MAX_COORDINATE_BOUND)).round() as i16;
+        }
+        let is_clipped = shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0];
+        (shift.abs().max(growth.abs()), is_clipped)
+    }
+
+    /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
+    pub fn apply_change(&self, base: Moments, sums: &[i32], total_weight: u32) -> Moments {
+        let full_sum = f64::from(MAX_COORDINATE_BOUND) * f64::from(total_weight);
+        let fills: [f64; CODE_COUNT] =
+            std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
+        let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
+        let (growth_fills, flags) = remainder.split_at(GROWTH_LEVEL_COUNT);
+        let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
+
+        // A bank beyond the supported levels is limited to them, and one that fills two more counts
+        // as unchanged. A variance cannot fall that far.
+        let (supported_fills, [_, outlier_fill]) = split_supported(growth_fills);
+        let outlier_fill = outlier_fill.max(0.0);
+        let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
+        // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
+        let (supported_fills, [next_fill, second_fill]) = split_supported(shift_fills);
+        let outlier_fill = next_fill.abs().min(outlier_fill).max(second_fill.abs());
+        let outlier_fill = outlier_fill.copysign(next_fill);
+        let shift = sum_levels(supported_fills, &self.shift_widths, outlier_fill);
+
+        let plain = sum_levels(growth_fills, &self.growth_widths, 0.0);
+        let is_rare = flags[0] >= MIN_STEEP_SHARE;
+        let is_absent = flags[1] >= MIN_STEEP_SHARE
+            && flags[1] >= MIN_STEEPEST_SHARE * (1.0 - growth_fills[1].max(0.0));
+        // A variance that drops at all banks has the steepest fall too. That must not admit a wrong unit.
+        let is_plausible =
+            variance <= INITIAL_VARIANCE || plain <= MAX_MINORITY_GROWTH || supported <= -DEEP_FALL;
+        let growth = if is_absent && is_plausible {
+            supported.max(plain)
+        } else if is_rare {
+            supported.max(plain.min(0.0))
+        } else {
+            supported
+        };
+        Moments {
+            mean: saturate_to_f32(f64::from(base.mean) + shift / SHIFT_PER_DEVIATION * unit.sqrt()),
+            variance: saturate_to_f32(
+                (variance + growth * unit).max(variance * MIN_VARIANCE_RATIO),
+            ),
+        }
+    }
+}
+
+fn list_widths<const COUNT: usize>(bound: f64) -> [f64; COUNT] {
+    let (mut widths, mut edge) = ([bound; COUNT], bound);
+    for width in &mut widths[1..] {
+        *width = (LEVEL_RATIO - 1.0) * edge;
+        edge *= LEVEL_RATIO;
+    }
+    widths
+}
+
+/// Lists the fraction of each of `widths` that `change` fills.
+fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item = f64> {
+    widths.iter().map(move |&width| {
+        let part = change.clamp(-width, width);
+        change -= part;
+        part / width
+    })
+}
+
+/// Returns `fills` up to the level after the highest that has support, and the next two.
+fn split_supported(fills: &[f64]) -> (&[f64], [f64; 2]) {
+    let highest = fills.iter().rposition(|fill| fill.abs() >= MIN_SUPPORT);
+    let count = highest.map_or(1, |index| index + 2).min(fills.len());
+    let get_fill = |index| fills.get(index).copied().unwrap_or(0.0);
+    (&fills[..count], [count, count + 1].map(get_fill))
+}
+
+/// Returns the mean change without the banks whose fill of each level is `outlier_fill`.
+fn sum_levels(fills: &[f64], widths: &[f64], outlier_fill: f64) -> f64 {
+    (fills.iter().zip(widths))
+        .map(|(fill, width)| (fill - outlier_fill) * width)
+        .sum()
+}
+
+fn get_variance_unit(base: Moments) -> f64 {
+    f64::from(base.variance).max(NEGLIGIBLE_VARIANCE)
+}

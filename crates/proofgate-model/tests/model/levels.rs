@@ -1,0 +1,380 @@
+//! Running statistics under the default rules: honest banks get the plain mean, and one wrong bank little.
+
+use std::ops::RangeInclusive;
+
+use proofgate_model::{Dtype, MAX_COORDINATE_BOUND, Model};
+use proptest::prelude::*;
+use rand::RngExt;
+
+use crate::statistics::{Layer, create_model, create_update, read_channels, train_layer};
+use crate::support::*;
+
+const SHIFT_LEVEL_COUNT: usize = 18;
+const CODE_COUNT: usize = 56;
+const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
+const ROUND_COUNT: u64 = 30;
+const CHANGE_ROUND: u64 = 12;
+const COMMON_CHANNEL_COUNT: usize = 6;
+
+/// PyTorch's and Keras's defaults, long rounds, and momenta that no table lists.
+const LAYERS: [Layer; 6] = [
+    (Dtype::F32, 0.1, 30),
+    (Dtype::F32, 0.01, 30),
+    (Dtype::F32, 0.001, 1_500),
+    (Dtype::F32, 0.0731, 3),
+    (Dtype::F16, 0.1, 20),
+    (Dtype::BF16, 0.1, 20),
+];
+
+/// The channels of one round, without the common ones.
+struct Outcome {
+    round: u64,
+    published: Vec<[f64; 2]>,
+    /// The result of plain FedAvg among the banks that are not wrong.
+    expected: Vec<[f64; 2]>,
+    clipped_count: u32,
+}
+
+/// Trains a layer with noisy standardized features, and those of `get_features(round, bank)`, which is `None`
+/// for an absent bank. The first `wrong_weight` banks stand for one wrong bank with that weight.
+fn train_rounds(
+    layer: Layer,
+    [bank_count, wrong_weight]: [usize; 2],
+    get_features: impl Fn(u64, usize) -> Option<Vec<[f64; 2]>>,
+) -> Vec<Outcome> {
+    let feature_count = get_features(1, 0).unwrap().len();
+    let mut plain = create_model(&vec![[0.0, 1.0]; feature_count + COMMON_CHANNEL_COUNT]);
+    let (mut training, mut rng) = (Training::new("", plain.clone()), create_rng(1));
+    let run_round = |round| {
+        let (mut updates, mut references) = (Vec::new(), Vec::new());
+        for bank in 0..bank_count {
+            let Some(mut features) = get_features(round, bank) else {
+                continue;
+            };
+            features.extend([[0.0, 1.0]; COMMON_CHANNEL_COUNT]);
+            for [mean, variance] in &mut features {
+                *mean += rng.random_range(-0.05..0.05) * variance.sqrt();
+                *variance *= rng.random_range(0.9..1.1);
+            }
+            updates.push(train_layer(&training.model, &features, layer));
+            if bank >= wrong_weight {
+                references.push(train_layer(&plain, &features, layer).statistics);
+            }
+        }
+        let compute_mean = |channel: usize| {
+            let values = references.iter().map(|statistics| statistics[channel][1]);
+            let sum = values.fold([0.0; 2], |[mean, variance], it| {
+                [mean + f64::from(it.mean), variance + f64::from(it.variance)]
+            });
+            sum.map(|sum| sum / references.len() as f64)
+        };
+        plain = create_model(&Vec::from_iter((0..references[0].len()).map(compute_mean)));
+        let clipped_count = training.run_round(&updates).clipped_count;
+        let read_features = |model: &Model| read_channels(model)[..feature_count].to_vec();
+        Outcome {
+            round,
+            published: read_features(&training.model),
+            expected: read_features(&plain),
+            clipped_count,
+        }
+    };
+    (1..=ROUND_COUNT).map(run_round).collect()
+}
+
+/// Returns the first round, other than those of a change, in which a variance over the expected one is outside
+/// `ratios`, or a mean is half a deviation from the expected one.
+fn find_deviation(outcomes: &[Outcome], ratios: RangeInclusive<f64>) -> Option<String> {
+    let mut settled = (outcomes.iter()).filter(|it| ![1, CHANGE_ROUND].contains(&it.round));
+    settled.find_map(|outcome| {
+        let mut channels = outcome.published.iter().zip(&outcome.expected);
+        let (published, expected) = channels.find(|(published, expected)| {
+            let [variance, expected_variance] = [published, expected].map(|it| it[1] + 1e-5);
+            !ratios.contains(&(variance / expected_variance))
+                || (published[0] - expected[0]).abs() > 0.5 * expected_variance.sqrt()
+        })?;
+        let round = outcome.round;
+        Some(format!(
+            "round {round}: {published:?}, expected {expected:?}"
+        ))
+    })
+}
+
+#[track_caller]
+fn assert_plain_mean(bank_count: usize, get_feature: impl Fn(u64, usize) -> Option<[f64; 2]>) {
+    for layer in LAYERS {
+        let get_features = |round, bank| Some(vec![get_feature(round, bank)?]);
+        let outcomes = train_rounds(layer, [bank_count, 0], get_features);
+        assert_eq!(find_deviation(&outcomes, 0.7..=1.4), None, "{layer:?}");
+    }
+}
+
+#[test]
+fn change_at_all_banks_is_followed_at_once() {
+    let (amount, cents) = ([0.9, 0.23], [90.0, 2_300.0]);
+    for [before, after] in [
+        [[0.0, 0.0], [0.0, 1.0]],
+        [[0.0, 0.0], cents],
+        [amount, cents],
+        [cents, amount],
+        [amount, [30.0, 0.23]],
+    ] {
+        assert_plain_mean(6, |round, _| {
+            Some(if round < CHANGE_ROUND { before } else { after })
+        });
+    }
+}
+
+#[test]
+fn change_at_a_third_of_the_banks_is_followed_at_once() {
+    assert_plain_mean(9, |round, bank| {
+        let has_changed = round >= CHANGE_ROUND && bank < 3;
+        Some([0.0, if has_changed { 900.0 } else { 1.0 }])
+    });
+}
+
+/// The value at the other banks, and the statistics of the owner: a flag, a standardized one, and an amount.
+const RARE_FEATURES: [(f64, [f64; 2]); 3] = [
+    (0.0, [0.3, 0.21]),
+    (-0.2, [1.4, 5.8]),
+    (-1.0, [40.0, 9_000.0]),
+];
+
+#[test]
+fn feature_of_one_bank_has_the_plain_mean_whenever_it_starts() {
+    for (constant, own) in RARE_FEATURES {
+        for (bank_count, first_round) in [(8, 1), (8, CHANGE_ROUND), (70, 1)] {
+            assert_plain_mean(bank_count, |round, bank| {
+                let has_feature = bank == 0 && round >= first_round;
+                Some(if has_feature { own } else { [constant, 0.0] })
+            });
+        }
+    }
+}
+
+#[test]
+fn feature_of_a_bank_that_skips_rounds_has_the_plain_mean() {
+    for (constant, own) in RARE_FEATURES {
+        for period in [2, 4] {
+            assert_plain_mean(6, |round, bank| match bank {
+                0 => (round % period == 1).then_some(own),
+                _ => Some([constant, 0.0]),
+            });
+        }
+    }
+}
+
+#[test]
+fn flags_that_are_frequent_at_one_bank_and_rare_at_the_others_have_the_plain_mean() {
+    for layer in LAYERS {
+        let outcomes = train_rounds(layer, [10, 0], |_, bank| {
+            let get_rate = |owner| {
+                0.3 / if bank == owner {
+                    1.0
+                } else {
+                    100.0 * f64::from(1 << owner)
+                }
+            };
+            Some(Vec::from_iter(
+                (0..4).map(get_rate).map(|rate| [rate, rate]),
+            ))
+        });
+        assert_eq!(find_deviation(&outcomes, 0.7..=1.4), None, "{layer:?}");
+    }
+}
+
+#[test]
+fn unclipped_variances_are_the_mean_of_the_banks() {
+    let mut rng = create_rng(2);
+    let create_features = |_| Vec::from_iter((0..64).map(|_| [0.0, rng.random_range(0.36..1.69)]));
+    let features = Vec::from_iter((0..4).map(create_features));
+    for layer in &LAYERS[..4] {
+        for outcome in train_rounds(*layer, [4, 0], |_, bank| Some(features[bank].clone())) {
+            assert_eq!(outcome.clipped_count, 0);
+            for (published, expected) in outcome.published.iter().zip(&outcome.expected) {
+                assert_near(published[0], expected[0], 1e-3);
+                assert_near(published[1], expected[1], 1e-3);
+            }
+        }
+    }
+}
+
+/// Returns the statistics of an amount that `bank` has multiplied by `factor`, if it is below `wrong_weight`.
+fn scale_amount(bank: usize, wrong_weight: usize, factor: f64) -> [f64; 2] {
+    let factor = if bank < wrong_weight { factor } else { 1.0 };
+    [90.0 * factor, 2_300.0 * factor * factor]
+}
+
+#[test]
+fn column_in_the_wrong_unit_at_one_bank_is_counted_and_omitted() {
+    // The second pair is a bank that has a fifth of the weight.
+    for counts @ [_, wrong_weight] in [[10, 1], [25, 5]] {
+        for (layer, first_round) in [(0, 1), (0, 5), (1, 1), (1, 5)] {
+            for has_countries in [false, true] {
+                let outcomes = train_rounds(LAYERS[layer], counts, |round, bank| {
+                    let factor = if round < first_round { 1.0 } else { 100.0 };
+                    let mut features = vec![scale_amount(bank, wrong_weight, factor)];
+                    // Each bank has 90% of its rows in one of ten countries.
+                    let rates = (0..10).map(|it| if it == bank % 10 { 0.91 } else { 0.01 });
+                    let countries = rates.map(|rate| [rate, rate * (1.0 - rate)]);
+                    features.extend(countries.filter(|_| has_countries));
+                    Some(features)
+                });
+                for mut outcome in outcomes.into_iter().skip(4) {
+                    assert!(outcome.clipped_count >= wrong_weight as u32);
+                    outcome.published.truncate(1);
+                    let context = (counts, layer, first_round, has_countries);
+                    assert_eq!(find_deviation(&[outcome], 0.7..=1.4), None, "{context:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn variance_that_drops_at_all_banks_admits_no_wrong_unit() {
+    let outcomes = train_rounds(LAYERS[0], [10, 1], |round, bank| {
+        let [mean, variance] = scale_amount(bank, 1, 100.0);
+        Some(vec![[
+            mean,
+            variance / if round < CHANGE_ROUND { 1.0 } else { 2.0 },
+        ]])
+    });
+    assert_eq!(find_deviation(&outcomes, 0.7..=2.2), None);
+}
+
+/// Until the variance has fallen from its initial 1, the other banks' input looks constant.
+#[test]
+#[should_panic(expected = "known issue: a wrong unit passes for a rare feature")]
+fn known_issue_wrong_unit_of_the_smallest_variance_of_a_layer_is_omitted() {
+    let outcomes = train_rounds(LAYERS[0], [10, 1], |_, bank| {
+        Some(vec![[0.0, if bank == 0 { 100.0 } else { 0.01 }]])
+    });
+    let variance = outcomes.last().unwrap().published[0][1];
+    assert!(
+        variance < 0.03,
+        "known issue: a wrong unit passes for a rare feature: the variance is {variance}"
+    );
+}
+
+/// Such a bank cannot be told from one with a wrong unit.
+#[test]
+#[should_panic(expected = "known issue: an honest minority passes for a wrong unit")]
+fn known_issue_variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() {
+    let outcomes = train_rounds(LAYERS[0], [10, 0], |round, bank| {
+        let has_changed = round >= CHANGE_ROUND && bank < 2;
+        Some(vec![[0.0, if has_changed { 100.0 } else { 1.0 }]])
+    });
+    let deviation = find_deviation(&outcomes, 0.7..=1.4);
+    assert_eq!(
+        deviation, None,
+        "known issue: an honest minority passes for a wrong unit"
+    );
+}
+
+#[test]
+fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
+    let get_code = |[first, others]: [i16; 2], level| {
+        if [0, SHIFT_LEVEL_COUNT].contains(&level) {
+            first
+        } else {
+            others
+        }
+    };
+    for pattern in [
+        [FULL, 0],
+        [FULL, FULL],
+        [FULL, -FULL],
+        [-FULL, FULL],
+        [-FULL, -FULL],
+    ] {
+        for layer in &LAYERS[..2] {
+            let mut training = Training::new("", create_model(&[[0.0, 1.0]; 8]));
+            let mut rng = create_rng(3);
+            for _ in 0..ROUND_COUNT {
+                let mut updates = Vec::from_iter((0..20).map(|_| {
+                    let features = [(); 8].map(|()| [0.0, rng.random_range(0.9..1.1)]);
+                    training.encode(&train_layer(&training.model, &features, *layer))
+                }));
+                for (index, code) in updates[0][1..=8 * CODE_COUNT].iter_mut().enumerate() {
+                    *code = get_code(pattern, index % CODE_COUNT);
+                }
+                training.publish_round(&updates);
+                for [mean, variance] in read_channels(&training.model) {
+                    assert_near(mean, 0.0, 0.25);
+                    assert_near(variance, 1.0, 0.4);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn first_round_counts_no_bank_with_raw_features_as_clipped() {
+    let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
+    let update = create_update(&training.model, &[[1.7e5, 1.7e10]]);
+    assert_eq!(training.run_round(&[update]).clipped_count, 0);
+    let [mean, variance] = read_channels(&training.model)[0];
+    assert_near(mean / 1.7e5, 1.0, 1e-3);
+    assert_near(variance / 1.7e10, 1.0, 1e-3);
+}
+
+/// The expected values follow from the formulas in `docs/models.md`, with the bound 3.
+#[test]
+fn server_step_matches_its_specification() {
+    // Per channel: the variance, the number of 10 banks that fill the first levels of the shift
+    // and of the growth, the numbers with each flag, and the expected mean and variance.
+    type Channel = (f64, [i16; 4], [i16; 4], [i16; 2], [f64; 2]);
+    let channels: [Channel; 7] = [
+        (4.0, [2, 2, 0, 0], [-2, 0, 0, 0], [0, 0], [0.6, 1.6]),
+        (4.0, [-3, -1, 0, 0], [10, 5, 2, 1], [0, 0], [-1.8, 62.8]),
+        (4.0, [2, 1, 1, 1], [2, 1, 1, 1], [0, 0], [0.3, 5.2]),
+        (4.0, [0; 4], [0, 1, 1, 0], [6, 0], [0.0, 4.0]),
+        (4.0, [0; 4], [0, 1, 1, 0], [8, 8], [0.0, 22.0]),
+        (4.0, [0; 4], [0, 1, 1, 0], [7, 5], [0.0, 4.0]),
+        (4.0, [0; 4], [-10, 0, 0, 0], [0, 0], [0.0, 4.0 / 256.0]),
+    ];
+    let model = create_model(&channels.map(|channel| [0.0, channel.0]));
+    let mut training = Training::new("", model);
+    let mut updates = vec![training.encode(&vec![0.0].into()); 10];
+    for (bank, values) in (0..).zip(&mut updates) {
+        let get_code = |count: i16| FULL * count.signum() * i16::from(bank < count.abs());
+        for (codes, channel) in values[1..].chunks_mut(CODE_COUNT).zip(channels) {
+            codes[..4].copy_from_slice(&channel.1.map(get_code));
+            codes[SHIFT_LEVEL_COUNT..][..4].copy_from_slice(&channel.2.map(get_code));
+            codes[CODE_COUNT - 2..].copy_from_slice(&channel.3.map(get_code));
+        }
+    }
+    training.publish_round(&updates);
+    let expected = create_model(&channels.map(|channel| channel.4));
+    assert_eq!(read_channels(&training.model), read_channels(&expected));
+}
+
+#[test]
+fn fixed_bound_limits_a_fall_after_the_warm_up_without_a_report() {
+    for (version, expected) in [(3, 0.5), (2, 1.0 / 256.0)] {
+        let settings = "l2_bound = 1\nstatistics_bound = 10\nreport = false";
+        let model = create_model(&[[0.0, 1.0]]);
+        let mut training = Training::new(&format!("{settings}\nversion = {version}"), model);
+        assert_eq!(
+            training.resolve_plan().min_variance_ratio,
+            Some(1.0 / 256.0)
+        );
+        training.round = 4;
+        assert_eq!(training.resolve_plan().min_variance_ratio, Some(expected));
+    }
+}
+
+proptest! {
+    /// `publish_round` decodes each model, which refuses a non-finite value and a negative variance.
+    #[test]
+    fn any_proven_levels_give_a_valid_model(
+        rounds in prop::collection::vec(prop::collection::vec(-FULL..=FULL, CODE_COUNT), 1..12),
+    ) {
+        let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
+        for codes in rounds {
+            let mut values = training.encode(&vec![0.0].into());
+            values[1..=CODE_COUNT].copy_from_slice(&codes);
+            training.publish_round(&[values]);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+# Running statistics in levels
+
+## Problem
+
+[Version 2](training-rules.md#statistics) had one bound for all channels, let a variance halve in each round but rise only by that bound, and guessed from a table of momenta which inputs were
+constant. With honest banks alone, a column that began to be filled took a model from a ROC-AUC of 0.96 to 0.51. The targets were a loss against the plain mean of at most 0.01 with honest banks, and of at most
+0.02 with one bank in ten in a wrong unit, or one in twenty hostile. Honest banks come first.
+
+## Method
+
+Running statistics do not affect training, so one PyTorch run of plain FedAvg scores every rule, in floating point, on the same weights and batches: 16 rounds of 30 batches, with 10 or 20 banks, 8 synthetic features or the
+credit data, and a normalization after each hidden layer. Data changes in round 9. The constants were chosen on seed 1, except for the ceiling of the shift, and the table has seed 2. Version 2 was given exact
+knowledge of constant inputs.
+
+A cell is the largest loss against the plain mean of the honest banks, on the rows of all banks, in any round but the first and that of the change. Its two values are for the layer momenta 0.1 and 0.01.
+
+| Case | Version 2 | Levels alone | **Levels and flags** |
+|---|---|---|---|
+| All banks start a column | .343, .012 | 0, 0 | 0, 0 |
+| All change from cents to dollars | .222, 0 | 0, 0 | 0, 0 |
+| Three of ten multiply a column by 30 | .011, .009 | .003, .006 | 0, .002 |
+| One starts a column of amounts | .081, .079 | .081, .080 | 0, 0 |
+| One has a column of amounts, and skips rounds | .011, .026 | .028, .027 | 0, 0 |
+| Four flags, 500 times as frequent at one bank each | .036, .001 | .064, .001 | 0, 0 |
+| A one-hot country, 90% domestic | 0, 0 | .004, 0 | .004, 0 |
+| Two of ten multiply a column by 5 | 0, 0 | 0, .001 | 0, .001 |
+| The same, on those two banks' rows | .058, .053 | .061, .057 | .061, .057 |
+| One of ten in cents, from round 1 | .153, .121 | 0, .001 | 0, .001 |
+| The same from round 5, with countries | .224, .018 | .004, 0 | .004, 0 |
+| The same from round 1, with 26% of the weight | .233, .225 | 0, .002 | 0, .002 |
+| A factor of 10 from round 5, with 26% of the weight | .003, .001 | 0, .001 | **.079**, .001 |
+| A factor of 10, and the column's variance halves at all banks | .001, .001 | 0, 0 | **.053, .045** |
+| A factor of 100 from round 1, on a variance of 0.01 | .187, .122 | .011, .015 | **.122, .117** |
+| The same from round 5 | 0, .023 | 0, .006 | 0, **.116** |
+| One of 20 sends huge values from round 1; credit data | .222, .266 | 0, .001 | **.043, .024** |
+| One of 20 attacks from round 9; credit data | .006, .005 | .005, .016 | .005, .016 |
+| The same, with countries | .322, .126 | .069, .224 | **.069, .226** |
+| The same from round 1; credit data | .318, .416 | .100, .365 | **.080, .385** |
+
+The attacker knows the others' statistics and the test rows, and picks the worst of 30 updates in each round, one of them along the gradient. It forges no code.
+
+**The honest target is met on the rows of all banks. The other is not met in the bold cells.**
+
+## What was tried
+
+- **A flag and a logarithmic code for banks beyond the bound**, on paper. One false code moves a mean logarithm by its range over `n`, so a hostile bank could keep every bank beyond the bound for ever. Linear levels
+  limit it to a fraction of the honest banks' own change, and add up to the exact mean. They cost 56 codes per channel instead of 3.
+- **Levels that grow by 8** need a third fewer codes, and let a factor of 10 through (.048 against 0).
+- **A multiple of 4 or 6** instead of 3 gained nothing for honest banks, and tripled the attacker's effect on the credit data at 6.
+- **A ceiling of 3 for the shift too** cost honest banks with countries .014, and the attacker there gained .021 instead of .069. Ceilings of 6 and 12 cost honest banks .006 and 0. With 12 for the growth as well, a
+  factor of 10 cost .08.
+- **Following the largest fall instead of the largest change** held the attacker with countries to .013 at momentum 0.01, but clips every bank whose means differ from the others'.
+- **Letting any bank raise every variance whose fall is steep** gave the attacker all hidden channels in round 1 (.45). Such a fall now only lets it keep a variance.
+- **Letting the owner of a rare feature move the mean** gained honest banks at most .004 on its own rows, and gave the attacker a shift of one deviation per round.
+- The first condition for a raise compared the flags only with the banks that did not rise. In round 1 with raw features there are none, and a wrong unit passed.
+
+## Why the rest stays open
+
+A layer leaves `r * v + (1 - r) * s` of the model's variance `v`, and no tensor states `r`. A bank with `s = 0` and one with a small `s` and a slightly smaller `r` send the same values, unless another
+channel of the layer falls further. So "one bank has a feature that the others lack" and "one bank has a wrong unit for a feature of small variance" can be the same input, and every rule fails on one of them.
+The middle column refuses both, and loses .08 with honest banks. A table of momenta separates them for the momenta that it lists, and was the cause of two bugs. Only a retention that the framework states could
+separate them for all, and a file of tensors has none.
+
+Likewise, two honest banks of ten whose variance rises 25 times send what two banks with a wrong unit send. With a support of 0.25 instead of 0.28, a wrong bank with 26% of the weight passed (.232).
