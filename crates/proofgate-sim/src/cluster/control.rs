@@ -69,6 +69,11 @@ impl LocalCluster {
         self.get_network().set_isolated(node, false);
     }
 
+    /// Drops the packets of the connections that `caller` opens to `callee`, or lets them pass again.
+    pub fn set_link_blocked(&self, caller: Principal, callee: Principal, is_blocked: bool) {
+        (self.get_network()).set_link_blocked([caller, callee], is_blocked);
+    }
+
     /// Drops the packets between `node` and the simulated banks, or lets them pass again.
     pub fn set_isolated_from_banks(&self, node: Principal, is_isolated: bool) {
         self.get_network()

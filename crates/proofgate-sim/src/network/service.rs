@@ -34,7 +34,14 @@ struct NetworkState {
     interfaces: Mutex<BTreeMap<Principal, &'static Interface>>,
     /// The node behind each advertised address, and the address on which it listens.
     servers: Mutex<BTreeMap<SocketAddr, (Host, SocketAddr)>>,
-    isolated_nodes: watch::Sender<BTreeSet<Principal>>,
+    partitions: watch::Sender<Partitions>,
+}
+
+#[derive(Default)]
+struct Partitions {
+    isolated_nodes: BTreeSet<Principal>,
+    /// Each is a caller and a callee. The connections that the callee opens are not affected.
+    blocked_links: BTreeSet<[Principal; 2]>,
 }
 
 /// The proxies of one cluster. A partition delivers nothing and resets nothing until it is healed.
@@ -51,7 +58,7 @@ impl ServiceNetwork {
             topology,
             interfaces: Mutex::default(),
             servers: Mutex::default(),
-            isolated_nodes: watch::Sender::default(),
+            partitions: watch::Sender::default(),
         };
         Self {
             state: Arc::new(state),
@@ -96,13 +103,21 @@ impl ServiceNetwork {
     }
 
     pub fn set_isolated(&self, node: Principal, is_isolated: bool) {
-        self.state.isolated_nodes.send_if_modified(|nodes| {
-            if is_isolated {
-                nodes.insert(node)
-            } else {
-                nodes.remove(&node)
-            }
-        });
+        self.state
+            .partitions
+            .send_if_modified(|it| match is_isolated {
+                true => it.isolated_nodes.insert(node),
+                false => it.isolated_nodes.remove(&node),
+            });
+    }
+
+    pub fn set_link_blocked(&self, link: [Principal; 2], is_blocked: bool) {
+        self.state
+            .partitions
+            .send_if_modified(|it| match is_blocked {
+                true => it.blocked_links.insert(link),
+                false => it.blocked_links.remove(&link),
+            });
     }
 
     pub fn set_isolated_from_banks(&self, node: Principal, is_isolated: bool) {
@@ -168,13 +183,13 @@ impl NetworkState {
     }
 
     async fn wait_until_connected(&self, nodes: [Principal; 2]) -> anyhow::Result<()> {
-        let is_connected = |isolated_nodes: &BTreeSet<Principal>| {
-            nodes[0] == nodes[1] || !nodes.iter().any(|node| isolated_nodes.contains(node))
+        let is_connected = |partitions: &Partitions| {
+            let is_isolated = nodes
+                .iter()
+                .any(|it| partitions.isolated_nodes.contains(it));
+            nodes[0] == nodes[1] || !(is_isolated || partitions.blocked_links.contains(&nodes))
         };
-        self.isolated_nodes
-            .subscribe()
-            .wait_for(is_connected)
-            .await?;
+        self.partitions.subscribe().wait_for(is_connected).await?;
         Ok(())
     }
 }
