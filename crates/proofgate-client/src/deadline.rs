@@ -17,7 +17,10 @@ use crate::{
 /// A bank that has no logged header this many seconds before the deadline checks its coordinator. The
 /// deadline does not wait for one that has been down for longer.
 const COORDINATOR_CHECK_SECONDS: std::ops::Range<f64> = 1.5..2.5;
-/// From that check on, pings keep its connection from being dropped, since handshakes are slowest at the deadline.
+/// From that check on, the bank keeps connections to its coordinator and to a standby, since handshakes are
+/// slowest at the deadline.
+const KEPT_CONNECTION_COUNT: usize = 2;
+/// Pings keep them from being dropped.
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// At the broadcast time, a ping takes too long, so a connection that has been silent for this long is replaced.
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
@@ -110,11 +113,28 @@ pub(crate) async fn prepare_connections(
         sleep_until(check_time).await;
         _ = timeout_at(find_broadcast_time()?, Box::pin(get_session()?.get_round())).await;
     }
+    let ping_coordinators = || {
+        let session = get_session()?;
+        for (_, endpoint) in session
+            .list_coordinators(None)
+            .iter()
+            .take(KEPT_CONNECTION_COUNT)
+        {
+            session.0.client.renew_connection(endpoint, Duration::MAX);
+            session.0.client.ping_connection(endpoint);
+        }
+        Some(())
+    };
+    // The answer to the last ping shows at the broadcast time that the standby's connection works.
+    let round_trip = get_session()?.find_round_trip().unwrap_or_default();
+    let find_last_ping_time =
+        || find_broadcast_time()?.checked_sub(round_trip + MAX_TRUSTED_SILENCE * 3 / 4);
     // An answer in the meantime may show that the deadline was extended.
     while Instant::now() < find_broadcast_time()? {
-        sleep_until(find_broadcast_time()?.min(Instant::now() + PING_INTERVAL)).await;
-        let session = get_session()?;
-        (session.0.client).ping_connection(&session.list_coordinators(None)[0].1);
+        ping_coordinators()?;
+        let next_time = find_last_ping_time().filter(|&time| Instant::now() < time);
+        let next_time = next_time.unwrap_or(find_broadcast_time()?);
+        sleep_until(next_time.min(Instant::now() + PING_INTERVAL)).await;
     }
     get_session()?.connect_to_coordinators(find_broadcast_time()?);
     Some(())

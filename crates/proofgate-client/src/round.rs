@@ -23,7 +23,7 @@ pub struct Round {
     pub deadline: Instant,
     /// After the deadline, the round waits for an upload at this many bytes per second.
     pub min_upload_rate: u32,
-    /// After the deadline, it waits this long, and four round trips, for a bank that is silent.
+    /// After the deadline, it waits at least this long for a bank that is silent.
     pub silence_timeout: Duration,
 }
 

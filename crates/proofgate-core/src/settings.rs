@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{ModelState, ids::MAX_BANK_COUNT};
 
-/// The default and the minimum of the setting `silence_timeout`.
+/// The minimum of the setting `silence_timeout`.
 pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The fewest sites whose verdicts must agree, whatever `verdict_quorum` is.
@@ -45,8 +45,8 @@ pub struct RoundSettings {
     /// The slowest upload, in bytes per second, for which the body window is long enough: after the
     /// deadline, a body gets 4 s plus its length at this rate.
     pub min_upload_rate: u32,
-    /// How long a silent bank is awaited after the deadline, beside four of its round trips, and at
-    /// most for the body window. The default and the minimum is 1 s.
+    /// How long a silent or too slow bank is awaited after the deadline, beside four of its round trips,
+    /// and at most for the body window. The minimum is 1 s. Without it, every bank gets the whole window.
     #[serde(with = "crate::duration::optional")]
     pub silence_timeout: Option<Duration>,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
@@ -182,7 +182,7 @@ impl RoundSettings {
         self.min_participants.unwrap_or(half).max(floor)
     }
 
-    /// Returns the value of `silence_timeout`, or its default.
+    /// Returns the value of `silence_timeout`, or its minimum.
     pub fn get_silence_timeout(&self) -> Duration {
         self.silence_timeout.unwrap_or(MIN_SILENCE_TIMEOUT)
     }

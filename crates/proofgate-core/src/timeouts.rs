@@ -36,6 +36,8 @@ pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 pub const SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
 /// A coordinator's disk is slow if both syncs of its latest write to the log took this long.
 pub const SLOW_SYNC_DURATION: Duration = Duration::from_millis(400);
+/// It is also slow while one write has lasted for this long.
+pub const HUNG_WRITE_DURATION: Duration = Duration::from_secs(1);
 /// A node that has been silent for this long is down, and gets no new work.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of
@@ -57,9 +59,6 @@ pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
 /// The body window of an upload that has resumed after a stall is longer by this time. It covers the
 /// reconnection, and sending the unfinished block and the first bytes again at 1 Mbit/s.
 pub const RESUMPTION_ALLOWANCE: Duration = Duration::from_secs(4);
-/// The longest pause between two folds of accepted bodies into the durable sum. A receipt that is twice
-/// as old must be folded.
-pub const FOLD_INTERVAL: Duration = Duration::from_secs(5);
 /// The most bytes of a sum that a coordinator requests at once. They fill 1 Gbit/s at a round trip of 250 ms.
 pub const SUM_WINDOW_BYTES: usize = 32 << 20;
 /// A coordinator holds a poll for a signature or a key this long, and then answers that it has none.
@@ -84,7 +83,7 @@ pub const VERIFIER_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const CLAIM_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time after the deadline during which the service's backlog can pause the body window.
+/// The time after the deadline, without outages, during which the service's backlog can pause the body window.
 pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -111,8 +110,6 @@ const HEALTHY_RATE_FACTOR: f64 = 10.0;
 /// A mask sum that arrives at fewer bytes per second is hedged to other holders.
 const MIN_RELEASE_RATE: f64 = 30e6;
 const MIN_PREFETCH_DELAY: Duration = Duration::from_millis(100);
-/// The least wait for an ingest role that can store bodies, however short the rounds are.
-const MIN_STORAGE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The timeouts that depend on the round trip between coordinators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -370,11 +367,6 @@ pub fn compute_outage_margin(round_duration: Duration) -> Duration {
 /// Returns the wait for an accepted body that no reachable node holds, after which the round is aborted.
 pub fn compute_lost_body_timeout(settings: &RoundSettings, body_window: Duration) -> Duration {
     (settings.duration / 2).max(body_window)
-}
-
-/// Returns the longest pause of the body window while too few ingest roles can store a body.
-pub fn compute_storage_outage_timeout(settings: &RoundSettings) -> Duration {
-    (settings.duration / 2).max(MIN_STORAGE_OUTAGE_TIMEOUT)
 }
 
 /// Returns the most bodies of `body_length` bytes whose proofs a verifier gets at once.

@@ -17,17 +17,21 @@ const MAX_BANK_TARGETS: usize = 4;
 
 impl View {
     pub(crate) fn to_placement(&self) -> Placement {
-        let available = (self.ingest.iter()).filter(|it| is_up(it.silent_ms) && !it.is_drained);
-        let candidates = available.filter_map(|ingest| {
+        let candidates = self.list_available_ingest().filter_map(|ingest| {
             Some(Candidate {
                 node: ingest.endpoint.principal,
                 site: self.registry.get_site(ingest.endpoint.principal)?,
-                is_slow: ingest.is_slow,
+                is_slow: ingest.is_slow || ingest.is_unreadable,
                 copy_delays: &ingest.copy_delays,
                 write_rate: ingest.write_rate,
             })
         });
         Placement::new(candidates.collect(), self.get_copy_count())
+    }
+
+    /// Lists the ingest roles that are up and not drained, whether or not the placement uses them.
+    pub(crate) fn list_available_ingest(&self) -> impl Iterator<Item = &IngestView> + Clone {
+        (self.ingest.iter()).filter(|it| is_up(it.silent_ms) && !it.is_drained)
     }
 
     /// Lists the ingest roles that take new bodies, in random order.

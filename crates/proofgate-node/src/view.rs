@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{
-    Announcement, BlobRef, Committee, Endorsed, NodeRegistry, Principal,
+    Announcement, BlobRef, Committee, Endorsed, MIN_VERDICT_SITES, NodeRegistry, Principal,
     closing::RoundWait,
     state::Holder,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
@@ -65,10 +65,16 @@ pub struct IngestView {
     pub write_rate: u32,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
-    /// Whether it gets no new bodies, because it is drained or its disk is failing.
+    /// Whether it gets no new bodies, because it is drained, its disk is failing or its log is stuck.
     pub is_drained: bool,
     /// Whether it is a coordinator that answers late, or its disk has stalled recently.
     pub is_slow: bool,
+    /// The Raft id of a coordinator's disk, once it has sent this leader a heartbeat.
+    pub raft_id: Option<u64>,
+    /// Whether that disk does not acknowledge the leader's entries in time.
+    pub is_log_stuck: bool,
+    /// Whether folds keep failing to read its bodies.
+    pub is_unreadable: bool,
 }
 
 /// Returns whether a node that has been silent for `silent_ms` counts as up.
@@ -92,6 +98,19 @@ impl View {
         self.ingest
             .iter()
             .find(|ingest| ingest.endpoint.principal == node)
+    }
+
+    /// Returns whether `coordinator` is up, and its current disk votes and stores the leader's entries.
+    pub(crate) fn is_voting(&self, coordinator: Principal) -> bool {
+        self.find_live_ingest(coordinator).is_some_and(|ingest| {
+            !ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| self.voters.contains(&id))
+        })
+    }
+
+    /// Returns whether `nodes` can hold the copies of a body, which must be at two sites.
+    pub(crate) fn can_store_body_on(&self, nodes: &[Principal]) -> bool {
+        nodes.len() >= self.get_copy_count()
+            && self.registry.count_sites(nodes.iter().copied()) >= MIN_VERDICT_SITES
     }
 
     /// Returns whether `coordinator` is slow, while a majority of the coordinators is up and is not.

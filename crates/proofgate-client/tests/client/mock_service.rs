@@ -325,6 +325,7 @@ impl Service {
             current: current.map(|announcement| CurrentRound {
                 min_upload_rate: 500_000,
                 silence_timeout_ms: 1_000,
+                waited_ms: None,
                 announcement,
                 phase: Phase::Open,
                 remaining_ms: 0,

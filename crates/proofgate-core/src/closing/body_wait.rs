@@ -1,8 +1,9 @@
 //! Decides which missing bodies a closed round still waits for.
 //!
-//! A body is awaited until its body window ends, unless its bank is silent or too slow to finish. A bank that
-//! calls failed nodes in turn is not silent, since it keeps polling the coordinators.
-//! Neither counts before the bank has had the time to reconnect after the deadline.
+//! A body is awaited until its body window ends. If `silence_timeout` is set, the wait also ends once its bank is
+//! silent or too slow to finish. A bank that calls failed nodes in turn is not silent, since it keeps polling the
+//! coordinators. Neither counts before the bank has had the time to reconnect after the deadline.
+//! No timer runs during an outage of the service, however long. An overload, which banks can cause, has a limit.
 //! The bodies expire together, once none is awaited, so a bank may resume until then.
 
 use std::{
@@ -21,7 +22,7 @@ use crate::{
     state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
     timeouts::{
         MAX_BACKLOG_PAUSE, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, RESUMPTION_ALLOWANCE,
-        STALL_TIMEOUT, Timeouts, compute_lost_body_timeout, compute_storage_outage_timeout,
+        STALL_TIMEOUT, Timeouts, compute_lost_body_timeout,
     },
 };
 
@@ -32,8 +33,10 @@ const SHARED_BOTTLENECK_RATIO: u32 = 10;
 #[derive(Clone, Copy)]
 pub(super) struct Interval {
     pub elapsed: Duration,
-    /// Whether the leader did not tick for so long that banks may have been failing meanwhile.
+    /// Whether there was no leader with a working majority.
     pub is_outage: bool,
+    /// Whether the leader did not tick for so long that banks may have been failing meanwhile.
+    pub is_late: bool,
     /// Whether a majority of the coordinators is overloaded or down.
     pub is_overloaded: bool,
 }
@@ -46,7 +49,8 @@ pub(super) struct BodyWait {
     time_since_deadline: Duration,
     /// The time since the deadline in which the service has been able to take connections.
     reconnect_time: Duration,
-    storage_outage_time: Duration,
+    /// The time since the deadline without outages, by which the pauses for an overload are limited.
+    working_time: Duration,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
@@ -108,8 +112,8 @@ enum BodyState {
 impl BodyWait {
     /// Records that the leader was paused, cut off or elected, and so has missed heartbeats. No further
     /// body counts as lost until its holders have had the time to reach this leader.
-    pub fn record_leader_outage(&mut self) {
-        if self.time_since_deadline < MAX_BACKLOG_PAUSE {
+    pub fn record_leader_outage(&mut self, lacks_majority: bool) {
+        if lacks_majority || self.working_time < MAX_BACKLOG_PAUSE {
             self.remaining_recovery_time = NODE_LOST_TIMEOUT;
         }
     }
@@ -133,19 +137,18 @@ impl BodyWait {
         } else {
             Duration::ZERO
         };
+        let is_outage = interval.is_outage || !health.can_store_bodies;
         if round.phase != Phase::Open {
             self.time_since_deadline += elapsed;
+            self.working_time += elapsed * u32::from(!is_outage);
         }
         self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
-        if !health.can_store_bodies {
-            self.storage_outage_time += window_elapsed;
-        }
-        let may_pause = self.time_since_deadline < MAX_BACKLOG_PAUSE;
-        let is_storage_outage = !health.can_store_bodies
-            && self.storage_outage_time < compute_storage_outage_timeout(&round.settings);
-        let is_outage = may_pause && (interval.is_outage || is_storage_outage);
+        let may_pause = self.working_time < MAX_BACKLOG_PAUSE;
+        // Outages that keep recurring within one window still pause it, but must let it end.
+        let restarts_window = may_pause && (is_outage || interval.is_late);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
-        let is_window_paused = is_overloaded || (may_pause && health.are_uploads_delayed());
+        let is_window_paused =
+            is_outage || is_overloaded || (may_pause && health.are_uploads_delayed());
         if round.phase != Phase::Open && !is_overloaded {
             self.reconnect_time += elapsed;
         }
@@ -178,12 +181,12 @@ impl BodyWait {
                 .is_zero();
             let is_excused = has_node_failed && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
-            if is_active || is_outage || is_excused {
+            if is_active || is_outage || restarts_window || is_excused {
                 body.silence = Duration::ZERO;
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
             }
-            if is_outage {
+            if restarts_window {
                 body.waited = Duration::ZERO;
             } else if !is_window_paused {
                 body.waited += window_elapsed;
@@ -239,6 +242,7 @@ impl BodyWait {
         round: &Round,
         timeouts: &Timeouts,
     ) -> Option<Duration> {
+        round.settings.silence_timeout?;
         let get_remaining = |body: &MissingBody| {
             (body.get_reconnect_timeout(round, timeouts))
                 .saturating_sub(self.reconnect_time)
@@ -366,7 +370,9 @@ impl BodyWait {
             };
             let remaining = until_deadline + limit.saturating_sub(body.waited);
             let is_silent = body.get_remaining_silence(round, &timeouts).is_zero();
-            let is_excused = body.is_lost || self.shared_outages.contains(id);
+            let is_excused = round.settings.silence_timeout.is_none()
+                || body.is_lost
+                || self.shared_outages.contains(id);
             if remaining.is_zero() {
                 BodyState::Expired
             } else if is_excused || (!is_silent && body.rate.can_finish(body_length, remaining)) {

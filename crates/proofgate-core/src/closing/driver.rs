@@ -3,24 +3,35 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{
-    ClusterHealth, FlushReply, RoundAlarm, RoundWait,
+    ClusterHealth, FlushReply, NodeHealth, RoundAlarm, RoundWait,
     body_wait::{BodyWait, Interval},
     deadline::{DeadlineGuard, list_coordinators},
 };
 use crate::{
     Principal,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
-    timeouts::{QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout},
+    timeouts::{
+        COMMIT_TIMEOUT, QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout,
+    },
 };
 
 /// Waits go to every node with every view, so only the first ones are listed.
 const MAX_LISTED_WAITS: usize = 16;
+
+/// A longer time between two ticks is an outage, since a commit times out earlier.
+const MIN_OUTAGE_GAP: Duration = COMMIT_TIMEOUT.saturating_add(TICK_INTERVAL);
 
 /// The leader's clock for one round, from the majority's signatures on its announcement to its end.
 pub struct RoundDriver {
     last_tick_at: Duration,
     /// Set until the first tick of a leader that took over during the round.
     is_new_term: bool,
+    /// Set from the sign of an outage until the next tick: a failed commit, or no majority that answers.
+    has_seen_outage: bool,
+    /// Set from the creation of the tick that ends an outage until its commit has returned.
+    is_recovering: bool,
+    /// One recovery window after the latest outage. The extensions in the log are limited, and this is not.
+    earliest_deadline: Duration,
     /// The tick that reaches the deadline, while the coordinators flush their headers.
     deadline_tick: Option<Tick>,
     deadline: DeadlineGuard,
@@ -40,8 +51,10 @@ pub struct RoundDriver {
 /// The completion of a [`DriverAction`].
 #[derive(Clone, Debug)]
 pub enum DriverEvent {
-    /// The driver is new, its sleep has ended, or its commit has succeeded or failed.
+    /// The driver is new, its sleep has ended, or its commit has succeeded.
     Resumed,
+    /// Its commit has failed. The entry may still commit later.
+    CommitFailed,
     /// The coordinators have answered the flush or timed out.
     Flushed(Vec<(Principal, FlushReply)>),
 }
@@ -63,6 +76,9 @@ impl RoundDriver {
         Self {
             last_tick_at: now,
             is_new_term: false,
+            has_seen_outage: false,
+            is_recovering: false,
+            earliest_deadline: Duration::ZERO,
             deadline_tick: None,
             deadline: DeadlineGuard::default(),
             bodies: BodyWait::default(),
@@ -94,11 +110,12 @@ impl RoundDriver {
         now: Duration,
     ) -> DriverAction {
         let is_tick_late = now.saturating_sub(self.last_tick_at) > health.timeouts.max_tick;
-        let live_count = list_coordinators(round)
-            .filter(|&node| health.is_up(node))
-            .count();
-        if self.is_new_term || is_tick_late || live_count < round.committee.get_majority() {
-            self.bodies.record_leader_outage();
+        if std::mem::take(&mut self.is_recovering) {
+            self.earliest_deadline = now + round.settings.recovery_window;
+        }
+        self.has_seen_outage |= !has_working_majority(round, health, &event);
+        if self.is_new_term || is_tick_late || self.has_seen_outage {
+            self.bodies.record_leader_outage(self.has_seen_outage);
         }
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
             let tick = Tick {
@@ -106,17 +123,20 @@ impl RoundDriver {
                 ..tick
             };
             // If the tick extends the round, the deadline that follows it is ignored.
-            return DriverAction::Commit(vec![RoundCommand::Tick(tick), RoundCommand::Deadline]);
+            return commit_tick(tick, !self.has_seen_outage);
         }
         let is_open = round.phase == Phase::Open;
         if !is_open && !std::mem::replace(&mut self.are_bodies_evaluated, true) {
             self.bodies.update_bodies(round, health, &mut self.alarms);
             self.waits = self.list_waits(round, health);
-            if let Some(bodies) = self.bodies.find_expired(round, health) {
+            let expired = self.bodies.find_expired(round, health);
+            if let Some(bodies) = expired.filter(|_| !self.has_seen_outage) {
                 return DriverAction::Commit(vec![RoundCommand::ExpireBodies(bodies)]);
             }
         }
-        let remaining = is_open.then(|| Duration::from_millis(round.clock.get_remaining_ms()));
+        let recovery_time = self.earliest_deadline.saturating_sub(self.last_tick_at);
+        let remaining = is_open
+            .then(|| Duration::from_millis(round.clock.get_remaining_ms()).max(recovery_time));
         let next_event = remaining.or_else(|| {
             self.bodies
                 .get_remaining_reconnect_time(round, &health.timeouts)
@@ -125,24 +145,27 @@ impl RoundDriver {
             true => QUIET_TICK_INTERVAL,
             false => TICK_INTERVAL,
         };
-        let tick_at = self.last_tick_at + next_event.unwrap_or(interval).min(interval);
+        // A tick counts whole milliseconds.
+        let delay = next_event
+            .unwrap_or(interval)
+            .min(interval)
+            .as_micros()
+            .div_ceil(1_000);
+        let tick_at = self.last_tick_at + Duration::from_millis(delay as u64);
         if now < tick_at && !self.is_new_term {
             return DriverAction::SleepUntil(tick_at);
         }
         let tick = self.create_tick(round, health, now);
-        let is_deadline = remaining.is_some_and(|time| tick.elapsed_ms >= time.as_millis() as u64);
+        let is_deadline = is_open
+            && tick.elapsed_ms >= round.clock.get_remaining_ms()
+            && now >= self.earliest_deadline
+            && !self.is_recovering;
         if is_deadline && tick.extension_cause.is_none() {
             self.deadline_tick = Some(tick);
             return DriverAction::FlushHeaders(self.deadline.list_flush_targets(round, health));
         }
-        // Once the extensions have reached their limit, a cause no longer keeps the round open.
-        let deadline = is_deadline.then_some(RoundCommand::Deadline);
-        DriverAction::Commit(
-            [RoundCommand::Tick(tick)]
-                .into_iter()
-                .chain(deadline)
-                .collect(),
-        )
+        // Banks can cause an overload, so it keeps the round open only until the extensions reach their limit.
+        commit_tick(tick, is_deadline)
     }
 
     /// Returns what the closed round waits for, the most actionable first.
@@ -160,27 +183,33 @@ impl RoundDriver {
         let measured = Duration::from_millis(elapsed_ms);
         self.last_tick_at += measured;
         let (timeouts, is_new_term) = (health.timeouts, std::mem::take(&mut self.is_new_term));
+        let has_seen_outage = std::mem::take(&mut self.has_seen_outage);
+        // A shorter gap can be the usual time of a commit on slow disks, which must not stop the round.
+        self.is_recovering =
+            has_seen_outage || is_new_term || measured > MIN_OUTAGE_GAP.max(timeouts.max_tick);
         let elapsed = measured.min(timeouts.max_tick);
         let is_overloaded =
             self.deadline
                 .observe_overload(round, health, (now, elapsed), &mut self.alarms);
         let interval = Interval {
             elapsed,
-            is_outage: is_new_term || measured > timeouts.max_tick,
+            is_outage: self.is_recovering,
+            is_late: measured > timeouts.max_tick,
             is_overloaded,
         };
         self.bodies
             .advance(round, health, interval, &mut self.alarms);
         self.are_bodies_evaluated = false;
-        self.is_service_slow = interval.is_outage || interval.is_overloaded;
+        self.is_service_slow = interval.is_outage || interval.is_late || interval.is_overloaded;
         self.detect_stall(round, interval);
-        let extension_cause = if is_new_term {
+        let extension_cause = if is_new_term || has_seen_outage {
             Some(ExtensionCause::NewTerm)
         } else {
             is_overloaded.then_some(ExtensionCause::Overload)
         };
         Tick {
-            elapsed_ms,
+            // Round time stands still during an outage, whose ticks may also commit all at once.
+            elapsed_ms: if has_seen_outage { 0 } else { elapsed_ms },
             round_trip_ms: timeouts.round_trip.as_millis() as u32,
             extension_cause,
         }
@@ -195,7 +224,10 @@ impl RoundDriver {
                 self.alarms
                     .push(RoundAlarm::DeadlineExtended { extension_ms });
             }
-            return;
+            if !interval.is_outage {
+                self.stall_time = Duration::ZERO;
+                return;
+            }
         }
         let received_bytes = self.waits.iter().map(|wait| match wait {
             RoundWait::Upload { received_bytes, .. } => *received_bytes,
@@ -213,13 +245,15 @@ impl RoundDriver {
         let model_length = round.announcement.statement.base.model.length;
         if self.stall_time >= compute_stall_timeout(model_length) {
             self.stall_time = Duration::ZERO;
-            let wait = self.waits.first().cloned();
-            self.alarms
-                .extend(wait.map(|wait| RoundAlarm::Stalled { wait }));
+            let wait = self.waits.first().cloned().unwrap_or(RoundWait::Leader);
+            self.alarms.push(RoundAlarm::Stalled { wait });
         }
     }
 
     fn list_waits(&self, round: &Round, health: &ClusterHealth) -> Vec<RoundWait> {
+        if self.has_seen_outage {
+            return vec![RoundWait::Leader];
+        }
         if round.phase != Phase::Closed {
             let coordinators = list_coordinators(round).filter(|&node| health.is_up(node));
             return vec![RoundWait::Certificate {
@@ -232,10 +266,14 @@ impl RoundDriver {
             RoundWait::Upload { is_trickling, .. } => 2 - u8::from(*is_trickling),
             _ => 3,
         });
+        // The window also pauses briefly for a silent node that takes no bodies, but no upload waits for that.
+        let delays_uploads = |node: &NodeHealth| {
+            (node.is_upload_target || !node.uploads.is_empty()) && health.may_delay_uploads(node)
+        };
         let is_service_failing = self.is_service_slow
             || !health.can_store_bodies
             || health.is_ingest_overloaded()
-            || health.are_uploads_delayed()
+            || health.nodes.iter().any(delays_uploads)
             || self.bodies.has_shared_outage();
         let is_on_bank = |wait: &RoundWait| !matches!(wait, RoundWait::LostBody { .. });
         if let Some(index) = waits
@@ -269,4 +307,26 @@ impl RoundDriver {
         waits.truncate(MAX_LISTED_WAITS);
         waits
     }
+}
+
+/// Returns whether `event` and the heartbeats show a majority at work. Banks can fake none of the contrary signs.
+fn has_working_majority(round: &Round, health: &ClusterHealth, event: &DriverEvent) -> bool {
+    let is_working = |&node: &Principal| match event {
+        DriverEvent::Resumed => health.is_up(node),
+        DriverEvent::CommitFailed => false,
+        DriverEvent::Flushed(replies) => {
+            health.is_up(node) && !replies.contains(&(node, FlushReply::Unreachable))
+        }
+    };
+    list_coordinators(round).filter(is_working).count() >= round.committee.get_majority()
+}
+
+fn commit_tick(tick: Tick, is_deadline: bool) -> DriverAction {
+    let deadline = is_deadline.then_some(RoundCommand::Deadline);
+    DriverAction::Commit(
+        [RoundCommand::Tick(tick)]
+            .into_iter()
+            .chain(deadline)
+            .collect(),
+    )
 }

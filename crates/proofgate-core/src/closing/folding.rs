@@ -1,7 +1,7 @@
 //! Decides when and where accepted bodies are folded into the durable sum, and seals the round.
 //!
-//! Each fold adds the bodies accepted since the previous one. The bodies that a node's loss can
-//! affect, and the work that follows the deadline, are therefore those of the last moments only.
+//! Each fold adds the bodies accepted since the previous one. Their receipts wait for it, so no
+//! receipt depends on a body, and the work that follows the deadline is that of the last moments only.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +12,7 @@ use super::{ClusterHealth, FoldWeights};
 use crate::{
     BlobRef, NodeRegistry, Principal, SiteId, SubmissionId, WeightClasses,
     state::{Fold, Phase, Round, RoundCommand},
-    timeouts::{FOLD_INTERVAL, TICK_INTERVAL},
+    timeouts::{NODE_LOST_TIMEOUT, TICK_INTERVAL},
 };
 
 /// The pause after a failed fold. It doubles with each further failure, as the fold's timeout does.
@@ -20,8 +20,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// Shares are balanced in steps of this many bodies.
 const SHARE_STEP: usize = 8;
-/// From this long before the deadline, folds follow each other closely.
-const NEAR_DEADLINE: Duration = Duration::from_secs(1);
+/// The longest pause between two folds.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// The folds of one round, on the leader.
 #[derive(Default)]
@@ -34,6 +34,10 @@ pub struct FoldScheduler {
     retry_at: Duration,
     consecutive_failure_count: u32,
     failure_counts: BTreeMap<Principal, u32>,
+    /// The times of the first and of the latest failure of each holder since its latest success.
+    failure_periods: BTreeMap<Principal, (Duration, Duration)>,
+    /// Whether a holder has failed since the latest success. It may have been only its link to a reducer.
+    has_holder_failed: bool,
     /// Set when the durable sum is wrong or unavailable, so that the next fold starts from the bodies.
     needs_recount: bool,
     /// The number of recounts after failed audits.
@@ -44,8 +48,11 @@ pub struct FoldScheduler {
 struct RunningFold {
     started_at: Duration,
     participant_count: u32,
+    holders: Vec<Principal>,
     /// Its holders that were not suspect at the start.
     responsive_holders: Vec<Principal>,
+    /// Whether it needs a holder that was down or unreadable at the start.
+    is_last_resort: bool,
 }
 
 /// What the leader knows besides the round.
@@ -118,6 +125,20 @@ impl FoldScheduler {
         )
     }
 
+    /// Lists the holders that have kept failing for so long that their banks should upload again.
+    pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
+        (self.failure_periods.keys().copied()).filter(|&node| self.is_unreadable(node))
+    }
+
+    fn is_unreadable(&self, node: Principal) -> bool {
+        let period = self.failure_periods.get(&node);
+        period.is_some_and(|&(first, latest)| latest - first >= NODE_LOST_TIMEOUT)
+    }
+
+    fn is_usable(&self, node: Principal, health: &ClusterHealth) -> bool {
+        health.is_up(node) && !self.is_unreadable(node)
+    }
+
     /// Returns the next action. `result` is that of the running fold, if it has ended.
     pub fn step(
         &mut self,
@@ -158,21 +179,32 @@ impl FoldScheduler {
         if now < start_at {
             return FoldAction::Wait(Some(start_at));
         }
+        // Without the bodies, only the previous sum is left, and its coordinators may return.
+        if self.needs_recount && round.phase != Phase::Sealed {
+            let is_usable = |node| self.is_usable(node, inputs.health);
+            self.needs_recount = self.plan_with_holders(round, inputs, is_usable).is_some();
+        }
         let Some(plan) = self.create_plan(round, inputs) else {
-            // Without the bodies, only the previous sum is left, and its coordinators may return.
-            self.needs_recount &= round.phase == Phase::Sealed;
             return FoldAction::Wait(Some(now + TICK_INTERVAL));
         };
         let (holders, participant_count) = (plan.shares.keys().copied(), plan.participant_count);
         let running = RunningFold {
             started_at: now,
             participant_count,
+            holders: holders.clone().collect(),
+            is_last_resort: !holders
+                .clone()
+                .all(|node| self.is_usable(node, inputs.health)),
             responsive_holders: holders
                 .filter(|&node| !inputs.health.is_suspect(node))
                 .collect(),
         };
-        let is_no_better = |current: &RunningFold| {
-            current.participant_count >= participant_count && !current.has_suspect(inputs.health)
+        let is_no_better = |current: &RunningFold| match current.is_last_resort {
+            true => running.is_last_resort,
+            false => {
+                (running.is_last_resort || current.participant_count >= participant_count)
+                    && !current.has_suspect(inputs.health)
+            }
         };
         if self.running.as_ref().is_some_and(is_no_better) {
             return FoldAction::Wait(Some(now + TICK_INTERVAL));
@@ -193,10 +225,20 @@ impl FoldScheduler {
                 });
                 self.previous = Some((now, now - running.started_at));
                 (self.consecutive_failure_count, self.needs_recount) = (0, false);
+                self.has_holder_failed = false;
+                (self.failure_periods).retain(|node, _| !running.holders.contains(node));
             }
             Err(error) => {
                 match error {
-                    FoldError::Holder(node) => *self.failure_counts.entry(node).or_default() += 1,
+                    FoldError::Holder(node) => {
+                        *self.failure_counts.entry(node).or_default() += 1;
+                        let first_at = running.started_at;
+                        self.failure_periods
+                            .entry(node)
+                            .or_insert((first_at, now))
+                            .1 = now;
+                        self.has_holder_failed = true;
+                    }
                     FoldError::BaseMissing => self.needs_recount = true,
                     FoldError::NoMajority => {}
                 }
@@ -243,25 +285,31 @@ impl FoldScheduler {
     fn compute_start_time(&self, round: &Round, health: &ClusterHealth, now: Duration) -> Duration {
         let is_final = round.is_ready_to_seal() || round.phase == Phase::Sealed;
         if let Some(running) = &self.running {
-            let is_replaceable = is_final || running.has_suspect(health);
+            let is_replaceable = is_final || running.is_last_resort || running.has_suspect(health);
             return now + TICK_INTERVAL * u32::from(!is_replaceable);
         }
-        let remaining = Duration::from_millis(round.clock.get_remaining_ms());
         let due_at = match self.previous {
             Some(_) if is_final => Duration::ZERO,
-            // Folds then take half of the time at most, and leave the last one little to add.
-            Some((ended_at, duration)) if remaining < NEAR_DEADLINE => {
-                ended_at + duration.clamp(TICK_INTERVAL, NEAR_DEADLINE)
-            }
-            // Much of a fold's cost is fixed, so before that each one halves the time to the deadline.
-            Some((ended_at, _)) => ended_at + remaining.min(FOLD_INTERVAL),
+            // Each fold writes a whole sum to the disk of the log, so folds take about half of the time at most.
+            Some((ended_at, duration)) => ended_at + duration.clamp(TICK_INTERVAL, MAX_PAUSE),
             None => Duration::ZERO,
         };
         due_at.max(self.retry_at)
     }
 
-    /// Plans the unfolded acceptances, up to the first that has no holder that is up.
+    /// Plans the unfolded acceptances, up to the first that has no usable holder. If that leaves none, it tries
+    /// the other holders, since the coordinators may reach one whose heartbeats do not reach the leader.
     fn create_plan(&self, round: &Round, inputs: FoldInputs<'_>) -> Option<FoldPlan> {
+        self.plan_with_holders(round, inputs, |node| self.is_usable(node, inputs.health))
+            .or_else(|| self.plan_with_holders(round, inputs, |_| true))
+    }
+
+    fn plan_with_holders(
+        &self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        is_candidate: impl Fn(Principal) -> bool,
+    ) -> Option<FoldPlan> {
         let FoldInputs {
             health,
             registry,
@@ -271,11 +319,12 @@ impl FoldScheduler {
         let base = self.stored.or(round.fold).filter(|_| !self.needs_recount);
         let base_count = base.map_or(0, |fold| fold.participant_count);
         let avoided_site = self.select_avoided_site(round, registry);
-        let ranks: BTreeMap<_, _> = health
-            .list_live_nodes()
+        let ranks: BTreeMap<_, _> = (health.nodes.iter())
+            .filter(|health_of_node| is_candidate(health_of_node.node))
             .map(|health_of_node| {
                 let node = health_of_node.node;
                 let rank = (
+                    !self.is_usable(node, health),
                     avoided_site.is_some() && registry.get_site(node) == avoided_site,
                     self.failure_counts.get(&node).copied().unwrap_or(0),
                     health.is_suspect(node),
@@ -323,8 +372,9 @@ impl FoldScheduler {
             shares,
             weights,
             participant_count,
-            is_direct: round.phase != Phase::Open
-                && extra_bytes <= timeouts.compute_round_trip_bytes(),
+            is_direct: self.has_holder_failed
+                || (round.phase != Phase::Open
+                    && extra_bytes <= timeouts.compute_round_trip_bytes()),
             range_timeout: range_timeout * backoff_factor,
             timeout: (timeouts.compute_fold_timeout(largest_share, sum_length))
                 .max(range_timeout * 2)

@@ -16,7 +16,7 @@ pub struct ClusterHealth {
     pub nodes: Vec<NodeHealth>,
     /// The silence of a node that is not in `nodes`: the time since the leader took over.
     pub unlisted_silence: Duration,
-    /// Whether enough ingest roles are up to store a body.
+    /// Whether enough ingest roles, at two sites, are up to store a body.
     pub can_store_bodies: bool,
 }
 
@@ -123,12 +123,14 @@ impl ClusterHealth {
         overloaded.len() > healthy.len()
     }
 
-    /// Returns whether a node has a backlog, or went silent so recently that banks may still wait for it.
+    /// Returns whether `node` has a backlog, or went silent so recently that banks may still wait for it.
+    pub(super) fn may_delay_uploads(&self, node: &NodeHealth) -> bool {
+        !node.is_drained
+            && !self.is_lost(node.node)
+            && (node.is_backlogged || self.is_suspect(node.node))
+    }
+
     pub(super) fn are_uploads_delayed(&self) -> bool {
-        self.nodes.iter().any(|health| {
-            !health.is_drained
-                && !self.is_lost(health.node)
-                && (health.is_backlogged || self.is_suspect(health.node))
-        })
+        self.nodes.iter().any(|node| self.may_delay_uploads(node))
     }
 }

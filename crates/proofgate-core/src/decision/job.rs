@@ -6,16 +6,30 @@ use itertools::Itertools;
 use proofgate_proof::MaskClaim;
 
 use super::{Agreement, Finding, Verdicts, evidence::Sites};
-use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId};
+use crate::{NodeRegistry, Principal, Role, Signed, SiteId, SubmissionId};
 
-/// A submission is unverifiable after `CRASHED_SITE_QUORUM` sites have each crashed
-/// `SOLO_CRASHES_PER_SITE` times while leasing nothing else. One faulty site is never enough.
-const CRASHED_SITE_QUORUM: usize = 2;
-const SOLO_CRASHES_PER_SITE: u32 = 2;
+/// A node has failed on a submission once it has crashed this many times while leasing nothing else.
+const SOLO_CRASH_LIMIT: u32 = 2;
 /// This long after a job's latest verdict, the sites on which its verdicts depend may verify it too.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
 /// A disagreement that no further verdict settles within this time makes the submission unverifiable.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The nodes that must each fail on a submission before it is unverifiable. The verifiers of a pool can all
+/// have one defect, so the service asks a majority of the coordinators, whose fallback verifiers run elsewhere.
+#[derive(Clone, Copy, Debug)]
+pub struct CrashQuorum {
+    /// Their role. A node of another role that has failed on a submission does not get it again.
+    pub role: Role,
+    /// The number of their sites.
+    pub site_count: usize,
+}
+
+impl CrashQuorum {
+    pub(super) fn may_lease(&self, job: &Job, node: Principal) -> bool {
+        node.role == self.role || !job.has_failed_on(node)
+    }
+}
 
 /// One leased submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,9 +48,9 @@ pub(super) struct Job {
     pub voted_at: Duration,
     /// The earliest time at which each site that has leased this job may lease it again.
     not_before: Vec<(SiteId, Duration)>,
-    /// The sites that crashed while they leased this job, which is then leased alone, with the
+    /// The nodes that crashed while they leased this job, which is then leased alone, with the
     /// number of their crashes on a solo lease.
-    pub crashes: BTreeMap<SiteId, u32>,
+    pub crashes: BTreeMap<Principal, u32>,
 }
 
 #[derive(Debug)]
@@ -93,12 +107,19 @@ impl Job {
         !self.votes.iter().map(|vote| &vote.finding).all_equal()
     }
 
-    pub fn is_unverifiable(&self, now: Duration) -> bool {
-        let crashed = self
-            .crashes
-            .values()
-            .filter(|&&count| count >= SOLO_CRASHES_PER_SITE);
-        crashed.count() >= CRASHED_SITE_QUORUM
+    pub fn has_failed_on(&self, node: Principal) -> bool {
+        self.crashes.get(&node) >= Some(&SOLO_CRASH_LIMIT)
+    }
+
+    pub fn is_unverifiable(
+        &self,
+        quorum: CrashQuorum,
+        registry: &NodeRegistry,
+        now: Duration,
+    ) -> bool {
+        let failed = (self.crashes.keys().copied())
+            .filter(|&node| node.role == quorum.role && self.has_failed_on(node));
+        registry.count_sites(failed) >= quorum.site_count
             || (now >= self.voted_at + DISPUTE_TIMEOUT
                 && self.is_disputed()
                 && self.list_active(now).next().is_none())

@@ -20,7 +20,7 @@ pub use claims::{ClaimRequest, ClaimTally, MAX_CLAIM_SUBMISSIONS};
 pub use evidence::{
     DecisionContext, Decisions, Disagreement, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
 };
-pub use job::Assignment;
+pub use job::{Assignment, CrashQuorum};
 use proofgate_proof::{MaskClaim, VerifyError};
 pub use queue::{LeaseQueue, LeaseRequest, Recorded, VerifierId};
 use serde::{Deserialize, Serialize};

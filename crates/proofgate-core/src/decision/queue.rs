@@ -13,7 +13,7 @@ use super::{
     Agreement, Assignment, Disagreement, Finding, Verdicts,
     evidence::Sites,
     hash_claims,
-    job::{Job, Lease, Mode, Vote},
+    job::{CrashQuorum, Job, Lease, Mode, Vote},
 };
 use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId};
 
@@ -59,6 +59,7 @@ pub struct Recorded {
 #[derive(Debug)]
 pub struct LeaseQueue {
     site_count: usize,
+    crash_quorum: CrashQuorum,
     jobs: BTreeMap<u64, Job>,
     positions: HashMap<SubmissionId, u64>,
     next_position: u64,
@@ -70,9 +71,10 @@ pub struct LeaseQueue {
 
 impl LeaseQueue {
     /// Creates a queue in which `site_count` independent verdicts must agree.
-    pub fn new(site_count: usize) -> Self {
+    pub fn new(site_count: usize, crash_quorum: CrashQuorum) -> Self {
         Self {
             site_count,
+            crash_quorum,
             jobs: BTreeMap::new(),
             positions: HashMap::new(),
             next_position: 0,
@@ -85,6 +87,11 @@ impl LeaseQueue {
     /// Returns the number of submissions that await an agreement.
     pub fn count_jobs(&self) -> usize {
         self.jobs.len()
+    }
+
+    /// Returns a number that grows whenever a job ends.
+    pub fn count_ended_jobs(&self) -> u64 {
+        self.next_position - self.jobs.len() as u64
     }
 
     /// Adds `submission` unless it is queued.
@@ -116,12 +123,9 @@ impl LeaseQueue {
             .incarnations
             .insert(verifier.node, verifier.incarnation);
         let has_restarted = previous.is_some_and(|incarnation| incarnation != verifier.incarnation);
-        let Some(site) = registry
-            .get_site(verifier.node)
-            .filter(|_| has_restarted || now >= self.next_sweep)
-        else {
+        if registry.get_site(verifier.node).is_none() || (!has_restarted && now < self.next_sweep) {
             return Vec::new();
-        };
+        }
         self.has_seen_restart |= has_restarted;
         self.next_sweep = now + SWEEP_INTERVAL;
         let mut unverifiable = Vec::new();
@@ -130,13 +134,16 @@ impl LeaseQueue {
                 .leases
                 .extract_if(.., |lease| has_restarted && lease.node == verifier.node)
             {
-                *job.crashes.entry(site).or_default() += u32::from(lease.is_solo);
+                *job.crashes.entry(verifier.node).or_default() += u32::from(lease.is_solo);
             }
-            unverifiable.extend(job.is_unverifiable(now).then(|| Agreement {
-                submission: job.submission,
-                statements: Vec::new(),
-                claims: Vec::new(),
-            }));
+            unverifiable.extend(
+                job.is_unverifiable(self.crash_quorum, registry, now)
+                    .then(|| Agreement {
+                        submission: job.submission,
+                        statements: Vec::new(),
+                        claims: Vec::new(),
+                    }),
+            );
         }
         (unverifiable.iter()).for_each(|agreement| self.remove(agreement.submission));
         unverifiable
@@ -167,6 +174,7 @@ impl LeaseQueue {
         }
         let is_solo = self.jobs.values().any(|job| {
             job.is_suspect()
+                && self.crash_quorum.may_lease(job, node)
                 && job.find_mode(site, self.site_count, true, now).is_some()
                 && !list_holders(job.submission).is_empty()
         });
@@ -192,8 +200,11 @@ impl LeaseQueue {
         let Some(site) = registry.get_site(node) else {
             return Vec::new();
         };
-        let site_count = self.site_count;
-        let find_mode = |job: &Job, is_idle| job.find_mode(site, site_count, is_idle, now);
+        let (site_count, crash_quorum) = (self.site_count, self.crash_quorum);
+        let find_mode = |job: &Job, is_idle| {
+            (job.find_mode(site, site_count, is_idle, now))
+                .filter(|_| crash_quorum.may_lease(job, node))
+        };
         let Some(is_solo) = self.plan_solo(node, site, now, &list_holders) else {
             return Vec::new();
         };

@@ -277,7 +277,7 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
 #[test]
 fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
     type Delay = fn(&mut TestLeader) -> Option<(u64, bool)>;
-    let delays: [(Delay, u64); 4] = [
+    let delays: [(Delay, u64); 3] = [
         (
             |leader| {
                 leader.get_node(get_ingest(1)).is_backlogged = true;
@@ -298,13 +298,6 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
                 None
             },
             600_000,
-        ),
-        (
-            |leader| {
-                leader.health.can_store_bodies = false;
-                None
-            },
-            30_000,
         ),
     ];
     for (delay, limit_ms) in delays {

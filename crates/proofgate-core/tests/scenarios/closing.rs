@@ -12,6 +12,7 @@ const DURATION_MS: u64 = 20_000;
 pub fn start_cluster(duration_ms: u64) -> Cluster {
     start_cluster_with(RoundSettings {
         duration: Duration::from_millis(duration_ms),
+        silence_timeout: Some(MIN_SILENCE_TIMEOUT),
         ..create_settings()
     })
 }

@@ -85,7 +85,7 @@ fn each_fold_adds_only_the_new_acceptances_after_an_interval() {
     assert_matches!(scenario.step(None), FoldAction::Wait(None));
     scenario.cluster.accept_banks(2..3);
     assert_eq!(scenario.start_fold(), (Some(first), vec![get_ingest(1)], 1));
-    assert_eq!(scenario.leader.now, FOLD_INTERVAL);
+    assert_eq!(scenario.leader.now, TICK_INTERVAL);
     let second = scenario.complete_fold("second");
 
     scenario.cluster.close();
@@ -204,7 +204,9 @@ fn folded_bodies_survive_the_loss_of_every_holder_and_later_ones_do_not() {
             scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
         }
         scenario.leader.run_for(&mut scenario.cluster, 40_000);
-        assert_matches!(scenario.step(None), FoldAction::Wait(_));
+        // The coordinators may still reach a holder that is silent.
+        let is_tried = matches!(scenario.step(None), FoldAction::Start(_));
+        assert_eq!(is_tried, has_later_body);
         let round = scenario.cluster.get_round();
         assert_eq!(round.phase == Phase::Sealed, !has_later_body);
         assert_eq!(

@@ -28,7 +28,17 @@ fn get_submission(bank: u32) -> SubmissionId {
 }
 
 fn create_queue(job_count: u32) -> LeaseQueue {
-    let mut queue = LeaseQueue::new(2);
+    create_queue_with(job_count, Role::Verifier)
+}
+
+fn create_queue_with(job_count: u32, role: Role) -> LeaseQueue {
+    let mut queue = LeaseQueue::new(
+        2,
+        CrashQuorum {
+            role,
+            site_count: 2,
+        },
+    );
     (0..job_count)
         .chain(0..job_count)
         .for_each(|bank| queue.push(get_submission(bank)));
@@ -296,6 +306,21 @@ fn proof_that_crashes_two_nodes_twice_each_is_unverifiable() {
     assert!((1..5).all(|second| crash_verifier(second).is_empty()));
     assert!(crash_verifier(5).remove(0).statements.is_empty());
     assert_eq!(queue.count_jobs(), 0);
+}
+
+#[test]
+fn verifiers_outside_the_crash_quorum_refuse_nothing_and_stop_getting_the_proof() {
+    let mut queue = create_queue_with(1, Role::Coordinator);
+    for second in 1..30 {
+        let node = second as u32 % 3;
+        // The first lease is not a solo lease.
+        assert_eq!(
+            lease_jobs(&mut queue, node, second * 2_000).len(),
+            usize::from(second <= 7)
+        );
+        assert!(restart_verifier(&mut queue, node, second).is_empty());
+    }
+    assert_eq!(lease_jobs(&mut queue, 3, 60_000), [0]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod holders;
 mod hostile_banks;
 mod lease_queue;
 mod operations;
+mod outages;
 mod protobuf;
 mod refusal_evidence;
 mod replacement;

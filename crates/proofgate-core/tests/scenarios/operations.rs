@@ -316,7 +316,8 @@ fn revoked_node_is_no_holder_even_after_a_delayed_report() {
     }
     cluster.store(&submission);
     cluster.close();
-    driver::TestLeader::new(&cluster).run_for(&mut cluster, 4_100);
+    let window_ms = cluster.get_round().clock.get_body_window_ms();
+    driver::TestLeader::new(&cluster).run_for(&mut cluster, window_ms + 500);
     assert_matches!(
         cluster.get_refusal(&submission),
         Some(Refusal::BodyMissing { .. })

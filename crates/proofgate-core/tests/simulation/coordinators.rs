@@ -57,6 +57,12 @@ pub struct Leader {
     paused_until_ms: u64,
 }
 
+/// The simulated coordinators have no fallback verifiers.
+const CRASH_QUORUM: CrashQuorum = CrashQuorum {
+    role: Role::Verifier,
+    site_count: 2,
+};
+
 impl World {
     fn is_voting(&self, replica: &Replica) -> bool {
         replica.restart_at_ms.is_none()
@@ -204,7 +210,7 @@ impl World {
                 self.leader = Some(Leader {
                     replica_index: voters.into_iter().choose(&mut self.rng).unwrap(),
                     round: 0,
-                    queue: LeaseQueue::new(MIN_VERDICT_SITES),
+                    queue: LeaseQueue::new(MIN_VERDICT_SITES, CRASH_QUORUM),
                     stored_cursor: 0,
                     agreements: Vec::new(),
                     driver: RoundDriver::new(Duration::ZERO),
@@ -236,7 +242,7 @@ impl World {
         if leader.round != number {
             (leader.round, leader.stored_cursor) = (number, 0);
             leader.driver = RoundDriver::new(Duration::from_millis(self.now_ms));
-            leader.queue = LeaseQueue::new(round.settings.get_verdict_site_count());
+            leader.queue = LeaseQueue::new(round.settings.get_verdict_site_count(), CRASH_QUORUM);
             leader.folds = Folds::default();
             leader.agreements.clear();
         }

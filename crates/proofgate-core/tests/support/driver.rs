@@ -35,6 +35,8 @@ pub struct TestLeader {
     pub health: ClusterHealth,
     pub now: Duration,
     pub latency: Duration,
+    /// Whether commits fail, and have no effect.
+    pub lacks_quorum: bool,
     pub alarms: Vec<RoundAlarm>,
     /// The number of flushes of each coordinator.
     pub flush_counts: BTreeMap<Principal, u32>,
@@ -50,6 +52,7 @@ impl TestLeader {
             health: create_health(nodes.chain((1..=3).map(get_ingest))),
             now: Duration::ZERO,
             latency: Duration::ZERO,
+            lacks_quorum: false,
             alarms: Vec::new(),
             flush_counts: BTreeMap::new(),
         }
@@ -81,6 +84,10 @@ impl TestLeader {
             match self.driver.step(round, &self.health, completed, self.now) {
                 DriverAction::SleepUntil(time) => self.now = time,
                 DriverAction::FlushHeaders(targets) => event = self.flush_headers(targets),
+                DriverAction::Commit(_) if self.lacks_quorum => {
+                    self.now += timeouts::RETRY_DELAY;
+                    event = DriverEvent::CommitFailed;
+                }
                 DriverAction::Commit(commands) => {
                     self.now += self.latency;
                     for command in commands {

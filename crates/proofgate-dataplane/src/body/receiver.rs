@@ -301,6 +301,8 @@ impl Writer {
         let (segment, record, first) = (&self.bodies.segment, &self.record, &blocks[0]);
         if first.index == 0 {
             self.payload_start = copy_payload_start(&first.payload);
+            (self.bodies.admit_slot(record.slot))
+                .map_err(|error| self.bodies.resources.report_disk_error(&error))?;
             segment.preallocate_slot(record.slot);
         }
         let parts = blocks.iter().map(|block| &block.pages[..]);

@@ -28,6 +28,11 @@ pub trait StoreObserver: Send + Sync {
 
     /// Lets a test fail the write or the sync that `step` names.
     fn inject_fault(&self, step: &'static str) -> io::Result<()>;
+
+    /// Returns the free space that bodies must leave on the disk.
+    fn get_reserved_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// What all rounds share.

@@ -1,7 +1,7 @@
 //! The bodies of one round: which are durable, and how they are read.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     io,
     ops::Range,
     sync::{Arc, Weak},
@@ -36,6 +36,8 @@ pub struct RoundBodies {
     pub(super) entries: Mutex<BTreeMap<SubmissionId, Arc<Entry>>>,
     /// The durable bodies that this process has hashed.
     checked: Mutex<HashMap<SubmissionId, Arc<CheckedBody>>>,
+    /// The slots that have been checked against the reserved space.
+    admitted_slots: Mutex<HashSet<u64>>,
     /// Each commit holds a reservation, which bounds the queue.
     commits: mpsc::UnboundedSender<(Commit, oneshot::Sender<Result<(), Status>>)>,
 }
@@ -61,6 +63,7 @@ impl RoundBodies {
             resources,
             entries: Mutex::default(),
             checked: Mutex::default(),
+            admitted_slots: Mutex::default(),
             commits,
         });
         tokio::spawn(commit_in_batches(Arc::downgrade(&bodies), queue));
@@ -127,6 +130,26 @@ impl RoundBodies {
             self.discard_body(id, &error);
         }
         None
+    }
+
+    /// Allocates the record in `slot`, or fails if that would take reserved space. It blocks.
+    pub(super) fn admit_slot(&self, slot: u64) -> io::Result<()> {
+        let (segment, reserved_bytes) =
+            (&self.segment, self.resources.observer.get_reserved_bytes());
+        let mut admitted_slots = self.admitted_slots.lock();
+        if reserved_bytes == 0 || admitted_slots.contains(&slot) {
+            return Ok(());
+        }
+        let disk =
+            rustix::fs::statvfs(segment.path.parent().expect("a segment is in a directory"))?;
+        let free_bytes = disk.f_bavail * disk.f_frsize;
+        if free_bytes < reserved_bytes.saturating_add(segment.layout.get_record_length() as u64) {
+            let message = format!("{free_bytes} bytes are free, and {reserved_bytes} are reserved");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        segment.preallocate_slot(slot);
+        admitted_slots.insert(slot);
+        Ok(())
     }
 
     /// Makes `body` durable. The caller has written all of it but `payload_start`.
@@ -206,7 +229,9 @@ async fn commit_in_batches(
     {
         let (commits, responders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         run_blocking(move || {
-            let results = (bodies.segment.commit_records(&commits))
+            // A body of one block is written only now.
+            let results = (commits.iter().try_for_each(|it| bodies.admit_slot(it.slot)))
+                .and_then(|()| bodies.segment.commit_records(&commits))
                 .map_err(|error| bodies.resources.report_disk_error(&error));
             for (index, responder) in responders.into_iter().enumerate() {
                 _ = responder.send(match &results {

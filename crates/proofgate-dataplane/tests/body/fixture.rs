@@ -40,6 +40,7 @@ pub struct Fixture {
 
 #[derive(Default)]
 pub struct Faults {
+    pub reserved_bytes: std::sync::atomic::AtomicU64,
     pub is_sync_failing: AtomicBool,
     pub alarms: Mutex<Vec<&'static str>>,
 }
@@ -270,6 +271,10 @@ async fn handle_upload(
 impl StoreObserver for Faults {
     fn raise_alarm(&self, kind: &'static str, _: String) {
         self.alarms.lock().push(kind);
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(SeqCst)
     }
 
     fn inject_fault(&self, step: &'static str) -> io::Result<()> {

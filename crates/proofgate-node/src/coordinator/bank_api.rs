@@ -55,6 +55,7 @@ impl BankApi {
 }
 
 async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<RoundInfo, Status> {
+    let received_at = std::time::Instant::now();
     check_enrolled(&api.replica, &peer).await?;
     let announced = api
         .applied
@@ -74,10 +75,12 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
         .map(|round| CurrentRound {
             announcement: round.announcement.clone(),
             phase: round.phase,
+            waited_ms: Some(received_at.elapsed().as_millis() as u64),
             remaining_ms: api.applied.get_remaining_ms(round),
             extension_ms: round.clock.get_extension_ms(),
             min_upload_rate: round.settings.min_upload_rate,
-            silence_timeout_ms: round.settings.get_silence_timeout().as_millis() as u64,
+            silence_timeout_ms: (round.settings.silence_timeout)
+                .map_or(round.clock.get_body_window_ms(), |it| it.as_millis() as u64),
             is_on_roster: enrollment
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });

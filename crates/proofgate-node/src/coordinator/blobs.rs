@@ -97,6 +97,15 @@ impl BlobStore {
         self.files.clone().remove_file(blob).await;
     }
 
+    pub fn get_directory(&self) -> &std::path::Path {
+        &self.files.directory
+    }
+
+    /// Returns whether the files of `blob` exist, without checking their contents.
+    pub fn has_blob(&self, blob: BlobRef) -> bool {
+        self.files.has_blob(blob.hash)
+    }
+
     pub fn is_public(&self, blob: BlobRef) -> bool {
         self.applied
             .read()

@@ -1,6 +1,6 @@
 //! Makes the folds of the current round durable on this coordinator, and deletes superseded ones.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc};
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -14,11 +14,11 @@ use proofgate_proof::{Aggregate, Parameters};
 use proofgate_transport::{Client, Peer, Status};
 use tokio::sync::watch;
 
-use super::blobs::BlobStore;
+use super::{blobs::BlobStore, fold_index::IndexedFold};
 use crate::{
     failpoint,
     leader_connection::LeaderConnection,
-    node::to_retry,
+    node::{run_blocking, to_retry},
     raft::Replica,
     sums::{StoreFold, compute_fold},
     view::is_up,
@@ -31,28 +31,31 @@ pub(super) struct FoldStore {
     blobs: Arc<BlobStore>,
     /// The latest fold on this coordinator's disk, with its round.
     latest: watch::Sender<Option<(u64, Fold)>>,
-    /// The sums that this process has stored and not yet deleted, each with its round and participant count.
-    stored: Mutex<Vec<((u64, u32), BlobRef)>>,
+    /// The folds in the index on the disk.
+    stored: Mutex<Vec<IndexedFold>>,
     /// The round and the participant count of the latest request.
     requested: watch::Sender<(u64, u32)>,
 }
 
 impl FoldStore {
-    pub fn new(
+    pub fn open(
         client: Client,
         replica: Arc<Replica>,
         leader_connection: Arc<LeaderConnection>,
         blobs: Arc<BlobStore>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> io::Result<Arc<Self>> {
+        let stored = IndexedFold::list_stored(blobs.get_directory())?;
+        let complete = (stored.iter()).filter(|it| blobs.has_blob(it.fold.masked_sum));
+        let latest = complete.max_by_key(|it| it.get_position());
+        Ok(Arc::new(Self {
             client,
             replica,
             leader_connection,
             blobs,
-            latest: watch::Sender::default(),
-            stored: Mutex::default(),
+            latest: watch::Sender::new(latest.map(|it| (it.round, it.fold))),
+            stored: Mutex::new(stored),
             requested: watch::Sender::default(),
-        })
+        }))
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<(u64, Fold)>> {
@@ -126,13 +129,25 @@ impl FoldStore {
         {
             return Err(FoldError::NoMajority);
         }
-        let stored = self.blobs.store_blob(encoded.into()).await;
-        let blob = stored.map_err(|_| FoldError::NoMajority)?;
-        self.stored.lock().push((position, blob));
+        let encoded = bytes::Bytes::from(encoded);
+        let blob = self.blobs.cache_blob(encoded.clone()).await;
         let fold = Fold {
             participant_count: request.participant_count,
             masked_sum: blob,
         };
+        let indexed = IndexedFold {
+            round: request.job.round,
+            fold,
+        };
+        let (written, listed) = tokio::join!(
+            self.blobs.write_blob(blob, encoded),
+            self.write_index(indexed)
+        );
+        // It is listed only now, so that no deletion precedes the write.
+        self.stored.lock().push(indexed);
+        if written.is_err() || listed.is_err() {
+            return Err(FoldError::NoMajority);
+        }
         self.latest.send_modify(|latest| {
             if latest.is_none_or(|(round, known)| (round, known.participant_count) <= position) {
                 *latest = Some((request.job.round, fold));
@@ -142,30 +157,50 @@ impl FoldStore {
         Ok(blob)
     }
 
+    async fn write_index(&self, indexed: IndexedFold) -> io::Result<()> {
+        let blobs = self.blobs.clone();
+        run_blocking(move || indexed.write_file(blobs.get_directory())).await
+    }
+
     /// Deletes the sums with fewer participants than the one in the log, and those of ended rounds.
     /// Two of them differ by few masked updates, and masked updates are never kept.
     pub async fn delete_superseded(self: Arc<Self>) -> Infallible {
-        let count_summed = |round: &Round| match round.masked_sum {
-            Some(_) => round.ledger.get_accepted_count(),
-            None => round.get_folded_count(),
-        };
-        let mut latest = (0, 0);
+        let mut known = None;
         loop {
-            let find_later = |state: &ClusterState| {
-                let number = state.certificates.len() as u64 + 1;
-                let position = (number, state.round.as_ref().map_or(0, count_summed));
-                (position > latest).then_some(position)
+            let find_change = |state: &ClusterState| {
+                let round = state.certificates.len() as u64 + 1;
+                let logged = (round, state.round.as_ref().and_then(find_logged_fold));
+                (Some(logged) != known).then_some(logged)
             };
-            latest = self.replica.applied.wait_for_ledger(find_later).await;
+            let (round, fold) = self.replica.applied.wait_for_ledger(find_change).await;
+            known = Some((round, fold));
+            // This coordinator may copy a logged sum that it has not computed.
+            let logged = fold.map(|fold| IndexedFold { round, fold });
+            if let Some(logged) = logged.filter(|it| !self.stored.lock().contains(it)) {
+                _ = self.write_index(logged).await;
+                self.stored.lock().push(logged);
+            }
+            let position = logged.map_or((round, 0), |it| it.get_position());
             let superseded: Vec<_> = (self.stored.lock())
-                .extract_if(.., |(position, _)| *position < latest)
+                .extract_if(.., |it| it.get_position() < position)
                 .collect();
-            // A forged fold can also equal a result of an earlier round.
-            for (_, blob) in superseded {
-                if !self.blobs.is_public(blob) {
-                    self.blobs.remove_blob(blob).await;
+            for indexed in superseded {
+                // A forged fold can also equal a result of an earlier round.
+                if !self.blobs.is_public(indexed.fold.masked_sum) {
+                    self.blobs.remove_blob(indexed.fold.masked_sum).await;
                 }
+                let blobs = self.blobs.clone();
+                _ = run_blocking(move || indexed.remove_file(blobs.get_directory())).await;
             }
         }
     }
+}
+
+/// Returns the sealed sum of `round`, or else its latest fold in the log.
+fn find_logged_fold(round: &Round) -> Option<Fold> {
+    let sealed = round.masked_sum.map(|masked_sum| Fold {
+        participant_count: round.ledger.get_accepted_count(),
+        masked_sum,
+    });
+    sealed.or(round.fold)
 }

@@ -333,13 +333,12 @@ impl Intake {
         if !needs_upload(round, attempt, view) {
             return Ok(None);
         }
-        let (up_count, copy_count) = (
-            view.to_placement().list_nodes().count(),
-            view.get_copy_count(),
-        );
-        if up_count < copy_count {
+        let nodes = Vec::from_iter(view.to_placement().list_nodes());
+        if !view.can_store_body_on(&nodes) {
             return Err(to_retry(format!(
-                "{up_count} ingest roles are up; a body needs {copy_count}"
+                "{} ingest roles are up; a body needs {}, at two sites",
+                nodes.len(),
+                view.get_copy_count()
             )));
         }
         let mut targets = view.list_upload_targets_for(attempt.id.bank);

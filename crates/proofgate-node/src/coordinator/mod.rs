@@ -13,6 +13,7 @@ mod eviction;
 mod exchange;
 mod fallback_verifier;
 mod finalizer;
+mod fold_index;
 mod folds;
 mod header_queue;
 mod intake;
@@ -42,7 +43,7 @@ use self::{
     delivery::BankDelivery,
     distributor::ResultDistributor,
     exchange::OwnSignatures,
-    finalizer::{Components, FinalizerDriver},
+    finalizer::{CallRelay, Components, FinalizerDriver},
     folds::FoldStore,
     header_queue::HeaderQueue,
     intake::Intake,
@@ -56,7 +57,11 @@ use self::{
     signing::{LocalSigner, StoredSigner},
     status::StatusReporter,
 };
-pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
+pub use self::{
+    eviction::suspend_coordinator,
+    finalizer::{RelayCall, RelayedRequest, RelayedResponse},
+    signing::create_wrapping_key,
+};
 use crate::{
     NodeConfig,
     history::History,
@@ -141,7 +146,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 
     tasks.spawn_fallible(replica.clone().wait_for_failure());
     tasks.spawn_fallible(leadership.clone().lead_when_elected());
-    tasks.spawn(replica.clone().watch_leader());
+    tasks.spawn(replica.clone().run_elections());
+    tasks.spawn(replica.clone().watch_log_writes());
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(history.clone().record_rounds());
@@ -281,12 +287,12 @@ fn create_finalizer(
         signatures: OwnSignatures::new(
             signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
         ),
-        folds: FoldStore::new(
+        folds: FoldStore::open(
             node.sum_client.clone(),
             replica.clone(),
             leader_connection.clone(),
             blobs.clone(),
-        ),
+        )?,
         mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
         distributor: ResultDistributor::new(
             node.clone(),
@@ -305,6 +311,8 @@ fn create_finalizer(
 /// Starts the tasks of `finalizer` and of its components, and adds their routes.
 fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
     let Components {
+        node,
+        replica,
         signatures,
         blobs,
         folds,
@@ -316,7 +324,12 @@ fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks
     tasks.spawn(folds.clone().delete_superseded());
     tasks.spawn(mask_sums.clone().sum_rounds());
     tasks.spawn(distributor.clone().push_certificates());
+    let relay = Arc::new(CallRelay {
+        node: node.clone(),
+        applied: replica.applied.clone(),
+    });
     let router = (signatures.add_routes(router))
+        .route(&relay, CallRelay::handle_call)
         .route(blobs, BlobStore::handle_store)
         .route(folds, FoldStore::handle_store)
         .route(mask_sums, MaskSums::encrypt_sum)

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{
-    BankSizes, BlobRef, Charter, CoordinatorId, Digest, Principal, Signed, Violation,
+    BankSizes, BlobRef, Charter, CoordinatorId, Digest, MIN_VERDICT_SITES, Signed, Violation,
     state::{ClusterState, Command, ModelChange, Operation, Order, Phase},
     timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
 };
@@ -323,6 +323,10 @@ enum AvailabilityError {
     #[error("a model is loaded with the LoadModel RPC, which stores its bytes")]
     ModelWithoutBytes,
     #[error(
+        "verdict_quorum is {0}; expected at most {1}, the committee's majority, so that verdicts need no site that may be down"
+    )]
+    VerdictQuorum(u32, usize),
+    #[error(
         "cannot {action}: {remaining_count} {kind} would be up, and {required_count} are needed"
     )]
     TooFewNodes {
@@ -376,20 +380,22 @@ impl OperatorApi {
         operation: &Operation,
         view: &View,
     ) -> Result<(), AvailabilityError> {
-        let is_up_without = |node: Principal, leaver: Principal| {
-            node != leaver && view.find_live_ingest(node).is_some()
-        };
         let count_voters_without = |leaver| {
-            self.replica
-                .list_voters()
-                .into_values()
-                .filter(|&voter| is_up_without(voter.into(), leaver))
+            let members = view.coordinators.iter().map(|member| member.principal);
+            members
+                .filter(|&node| node != leaver && view.is_voting(node))
                 .count()
         };
         let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());
         let (remaining_count, required_count, kind) = match *operation {
             Operation::LoadModel { .. } | Operation::ReplaceModel(_) => {
                 return Err(AvailabilityError::ModelWithoutBytes);
+            }
+            Operation::Configure(ref settings) if settings.get_verdict_site_count() > majority => {
+                return Err(AvailabilityError::VerdictQuorum(
+                    settings.verdict_quorum,
+                    majority,
+                ));
             }
             Operation::ReplaceCoordinator { old, .. } => (
                 count_voters_without(old.into()),
@@ -404,16 +410,22 @@ impl OperatorApi {
             {
                 (count_voters_without(node), majority, "voting coordinators")
             }
-            Operation::Drain(node) if view.find_ingest(node).is_some() => (
-                view.ingest
-                    .iter()
-                    .filter(|other| {
-                        !other.is_drained && is_up_without(other.endpoint.principal, node)
-                    })
-                    .count(),
-                view.get_copy_count(),
-                "ingest roles",
-            ),
+            Operation::Drain(node) if view.find_ingest(node).is_some() => {
+                let others = view.list_available_ingest();
+                let others = others
+                    .map(|it| it.endpoint.principal)
+                    .filter(|&it| it != node);
+                match (others.clone().count(), view.get_copy_count()) {
+                    (count, copy_count) if count < copy_count => {
+                        (count, copy_count, "ingest roles")
+                    }
+                    _ => (
+                        view.registry.count_sites(others),
+                        MIN_VERDICT_SITES,
+                        "sites with an ingest role",
+                    ),
+                }
+            }
             _ => return Ok(()),
         };
         if remaining_count < required_count {

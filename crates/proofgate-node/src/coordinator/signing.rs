@@ -80,6 +80,8 @@ pub(super) struct StoredSigner {
     file: File,
     /// The latest durable revision. What was read at the start may be only in the page cache.
     synced_revision: Mutex<Option<u64>>,
+    /// Held until a write of the record has ended, so that a hung disk blocks one thread.
+    write_turn: Arc<tokio::sync::Mutex<()>>,
     /// The number of certificates and committee changes whose log entries no crash can undo.
     synced_history_length: AtomicUsize,
     pacer: Mutex<RoundPacer>,
@@ -123,6 +125,7 @@ impl StoredSigner {
             signer: Mutex::new(Signer::new(keys, &node.consortium, record)),
             file,
             synced_revision: Mutex::new(None),
+            write_turn: Arc::default(),
             synced_history_length: AtomicUsize::new(0),
             pacer: Mutex::default(),
             opened_at: Instant::now(),
@@ -225,7 +228,11 @@ impl LocalSigner {
         let (unsynced, stored) = (self.run_step(step)?, self.stored.clone());
         self.sync_history().await?;
         let revision = unsynced.get_revision();
-        let sync = move || unsynced.sync(|record| stored.store_record(revision, record));
+        let turn = stored.write_turn.clone().lock_owned().await;
+        let sync = move || {
+            let _turn = turn;
+            unsynced.sync(|record| stored.store_record(revision, record))
+        };
         run_blocking(sync).await.map_err(|error| {
             let message = format!("cannot write {RECORD_FILE_NAME}: {error}");
             self.node.monitor.raise_alarm("disk_error", message.clone());

@@ -29,7 +29,13 @@ impl ClusterSource for StatusReporter {
     fn get_status(&self) -> ClusterStatus {
         let received = self.leader_connection.get_state();
         let (view, has_leader) = (&received.view, received.is_fresh());
-        let ((term, leader), voters) = (self.replica.get_leadership(), self.replica.list_voters());
+        let ((term, leader), mut voters) =
+            (self.replica.get_leadership(), self.replica.list_voters());
+        // A coordinator that refills a lost disk does not vote, although Raft still counts that disk.
+        voters.retain(|&raft_id, &mut id| {
+            let ingest = view.find_live_ingest(id.into()).filter(|_| has_leader);
+            ingest.is_none_or(|it| it.raft_id.is_none_or(|current| current == raft_id))
+        });
         let state = self.applied.read();
         let nodes = self.list_nodes(&state, &received);
         let remote_alarms = view
@@ -45,7 +51,9 @@ impl ClusterSource for StatusReporter {
             leader: leader.filter(|_| has_leader),
             term,
             applied_index: self.applied.get_index(),
-            is_ready: has_leader && view.voters.contains(&self.replica.get_raft_id()),
+            is_ready: has_leader
+                && view.voters.contains(&self.replica.get_raft_id())
+                && view.is_voting(self.node.principal),
             voters: voters.into_values().collect(),
             newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
                 coordinator: member.id,
@@ -120,15 +128,19 @@ impl StatusReporter {
             let ingest = view.find_ingest(node);
             let verifier = view.verifiers.iter().find(|(other, _)| *other == node);
             let silent_ms = (ingest.map(|ingest| ingest.silent_ms)).or(verifier.map(|one| one.1));
+            let is_stuck_voter = ingest.is_some_and(|ingest| {
+                ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| view.voters.contains(&id))
+            });
             let is_reachable = match has_leader {
-                true => silent_ms.is_some_and(is_up),
+                true => silent_ms.is_some_and(is_up) && !is_stuck_voter,
                 false => self.history.is_reachable(node),
             };
             NodeStatus {
                 node,
                 address: (member.map(|member| member.address.clone()))
                     .or(ingest.map(|ingest| ingest.endpoint.address.clone())),
-                is_up: node == self.node.principal || is_reachable,
+                is_up: is_reachable
+                    || (node == self.node.principal && !(has_leader && is_stuck_voter)),
                 is_drained: exclusions.drained_nodes.contains(&node),
                 is_ingest: node.role != Role::Verifier,
                 upload_count: (view.find_live_ingest(node).filter(|_| has_leader))

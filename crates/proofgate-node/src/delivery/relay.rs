@@ -159,6 +159,9 @@ impl Relay {
                 .await
                 .is_none()
         {
+            if !self.leader_connection.get_state().is_fresh() {
+                return Err(to_retry("this node does not reach the leader"));
+            }
             return Err(Status::not_found(format!(
                 "blob {} is not published or no longer retained",
                 blob.hash

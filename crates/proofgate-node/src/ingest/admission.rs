@@ -24,11 +24,13 @@ use crate::{
 /// Any coordinator can answer, and the others are asked when that of the same site takes this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
-/// Returns whether the round needs the body of `attempt` from its bank: no node that is up stores it.
+/// Returns whether the round needs the body of `attempt` from its bank: no node that is up can serve it.
 pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> bool {
+    let is_unusable =
+        |node| view.is_abandoned(node) || view.find_ingest(node).is_some_and(|it| it.is_unreadable);
     round.is_deciding()
         && !round.is_folded(attempt)
-        && (attempt.holders.iter()).all(|holder| view.is_abandoned(holder.node))
+        && (attempt.holders.iter()).all(|holder| is_unusable(holder.node))
 }
 
 /// Checks `request` against the log of `replica`, and waits briefly for a header that it lacks.
@@ -53,8 +55,12 @@ pub(crate) async fn check_admission(
             }
         }
     };
-    let admission = timeout(STATE_LAG_TIMEOUT, wait_for_header).await;
-    Ok(admission.unwrap_or(Admission::NotLogged))
+    if let Ok(admission) = timeout(STATE_LAG_TIMEOUT, wait_for_header).await {
+        return Ok(admission);
+    }
+    // The sender takes `NotLogged` as final, so a coordinator whose log is stuck must fail instead.
+    replica.catch_up().await?;
+    Ok(check(&replica.applied.read()))
 }
 
 fn decide_admission(state: &ClusterState, view: &View, request: &AdmitUpload) -> Admission {

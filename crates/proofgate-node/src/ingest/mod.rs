@@ -4,6 +4,7 @@
 mod admission;
 mod bank_polls;
 mod batches;
+mod disk_space;
 mod header_entry;
 mod link_test;
 mod partial_sum;
@@ -17,14 +18,13 @@ mod upload;
 
 use std::{
     convert::Infallible,
-    io,
     path::Path,
     sync::{Arc, OnceLock},
 };
 
 use anyhow::Context;
 use proofgate_core::Role;
-use proofgate_dataplane::body::{BodyStore, RoundBodies, StoreObserver};
+use proofgate_dataplane::body::{BodyStore, RoundBodies};
 use proofgate_proto::MIB;
 use proofgate_transport::{Router, Status};
 use tokio::sync::Semaphore;
@@ -34,17 +34,15 @@ pub(crate) use self::{
     reports::log_batches,
 };
 use self::{
-    bank_polls::BankPolls, batches::Batches, header_entry::WaitingHeaders, proof_queue::ProofQueue,
-    replication::Partners, reports::SignedReports, transfers::Transfers,
+    bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
+    proof_queue::ProofQueue, replication::Partners, reports::SignedReports, transfers::Transfers,
     unreachable::UnreachableNodes,
 };
 use crate::{
     claim_client::ClaimClient,
     delivery::Relay,
-    failpoint,
     files::prepare_directory,
     leader_connection::LeaderConnection,
-    monitor::Monitor,
     node::{Node, Tasks},
     raft::Replica,
     recent_event::RecentEvent,
@@ -96,6 +94,7 @@ pub(crate) struct Ingest {
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
     disk_stall: RecentEvent,
+    disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
 }
 
@@ -108,8 +107,9 @@ impl Ingest {
     ) -> anyhow::Result<Arc<Self>> {
         let directory = node.config.data_directory.join("bodies");
         let memory_bytes = node.config.upload_memory_mib as usize * MIB;
+        let disk_space = DiskSpace::new(node.monitor.clone());
         let store = prepare_directory(&node.config.data_directory)
-            .and_then(|()| BodyStore::open(&directory, memory_bytes, node.monitor.clone()))
+            .and_then(|()| BodyStore::open(&directory, memory_bytes, disk_space.clone()))
             .with_context(|| format!("cannot open {}", directory.display()))?;
         let reader_count = std::thread::available_parallelism()?.get();
         let ingest = Arc::new_cyclic(|ingest| Self {
@@ -127,10 +127,12 @@ impl Ingest {
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
             disk_stall: RecentEvent::default(),
+            disk_space,
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
         tasks.spawn(ingest.clone().test_links());
+        tasks.spawn(ingest.clone().watch_disk_space());
         Ok(ingest)
     }
 
@@ -153,6 +155,7 @@ impl Ingest {
         let (uploads, has_backlog) = self.transfers.sample_uploads();
         IngestLoad {
             address: self.address.clone(),
+            raft_id: self.replica.get().map(|replica| replica.get_raft_id()),
             upload_count: self.transfers.count_open(),
             uploads,
             completed_upload_count: self.transfers.count_completed(),
@@ -164,7 +167,7 @@ impl Ingest {
             write_rate: self.store.get_write_rate(),
             is_disk_slow: self.disk_stall.is_within(replication::DELAY_WINDOW)
                 || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
-            is_disk_failing: self.store.is_disk_failing(),
+            is_disk_failing: self.store.is_disk_failing() || self.disk_space.is_full(),
         }
     }
 
@@ -189,15 +192,5 @@ impl Ingest {
                 .delete_ended(retention.certified_count, &retention.proof_rounds)
                 .await;
         }
-    }
-}
-
-impl StoreObserver for Monitor {
-    fn raise_alarm(&self, kind: &'static str, message: String) {
-        Monitor::raise_alarm(self, kind, message);
-    }
-
-    fn inject_fault(&self, step: &'static str) -> io::Result<()> {
-        failpoint::check_disk_space(step)
     }
 }

@@ -133,9 +133,20 @@ impl CopyPlan {
         };
         let partner_count = ingest.leader_connection.get_state().view.get_copy_count() - 1;
         // Whatever a partner answers, it is no fault of the bank.
-        (send_body(client, &self, partner_count).await).map_err(|status| {
+        let copies = (send_body(client, &self, partner_count).await).map_err(|status| {
             Status::unavailable(format!("cannot copy the body: {}", status.message()))
-        })
+        })?;
+        let partners = copies.iter().map(|copy| copy.report.signer);
+        let holders = Vec::from_iter(partners.chain([ingest.node.principal]));
+        match ingest
+            .leader_connection
+            .get_state()
+            .view
+            .can_store_body_on(&holders)
+        {
+            true => Ok(copies),
+            false => Err(Status::unavailable("cannot copy the body to another site")),
+        }
     }
 }
 
@@ -180,10 +191,17 @@ impl UploadPlan for CopyPlan {
             };
             !get_site(&node).is_some_and(are_independent)
         };
-        let target = (view.to_placement().list_successors(own).into_iter())
+        // The log counts a body only with copies at two sites. Nodes outside the ring are the last resort.
+        let needs_other_site = holders.len() + 2 >= view.get_copy_count()
+            && used_sites.iter().all(|&site| site == used_sites[0]);
+        let ring = view.to_placement().list_successors(own);
+        let others = view.list_available_ingest().map(|it| it.endpoint.principal);
+        let target = (ring.iter().copied().chain(others))
+            .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
             .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
             .min_by_key(|&node| {
                 (
+                    !ring.contains(&node),
                     shares_site(node),
                     partners.has_failed(node),
                     shares_verifier(node),

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use proofgate_core::{BankId, SubmissionId, closing::UploadProgress};
 use proofgate_dataplane::body::{Origin, Transfer};
 
+use crate::recent_event::RecentEvent;
+
 /// An upload that has waited for the service for this long, plus the time to process its bytes at
 /// `MIN_SERVICE_RATE` bytes per second, shows a backlog.
 const BACKLOG_DELAY: Duration = Duration::from_millis(500);
@@ -25,6 +27,8 @@ pub(super) struct Transfers {
     /// The latest round in which each bank has sent a whole body.
     completed_rounds: Mutex<HashMap<BankId, u64>>,
     open: Mutex<HashMap<u64, ListedTransfer>>,
+    /// The end of the latest transfer that has succeeded.
+    pub last_success: RecentEvent,
 }
 
 pub(super) struct ListedTransfer {

@@ -8,11 +8,12 @@ use proofgate_core::{
     Principal, PublicKey, Refusal, Role, SubmissionId,
     decision::StoredBody,
     state::{BodyReport, MAX_ATTEMPTS},
+    timeouts::NODE_DOWN_TIMEOUT,
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
 use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, Status};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
     Ingest,
@@ -31,6 +32,8 @@ struct OpenUpload {
     /// The key of the sender, if that is a bank.
     bank_key: Option<PublicKey>,
     transfer: Arc<Transfer>,
+    /// The start of the wait for this node. It is `None` during the waits for the header and for the bytes.
+    waiting_since: Mutex<Option<Instant>>,
 }
 
 pub(super) async fn handle_upload(
@@ -44,7 +47,9 @@ pub(super) async fn handle_upload(
         biased;
         // A node that is cut off cannot log a body, so it sends the sender to another node.
         () = ingest.leader_connection.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
-        result = open.clone().receive_body(&mut chunks) => result,
+        result = open.clone().receive_body(&mut chunks) => {
+            result.inspect(|_| ingest.transfers.last_success.record_occurrence())
+        }
         status = open.send_statuses() => Err(status),
     }
 }
@@ -86,6 +91,7 @@ impl OpenUpload {
             id,
             bank_key,
             transfer,
+            waiting_since: Mutex::default(),
         }))
     }
 
@@ -105,11 +111,29 @@ impl OpenUpload {
             if is_unfinished && has_alternative && *is_left_out.borrow() {
                 return to_retry("this node is slower than the others");
             }
-            match ingest.store.is_disk_stalled() {
-                true => ingest.disk_stall.record_occurrence(),
-                false => self.transfer.send_status(),
+            if ingest.store.is_disk_stalled() {
+                ingest.disk_stall.record_occurrence();
+            } else if !self.is_stuck() {
+                self.transfer.send_status();
             }
         }
+    }
+
+    /// Returns whether this upload has long waited for a node that completes no other either. Without statuses,
+    /// its sender calls a further node. A node that is only busy keeps its uploads, since each move adds load.
+    fn is_stuck(&self) -> bool {
+        let received = self.ingest.leader_connection.get_state();
+        let byte_count = self.transfer.count_received_bytes() as usize;
+        let limit = NODE_DOWN_TIMEOUT
+            + received
+                .view
+                .get_timeouts()
+                .compute_verdict_timeout(byte_count);
+        (self.waiting_since.lock()).is_some_and(|start| start.elapsed() > limit)
+            && !self.ingest.transfers.last_success.is_within(limit)
+            && !self.ingest.store.is_memory_exhausted()
+            // Without a leader, every other node would wait too.
+            && received.is_fresh()
     }
 
     /// Stores the body. For a bank's upload, it also logs this node and its partners as the holders.
@@ -140,6 +164,7 @@ impl OpenUpload {
         if let Err(refusal) = length_check {
             return Err(self.report_mismatch(&bodies, refusal).await);
         }
+        *self.waiting_since.lock() = Some(Instant::now());
         let receiver = Receiver::open(
             &bodies,
             &header.statement,
@@ -147,6 +172,7 @@ impl OpenUpload {
             self.upload.is_restart,
         )
         .await;
+        *self.waiting_since.lock() = None;
         let plan = CopyPlan {
             ingest: ingest.clone(),
             bodies: bodies.clone(),
@@ -279,6 +305,7 @@ impl OpenUpload {
     }
 
     async fn commit_body(&self, received: Received) -> Result<(), Status> {
+        *self.waiting_since.lock() = Some(Instant::now());
         if self.origin == Origin::Bank {
             failpoint::wait_while_armed("body_received").await;
         }

@@ -4,19 +4,22 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
-    timeouts::{COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, RETRY_DELAY},
+    timeouts::{
+        COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, PROBE_TIMEOUT, RETRY_DELAY,
+    },
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::LeaderConnection;
@@ -28,6 +31,22 @@ type Witnesses = BTreeMap<CoordinatorId, BTreeSet<CoordinatorId>>;
 impl LeaderConnection {
     pub fn subscribe_to_retention(&self) -> watch::Receiver<Retention> {
         self.retention.subscribe()
+    }
+
+    /// Returns once `member` does not answer this node's polls, although it works with another coordinator that leads.
+    pub async fn wait_for_cut_link(&self, member: CoordinatorId) {
+        let is_cut = || {
+            let state = self.get_state();
+            let is_leader = |node| state.view.leader == Some(node);
+            self.delays.get_silence(member) >= NODE_DOWN_TIMEOUT
+                && state.is_fresh()
+                && state.view.is_voting(member.into())
+                && !is_leader(member.into())
+                && !is_leader(self.node.principal)
+        };
+        while !is_cut() {
+            sleep(COORDINATOR_POLL_INTERVAL).await;
+        }
     }
 
     pub(super) async fn watch_committee(&self) -> Infallible {
@@ -87,7 +106,8 @@ impl LeaderConnection {
     }
 
     /// Asks the members until a majority of the latest committee has answered. An evicted coordinator keeps its
-    /// seat and would answer the first heartbeat, with a view that the next leader inherits.
+    /// seat and would answer the first heartbeat, with a view that the next leader inherits. If the others stay
+    /// silent, two members that name no unconfirmed revocation are enough: the leader and one that vouches for it.
     pub(super) async fn learn_revocations(&self, record_error: impl Fn(Status)) {
         'committees: loop {
             let committee = self.committees.read().get_latest().clone();
@@ -104,10 +124,17 @@ impl LeaderConnection {
             });
             let mut responses = FuturesUnordered::from_iter(calls).take(committee.get_majority());
             let mut witnesses = Witnesses::new();
-            while let Some((witness, news)) = responses.next().await {
+            let (mut answer_count, mut answer_timeout) = (0, Duration::MAX);
+            while let Ok(Some((witness, news))) = timeout(answer_timeout, responses.next()).await {
                 if self.record_news(&committee, witness, &news, &mut witnesses) {
                     continue 'committees;
                 }
+                answer_count += 1;
+                let mut counts = witnesses.values().map(BTreeSet::len).chain([answer_count]);
+                answer_timeout = match counts.all(|count| count >= REQUIRED_WITNESS_COUNT) {
+                    true => PROBE_TIMEOUT,
+                    false => Duration::MAX,
+                };
             }
             return;
         }

@@ -2,9 +2,9 @@
 
 use std::fmt::Debug;
 
-use proofgate_core::Digest;
+use proofgate_core::{CoordinatorId, Digest};
 
-use super::{LogId, Vote, types::Entry, write_counter::DiskPosition};
+use super::{LogId, Vote, WriteClaim, types::Entry, write_counter::DiskPosition};
 
 #[derive(Clone, Debug)]
 pub(super) struct Metadata {
@@ -29,6 +29,8 @@ pub(super) enum Change {
 pub(super) struct Record {
     pub metadata: Metadata,
     pub changes: Vec<Change>,
+    /// The highest claim of each peer's current disk, so that a restart forgets none that an entry depends on.
+    pub peer_claims: Vec<(CoordinatorId, WriteClaim)>,
 }
 
 proofgate_core::include_conversions!("storage");

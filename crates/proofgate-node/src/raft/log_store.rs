@@ -7,11 +7,8 @@ use std::{
     io,
     ops::RangeBounds,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Instant,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -19,9 +16,13 @@ use openraft::{
     EntryPayload, LogState, Membership, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
-use parking_lot::RwLock;
-use proofgate_core::{Digest, protobuf::Message, timeouts::SLOW_SYNC_DURATION};
-use tokio::sync::{Notify, mpsc, oneshot};
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{
+    Digest,
+    protobuf::Message,
+    timeouts::{HUNG_WRITE_DURATION, SLOW_SYNC_DURATION},
+};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::{
     AppliedState, DiskOwner, LogId, RaftTypes, Vote,
@@ -30,6 +31,7 @@ use super::{
     open_error::OpenError,
     record_file::RecordFile,
     types::{Entry, estimate_entry_bytes},
+    write_claims::PeerClaims,
     write_counter::{DiskPosition, WriteCounter},
 };
 use crate::{failpoint, schema};
@@ -43,6 +45,7 @@ pub(super) const MAX_APPEND_BYTES: usize = 4 << 20;
 struct Log {
     metadata: Metadata,
     entries: BTreeMap<u64, Entry>,
+    peer_claims: Arc<PeerClaims>,
 }
 
 struct Write {
@@ -59,7 +62,24 @@ pub(crate) struct LogStore {
     applied: Arc<AppliedState>,
     /// The hint of the file at the start. The state is behind it until Raft has replayed the log.
     initial_hint: Option<LogId>,
-    is_slow: Arc<AtomicBool>,
+    activity: Arc<Mutex<WriterActivity>>,
+    vote_writes: watch::Sender<VoteWrite>,
+}
+
+#[derive(Default)]
+struct WriterActivity {
+    /// The start of the write in progress.
+    started_at: Option<Instant>,
+    /// Whether both syncs of the latest write were slow. One alone may have met a short stall.
+    was_slow: bool,
+}
+
+/// The latest write of the vote.
+#[derive(Clone, Copy, Default)]
+pub(super) struct VoteWrite {
+    pub term: u64,
+    /// `None` while it is in progress.
+    pub duration: Option<Duration>,
 }
 
 /// The intact records of a log file that is not open for writing.
@@ -110,23 +130,32 @@ impl StoredLog {
         counter: Arc<WriteCounter>,
         applied: Arc<AppliedState>,
     ) -> io::Result<LogStore> {
-        let file = RecordFile::create(&self.path, &self.payloads)?;
+        let file = RecordFile::reopen(&self.path, &self.payloads)?;
         let metadata = self.log.metadata.clone();
         // The log is ahead after a crash between the two syncs, and Raft may acknowledge all that it finds.
         counter.store_count(metadata.position.write_count)?;
         let (writes, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let is_slow = Arc::<AtomicBool>::default();
-        let writer_is_slow = is_slow.clone();
+        let activity = Arc::<Mutex<WriterActivity>>::default();
+        let (writer_activity, claims) = (activity.clone(), self.log.peer_claims.clone());
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(move || run_writer(file, metadata, &counter, receiver, &writer_is_slow))?;
+            .spawn(move || {
+                run_writer(
+                    file,
+                    metadata,
+                    (&counter, &claims),
+                    receiver,
+                    &writer_activity,
+                )
+            })?;
         Ok(LogStore {
             initial_hint: self.log.metadata.committed,
             applied,
             log: Arc::new(RwLock::new(self.log)),
             writes,
             appended: Arc::default(),
-            is_slow,
+            activity,
+            vote_writes: watch::Sender::default(),
         })
     }
 }
@@ -155,14 +184,28 @@ impl LogStore {
         let record = Record {
             metadata,
             changes: Vec::new(),
+            peer_claims: Vec::new(),
         };
         let payload = schema::Record::encode_versioned(FORMAT_VERSION, &record);
         RecordFile::create(&directory.join(FILE_NAME), &[payload]).map(drop)
     }
 
-    /// Returns whether both syncs of the latest write were slow. One alone may have met a short stall.
+    /// Returns whether the latest write was slow, or the current one hangs.
     pub(super) fn is_slow(&self) -> bool {
-        self.is_slow.load(Relaxed)
+        self.get_write_age() > HUNG_WRITE_DURATION || self.activity.lock().was_slow
+    }
+
+    /// Returns the time for which the write in progress has lasted, or zero.
+    pub(super) fn get_write_age(&self) -> Duration {
+        (self.activity.lock().started_at).map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    pub(super) fn get_peer_claims(&self) -> Arc<PeerClaims> {
+        self.log.read().peer_claims.clone()
+    }
+
+    pub(super) fn subscribe_to_vote_writes(&self) -> watch::Receiver<VoteWrite> {
+        self.vote_writes.subscribe()
     }
 
     /// Waits until the log reaches `index`, durably or not.
@@ -221,12 +264,15 @@ impl LogStore {
 
 fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
     let (mut metadata, mut entries) = (None, BTreeMap::new());
+    let peer_claims = Arc::<PeerClaims>::default();
     for payload in payloads {
         let record = match payload.first() {
             Some(&log_v2::FORMAT_VERSION) => log_v2::decode_record(payload)?,
             _ => schema::Record::decode_versioned(FORMAT_VERSION, payload.clone())?,
         };
         metadata = Some(record.metadata);
+        (record.peer_claims.into_iter())
+            .for_each(|(id, claim)| peer_claims.record_claim(id, claim));
         for change in record.changes {
             match change {
                 // A purge is always the first change in its file.
@@ -239,20 +285,25 @@ fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
         }
     }
     let metadata = metadata.ok_or_else(|| OpenError::Unusable("it has no intact record".into()))?;
-    Ok(Log { metadata, entries })
+    Ok(Log {
+        metadata,
+        entries,
+        peer_claims,
+    })
 }
 
 /// Ends at the first failure: after a failed sync, the state of the file is unknown.
 fn run_writer(
     mut file: RecordFile,
     metadata: Metadata,
-    counter: &WriteCounter,
+    (counter, peer_claims): (&WriteCounter, &PeerClaims),
     mut receiver: mpsc::Receiver<Write>,
-    is_slow: &AtomicBool,
+    activity: &Mutex<WriterActivity>,
 ) {
     let mut record = Record {
         metadata,
         changes: Vec::new(),
+        peer_claims: Vec::new(),
     };
     let (mut writes, mut callbacks) = (Vec::new(), Vec::new());
     while receiver.blocking_recv_many(&mut writes, QUEUE_CAPACITY) > 0 {
@@ -260,13 +311,18 @@ fn run_writer(
             record.add_change(write.change, write.committed);
             callbacks.push(write.on_durable);
         }
+        record.peer_claims = peer_claims.list_current();
         let start = Instant::now();
+        activity.lock().started_at = Some(start);
         let result = record.commit(&mut file);
         let log_duration = start.elapsed();
         let result =
             result.and_then(|()| counter.store_count(record.metadata.position.write_count));
         let shorter_duration = log_duration.min(start.elapsed() - log_duration);
-        is_slow.store(shorter_duration > SLOW_SYNC_DURATION, Relaxed);
+        *activity.lock() = WriterActivity {
+            started_at: None,
+            was_slow: shorter_duration > SLOW_SYNC_DURATION,
+        };
         for on_durable in callbacks.drain(..) {
             on_durable(
                 result
@@ -357,7 +413,11 @@ impl RaftLogStorage<RaftTypes> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let (term, start) = (vote.leader_id.term, Instant::now());
+        let report_write = |duration| self.vote_writes.send_replace(VoteWrite { term, duration });
+        report_write(None);
         self.write_change(Change::SaveVote(*vote)).await?;
+        report_write(Some(start.elapsed()));
         self.log.write().metadata.vote = Some(*vote);
         Ok(())
     }

@@ -49,6 +49,7 @@ pub(super) fn decode_record(bytes: &[u8]) -> Result<log_record::Record, DecodeEr
         }
     });
     Ok(log_record::Record {
+        peer_claims: Vec::new(),
         metadata: log_record::Metadata {
             cluster_id: record.cluster_id,
             position: DiskPosition {

@@ -16,6 +16,7 @@ mod membership;
 mod message_check;
 mod network;
 mod open_error;
+mod progress;
 mod record_file;
 mod replica;
 mod resignation;
@@ -32,6 +33,7 @@ mod write_counter;
 
 pub(crate) use applied::AppliedState;
 pub(crate) use disk::{format_disk, replay_stored_log};
+pub(crate) use progress::ReplicationTargets;
 pub(crate) use replica::Replica;
 pub(crate) use restart::{check_cluster, load_restart, store_restart};
 pub use types::{CommandBatch, DiskOwner, LogId, SnapshotMeta, Vote};

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use proofgate_core::Digest;
+use proofgate_core::{Digest, timeouts::RETRY_DELAY};
 
 use super::write_counter::verify_checksum;
 use crate::files::write_durably;
@@ -30,22 +30,40 @@ pub(super) struct RecordFile {
 
 impl RecordFile {
     /// Creates or replaces the file atomically, with `payloads` as its records.
-    ///
-    /// This is also the only way to reopen a file. After a failed sync, Linux keeps the unwritten
-    /// pages in its cache and marks them clean: a later process reads them, and its own sync of the
-    /// same file succeeds without writing them. Only a copy makes what was read durable.
     pub fn create(path: &Path, payloads: &[impl AsRef<[u8]>]) -> io::Result<Self> {
-        let records: Vec<_> = payloads
-            .iter()
-            .map(|payload| encode_record(payload.as_ref()))
-            .collect();
-        let bytes = records.concat();
+        let bytes = encode_records(payloads);
         write_durably(path, &[&bytes])?;
+        Self::open_at(path, bytes.len())
+    }
+
+    /// Opens the file whose intact records are `payloads`, and makes them durable.
+    ///
+    /// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean: a later
+    /// process reads them, and its own sync succeeds without writing them. So they are written again:
+    /// to a copy, which a power loss cannot tear, or in place if the disk has no space for one.
+    pub fn reopen(path: &Path, payloads: &[impl AsRef<[u8]>]) -> io::Result<Self> {
+        match Self::create(path, payloads) {
+            Err(error) if is_disk_full(&error) => Self::rewrite(path, payloads),
+            result => result,
+        }
+    }
+
+    fn rewrite(path: &Path, payloads: &[impl AsRef<[u8]>]) -> io::Result<Self> {
+        let mut bytes = encode_records(payloads);
+        let reopened = Self::open_at(path, bytes.len())?;
+        bytes.resize(reopened.file_length as usize, 0);
+        reopened.file.write_all_at(&bytes, 0)?;
+        reopened.file.sync_data()?;
+        Ok(reopened)
+    }
+
+    fn open_at(path: &Path, end_offset: usize) -> io::Result<Self> {
+        let file = File::options().write(true).open(path)?;
         Ok(Self {
             path: path.to_owned(),
-            file: File::options().write(true).open(path)?,
-            end_offset: bytes.len() as u64,
-            file_length: bytes.len() as u64,
+            end_offset: end_offset as u64,
+            file_length: file.metadata()?.len(),
+            file,
         })
     }
 
@@ -62,24 +80,47 @@ impl RecordFile {
 
     /// Replaces every record with `payload`, atomically and durably.
     pub fn replace(&mut self, payload: &[u8]) -> io::Result<()> {
-        *self = Self::create(&self.path, &[payload])?;
+        *self = retry_while_full(|| Self::create(&self.path, &[payload]))?;
         Ok(())
     }
 
     /// Appends `payload` durably.
     pub fn append(&mut self, payload: &[u8]) -> io::Result<()> {
         let record = encode_record(payload);
-        self.file.write_all_at(&record, self.end_offset)?;
+        retry_while_full(|| self.file.write_all_at(&record, self.end_offset))?;
         self.end_offset += record.len() as u64;
         if self.end_offset > self.file_length {
             self.file_length = self.end_offset;
             for _ in 0..PREALLOCATED_PAGE_COUNT {
-                self.file.write_all_at(&[0; PAGE_BYTES], self.file_length)?;
+                match self.file.write_all_at(&[0; PAGE_BYTES], self.file_length) {
+                    Err(error) if is_disk_full(&error) => break,
+                    result => result?,
+                }
                 self.file_length += PAGE_BYTES as u64;
             }
         }
         self.file.sync_data()
     }
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded].contains(&error.kind())
+}
+
+/// Blocks until the disk has space for `write`, which must be safe to repeat. Only a running coordinator
+/// deletes the bodies of ended rounds, so one that exited could never free its disk.
+fn retry_while_full<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match write() {
+            Err(error) if is_disk_full(&error) => std::thread::sleep(RETRY_DELAY),
+            result => return result,
+        }
+    }
+}
+
+fn encode_records(payloads: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let records = payloads.iter().map(|it| encode_record(it.as_ref()));
+    Vec::from_iter(records).concat()
 }
 
 /// A record is the length of its other two parts, the checksum of the payload, and the payload.
@@ -126,6 +167,11 @@ mod tests {
 
     #[test]
     fn records_after_a_damaged_one_do_not_reappear() {
+        check_reopening(RecordFile::reopen);
+        check_reopening(RecordFile::rewrite);
+    }
+
+    fn check_reopening(reopen: fn(&Path, &[Bytes]) -> io::Result<RecordFile>) {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("log");
         let mut file = RecordFile::create(&path, &[b"first"]).unwrap();
@@ -133,7 +179,7 @@ mod tests {
         file.file.write_all_at(b"?", file.end_offset - 1).unwrap();
         file.append(b"later").unwrap();
         let payloads = RecordFile::read_payloads(&path).unwrap();
-        let mut file = RecordFile::create(&path, &payloads).unwrap();
+        let mut file = reopen(&path, &payloads).unwrap();
         file.append(b"fresh").unwrap();
         let found = RecordFile::read_payloads(&path).unwrap();
         assert_eq!(found, [&b"first"[..], b"fresh"]);

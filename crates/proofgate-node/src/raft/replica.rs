@@ -270,7 +270,7 @@ async fn open_checked_disk(node: &Arc<Node>) -> anyhow::Result<(Disk, Arc<WriteC
     loop {
         let owner = node.clone();
         let disk = run_blocking(move || Disk::open(&owner)).await?;
-        let claims = WriteClaims::new(node, disk.counter.clone());
+        let claims = WriteClaims::new(node, disk.counter.clone(), disk.log.get_peer_claims());
         let committee = disk
             .state_machine
             .applied

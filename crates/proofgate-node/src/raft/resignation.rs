@@ -1,4 +1,4 @@
-//! Replaces a leader that is slow.
+//! Replaces a leader that is slow, or that the other coordinators cannot call.
 //!
 //! Raft's transfer of leadership needs the successor to receive the leader's whole log, which a full link prevents.
 //! Meanwhile the backlog trickles in and renews the followers' leases, so none starts an election. A leader that
@@ -84,7 +84,7 @@ impl Replica {
                 )))
                 .await;
                 if is_leaderless() {
-                    _ = replica.raft.trigger().elect(true).await;
+                    replica.start_election().await;
                 }
                 sleep(ELECTION_RETRY_DELAY).await;
             }

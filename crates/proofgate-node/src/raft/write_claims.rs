@@ -1,7 +1,8 @@
 //! Exposes a machine that was rolled back together with its write counter.
 //!
-//! Each Raft message carries the sender's claim of its write count. Peers remember the highest, and
-//! show it to its issuer. A claim has a MAC that only the issuer can compute, so a peer can withhold
+//! Each Raft message carries the sender's claim of its write count. Peers store the highest with
+//! their own next write, and show it to its issuer.
+//! A claim has a MAC that only the issuer can compute, so a peer can withhold
 //! a claim but cannot invent one.
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{Digest, Principal};
+use proofgate_core::{CoordinatorId, Digest, Principal};
 use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
@@ -42,24 +43,58 @@ pub(super) enum ClaimVerdict {
     RolledBack,
 }
 
+/// The highest claims that the peers have sent about their own disks.
+#[derive(Default)]
+pub(super) struct PeerClaims(Mutex<HashMap<CoordinatorId, PeerDisks>>);
+
+#[derive(Default)]
+struct PeerDisks {
+    /// The Raft id of the latest claim.
+    current_id: u64,
+    claims: BTreeMap<u64, WriteClaim>,
+}
+
+impl PeerClaims {
+    pub fn record_claim(&self, issuer: CoordinatorId, claim: WriteClaim) {
+        let mut peers = self.0.lock();
+        let disks = peers.entry(issuer).or_default();
+        disks.current_id = claim.raft_id;
+        let highest = disks.claims.entry(claim.raft_id).or_insert(claim);
+        if claim.write_count > highest.write_count {
+            *highest = claim;
+        }
+        if disks.claims.len() > MAX_DISKS_PER_PEER {
+            disks.claims.pop_first();
+        }
+    }
+
+    /// Lists the claim of each peer's current disk.
+    pub fn list_current(&self) -> Vec<(CoordinatorId, WriteClaim)> {
+        let peers = self.0.lock();
+        let claims =
+            (peers.iter()).filter_map(|(&id, it)| Some((id, *it.claims.get(&it.current_id)?)));
+        claims.collect()
+    }
+}
+
 /// Issues this disk's claims, and remembers those of other disks.
 pub(super) struct WriteClaims {
     counter: Arc<WriteCounter>,
     key: Zeroizing<[u8; 32]>,
-    recorded: Mutex<HashMap<Principal, BTreeMap<u64, WriteClaim>>>,
+    recorded: Arc<PeerClaims>,
     /// Notified after the verdict [`ClaimVerdict::RolledBack`].
     pub rolled_back: Notify,
 }
 
 impl WriteClaims {
-    pub fn new(node: &Node, counter: Arc<WriteCounter>) -> Arc<Self> {
+    pub fn new(node: &Node, counter: Arc<WriteCounter>, recorded: Arc<PeerClaims>) -> Arc<Self> {
         let mut hasher = blake3::Hasher::new_derive_key("proofgate/write-claim/v1");
         hasher.update(node.identity.get_signing_key().as_bytes());
         hasher.update(&node.consortium.cluster_id.0);
         Arc::new(Self {
             counter,
             key: Zeroizing::new(hasher.finalize().into()),
-            recorded: Mutex::default(),
+            recorded,
             rolled_back: Notify::new(),
         })
     }
@@ -93,19 +128,16 @@ impl WriteClaims {
 
     /// Remembers a claim that `issuer` has sent about its own disk.
     pub fn record_claim(&self, issuer: Principal, claim: WriteClaim) {
-        let mut recorded = self.recorded.lock();
-        let disks = recorded.entry(issuer).or_default();
-        let highest = disks.entry(claim.raft_id).or_insert(claim);
-        if claim.write_count > highest.write_count {
-            *highest = claim;
-        }
-        if disks.len() > MAX_DISKS_PER_PEER {
-            disks.pop_first();
-        }
+        self.recorded.record_claim(CoordinatorId(issuer.id), claim);
     }
 
     pub fn find_claim(&self, issuer: Principal, raft_id: u64) -> Option<WriteClaim> {
-        self.recorded.lock().get(&issuer)?.get(&raft_id).copied()
+        let peers = self.recorded.0.lock();
+        peers
+            .get(&CoordinatorId(issuer.id))?
+            .claims
+            .get(&raft_id)
+            .copied()
     }
 
     fn compute_tag(&self, write_count: u64) -> blake3::Hash {

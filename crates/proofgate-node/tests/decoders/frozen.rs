@@ -137,6 +137,7 @@ fn frozen_log_gives_the_frozen_snapshot() {
 fn encode_record(entries: &Vec<EntryOf<RaftTypes>>) -> Vec<u8> {
     let entries = Convert::from_value(entries);
     let record = schema::Record {
+        peer_claims: Vec::new(),
         metadata: None,
         changes: vec![schema::Change {
             kind: Some(change::Kind::Append(change::Append { entries })),

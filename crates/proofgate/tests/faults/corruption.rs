@@ -74,8 +74,8 @@ async fn corrupt_body_gets_no_verdict() {
 async fn corrupt_accepted_body_is_not_summed() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    let holder = corrupt_bodies(&cluster, &round.submit_all().await);
+    let honest = round.accept_unfolded().await;
+    let holder = corrupt_bodies(&cluster, &honest);
     let mut others = cluster.list_coordinators();
     others.retain(|&node| node != holder);
     // A holder whose share times out is avoided, until the corrupt copies are the best choice.
@@ -83,6 +83,7 @@ async fn corrupt_accepted_body_is_not_summed() {
     cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.wait_for_alarm("corrupt_body", Some(holder)).await;
     (others.iter()).for_each(|node| cluster.disarm_failpoint(node, "sum_requested"));
+    round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();
 }

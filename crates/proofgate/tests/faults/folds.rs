@@ -46,8 +46,7 @@ async fn later_bodies_are_added_to_a_fold_whose_holders_are_gone() {
 async fn loss_of_unfolded_bodies_raises_an_alarm_and_ends_the_round() {
     let cluster = Cluster::start(Setup::new(3, 3)).await;
     let round = cluster.open_round().await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    round.submit_all().await;
+    round.accept_unfolded().await;
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
     cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.release_clock();
@@ -122,7 +121,8 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     round.expect_receipts(&honest[..2]).await;
     wait_for_fold(&cluster, 2).await;
     cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    round.expect_receipts(&honest[2..4]).await;
+    round.store_bodies(&honest[2..4]).await;
+    round.wait_for_acceptances(4).await;
     round.store_bodies(&honest[4..]).await;
     let site = topology.get_site(cluster.wait_for_leader().await);
     let mut nodes = cluster.list_all_nodes();
@@ -131,20 +131,23 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
     cluster.kill_nodes(&nodes);
     cluster.disarm_failpoint(ANY_NODE, "fold");
-    round.expect_receipts(&honest[4..]).await;
+    round.expect_receipts(&honest[2..]).await;
     round.finish().await;
     cluster.disarm_failpoint(ANY_NODE, "body_write");
     cluster.run_round().await;
     cluster.assert_no_exits();
 }
 
+define_tests! {
+    sum_that_one_coordinator_has_stored_survives_the_loss_of_every_body: share_only_sum(false);
+    sum_that_one_coordinator_has_stored_survives_its_restart: share_only_sum(true);
+}
+
 /// That coordinator has sealed the round and objects to its abort, so it must share the sum.
-#[tokio::test]
-async fn sum_that_one_coordinator_has_stored_survives_the_loss_of_every_body() {
+async fn share_only_sum(is_restarted: bool) {
     let cluster = Cluster::start(Setup::new(4, 3)).await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
     let round = cluster.open_round().await;
-    round.submit_all().await;
+    let honest = round.accept_unfolded().await;
     round.close().await;
     let mut others = cluster.list_leader_first().await;
     let holder = others.pop().unwrap();
@@ -157,11 +160,16 @@ async fn sum_that_one_coordinator_has_stored_survives_the_loss_of_every_body() {
     cluster.wait_for_failpoint(holder, "sign_seal").await;
     cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
+    if is_restarted {
+        cluster.nodes.restart_node(holder).unwrap();
+        cluster.wait_until_caught_up(holder).await;
+    }
     cluster.release_clock();
     cluster.wait_for_failpoint(holder, "sign_abort_vote").await;
     for &other in &others {
         cluster.disarm_failpoint(other, "blob_write");
     }
+    round.expect_receipts(&honest).await;
     round.expect_publication().await;
     cluster.assert_no_exits();
 }

@@ -26,20 +26,19 @@ async fn close_and_delete_bodies(cluster: &Cluster, round: &Round<'_>) {
 async fn upload_again(setup: Setup) {
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    round.submit_all().await;
+    let honest = round.accept_unfolded().await;
     close_and_delete_bodies(&cluster, &round).await;
+    round.expect_receipts(&honest).await;
     round.expect_publication().await;
     cluster.assert_no_exits();
 }
 
-/// A model without one receipted update would break the promise, so nothing is applied.
+/// The signers seal every accepted update or none, so nothing is applied.
 #[tokio::test]
 async fn round_is_aborted_if_one_bank_is_gone() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    let honest = round.submit_all().await;
+    let honest = round.accept_unfolded().await;
     close_and_delete_bodies(&cluster, &round).await;
     let targets: Vec<_> = cluster
         .list_coordinators()

@@ -69,6 +69,29 @@ fn prepare_damage(cluster: &Cluster, coordinator: Principal, damage: DiskFault) 
     }
 }
 
+/// Only the leader has seen the follower's writes, and it restarts before the follower does.
+#[tokio::test]
+async fn restored_machine_is_exposed_by_peers_that_have_restarted() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    let [leader, restored, uninformed] = coordinators[..] else {
+        unreachable!()
+    };
+    let apply_damage = prepare_damage(&cluster, restored, RollBackWithIdentity);
+    cluster.kill_nodes(&[uninformed]);
+    round.expect_receipts(&round.prove_honest()).await;
+    cluster.kill_nodes(&[leader]);
+    apply_damage();
+    cluster.start_nodes(&[leader]);
+    cluster.wait_for_status(leader, "an answer", |_| true).await;
+    cluster.start_nodes(&[restored, uninformed]);
+    cluster
+        .wait_for_alarm("disk_replaced", Some(restored))
+        .await;
+    round.finish().await;
+}
+
 /// The leader and further coordinators, as many as may fail, lose the receipts of an open round.
 /// After they have rejoined, as many others die.
 async fn rejoin_minority(coordinator_count: u32, damage: DiskFault) {

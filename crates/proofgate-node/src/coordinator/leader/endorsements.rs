@@ -11,7 +11,10 @@ use proofgate_core::{
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use super::LocalCoordinator;
 use crate::{batcher::PIPELINE_DEPTH, node::to_retry, rpc::SignLogged};
@@ -27,7 +30,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<LocalCoordinator>) -> In
             let incomplete = state.list_incomplete().into_iter();
             let uncovered: BTreeSet<_> = incomplete
                 .map(|(subject, _)| subject)
-                .filter(|subject| !covered.contains(subject))
+                .filter(|&subject| !covered.contains(&subject) && state.is_due_for_signing(subject))
                 .collect();
             (!uncovered.is_empty()).then_some(uncovered)
         };
@@ -129,7 +132,8 @@ async fn ask_signer(
 ) -> Result<Response, Status> {
     let node = &coordinator.node;
     let signatures = if member.id == coordinator.id {
-        coordinator.signer.sign_logged(request).await?
+        let signed = timeout(COMMIT_TIMEOUT, coordinator.signer.sign_logged(request));
+        signed.await.map_err(to_retry)??
     } else {
         let endpoint = get_endpoint(member);
         node.client.call(&endpoint, request, COMMIT_TIMEOUT).await?

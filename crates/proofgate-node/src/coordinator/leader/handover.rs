@@ -1,26 +1,49 @@
-//! Gives up leadership when this coordinator's link or host is much slower than the others'.
+//! Gives up leadership when this coordinator is much slower than the others, or they cannot call it.
 
 use std::{convert::Infallible, sync::Arc};
 
-use proofgate_core::{responsiveness::Handover, timeouts::HEARTBEAT_INTERVAL};
+use proofgate_core::{
+    Committee,
+    responsiveness::Handover,
+    timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
+};
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
+use crate::view::View;
 
 impl Leader {
     /// It builds the view itself, because a leader with a backlog loses its lease and answers no heartbeat.
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
         let coordinator = &self.coordinator;
         let (mut handover, origin) = (Handover::default(), Instant::now());
+        let mut reachable_at = origin;
         coordinator.replica.prepare_resignation();
         loop {
-            coordinator.leader_connection.sleep_while_quiet().await;
             sleep(HEARTBEAT_INTERVAL).await;
-            let is_due = (self.build_view()).is_slow_minority(coordinator.node.principal);
-            if handover.step(is_due, origin.elapsed()) {
-                tracing::warn!("resigning: this coordinator is much slower than the others");
-                coordinator.replica.resign().await;
+            let view = self.build_view();
+            // A leader without a quorum refuses heartbeats, so their absence shows nothing.
+            if !coordinator.replica.has_quorum() || self.is_called_by_majority(&view) {
+                reachable_at = Instant::now();
             }
+            let is_slow = view.is_slow_minority(coordinator.node.principal);
+            let cause = if handover.step(is_slow, origin.elapsed()) {
+                "this coordinator is much slower than the others"
+            } else if reachable_at.elapsed() >= NODE_LOST_TIMEOUT {
+                "the heartbeats of a majority do not reach this coordinator"
+            } else {
+                continue;
+            };
+            tracing::warn!("resigning: {cause}");
+            coordinator.replica.resign().await;
+            reachable_at = Instant::now();
         }
+    }
+
+    /// Counts Raft's voters, since after an eviction no other leader would reach more members.
+    fn is_called_by_majority(&self, view: &View) -> bool {
+        let voters = self.coordinator.replica.list_voters();
+        let live = (voters.values()).filter(|&&id| view.find_live_ingest(id.into()).is_some());
+        live.count() >= Committee::compute_majority(voters.len())
     }
 }

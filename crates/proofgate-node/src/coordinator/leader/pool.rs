@@ -1,6 +1,9 @@
 //! The nodes that the leader hears from, and the view that it sends back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use proofgate_core::{
     Principal, Role,
@@ -11,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     leader_connection::ReceivedView,
+    raft::ReplicationTargets,
     rpc::{Heartbeat, IngestLoad},
     view::{View, is_up},
 };
@@ -26,6 +30,9 @@ pub(super) struct Pool {
     pub(super) started_at: Instant,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
+    pub(super) replication_targets: ReplicationTargets,
+    /// The holders from which the folds of the current round keep failing.
+    pub(super) unreadable_holders: BTreeSet<Principal>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +81,8 @@ impl Pool {
         Self {
             started_at,
             nodes: nodes.collect(),
+            replication_targets: ReplicationTargets::default(),
+            unreadable_holders: BTreeSet::new(),
         }
     }
 
@@ -147,10 +156,7 @@ mod tests {
             (Role::Ingest, true),
             (Role::Coordinator, true),
         ] {
-            let mut pool = Pool {
-                started_at: Instant::now(),
-                nodes: BTreeMap::new(),
-            };
+            let mut pool = Pool::from_view(&ReceivedView::default());
             let load = IngestLoad {
                 is_backlogged: true,
                 ..IngestLoad::default()

@@ -28,6 +28,7 @@ impl Leader {
             let find_number = |state: &ClusterState| state.round.as_ref().map(Round::get_number);
             let number = self.coordinator.applied.wait_for(find_number).await;
             self.seal_round(number).await;
+            self.pool.lock().unreadable_holders.clear();
         }
     }
 
@@ -59,6 +60,7 @@ impl Leader {
             let Some((action, trigger)) = applied.inspect_round(number, step) else {
                 return;
             };
+            self.pool.lock().unreadable_holders = scheduler.list_unreadable_holders().collect();
             let find_change = |state: &ClusterState| {
                 let round = state.round.as_ref();
                 let round = round.filter(|round| round.get_number() == number);

@@ -56,7 +56,7 @@ impl Leader {
     async fn drive_round(&self, number: u64, mut driver: RoundDriver, origin: Instant) {
         let mut event = DriverEvent::Resumed;
         loop {
-            if matches!(event, DriverEvent::Resumed) {
+            if !matches!(event, DriverEvent::Flushed(_)) {
                 failpoint::wait_while_armed("tick").await;
             }
             let health = self.build_health();
@@ -75,12 +75,12 @@ impl Leader {
                     tracing::debug!(round = number, ?replies, "flushed the headers");
                     event = DriverEvent::Flushed(replies);
                 }
-                DriverAction::Commit(commands) => self.commit_once(number, commands).await,
+                DriverAction::Commit(commands) => event = self.commit_once(number, commands).await,
             }
         }
     }
 
-    async fn commit_once(&self, number: u64, commands: Vec<RoundCommand>) {
+    async fn commit_once(&self, number: u64, commands: Vec<RoundCommand>) -> DriverEvent {
         match commands.last() {
             Some(RoundCommand::Deadline) => _ = failpoint::trigger("deadline"),
             Some(RoundCommand::ExpireBodies(expired)) => tracing::info!(
@@ -97,7 +97,9 @@ impl Leader {
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands.collect()).await.is_err() {
             sleep(RETRY_DELAY).await;
+            return DriverEvent::CommitFailed;
         }
+        DriverEvent::Resumed
     }
 
     /// Has coordinator `node` log the headers that it holds.

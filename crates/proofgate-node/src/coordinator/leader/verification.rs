@@ -4,14 +4,14 @@ use std::{cell::RefCell, convert::Infallible, sync::Arc, time::Duration};
 
 use proofgate_core::{
     Body, Principal,
-    decision::{LeaseQueue, LeaseRequest, VerifierId},
+    decision::{LeaseRequest, VerifierId},
     state::{AttemptStatus, ClusterState, Round},
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Peer, Status};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Leader, Leadership};
+use super::{Leader, Leadership, lease_state::create_queue};
 use crate::{
     evidence::to_rejection,
     failpoint,
@@ -42,7 +42,10 @@ impl Leader {
                 (number, cursor) = (round.get_number(), 0);
                 *queue = (
                     number,
-                    LeaseQueue::new(round.settings.get_verdict_site_count()),
+                    create_queue(
+                        round.settings.get_verdict_site_count(),
+                        round.committee.get_majority(),
+                    ),
                 );
             }
             let attempts = stored[cursor..]

@@ -18,8 +18,11 @@ use crate::view::{IngestView, View, is_up};
 impl Leader {
     pub(super) fn build_view(&self) -> View {
         let voters = self.coordinator.replica.list_voters().into_keys().collect();
+        let needs_further_verifiers = self.verification.needs_further_verifiers();
         let waits = self.waits.lock().clone();
-        let pool = self.pool.lock();
+        let mut pool = self.pool.lock();
+        let replicating_disks =
+            (self.coordinator.replica).list_replicating_disks(&mut pool.replication_targets);
         let state = self.coordinator.applied.read();
         let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
         let mut view = View {
@@ -65,7 +68,11 @@ impl Leader {
                             address,
                         })
                     });
+                    let raft_id = load.raft_id.filter(|_| node.role == Role::Coordinator);
+                    let is_log_stuck = raft_id.is_some_and(|id| !replicating_disks.contains(&id));
+                    let is_unreadable = pool.unreadable_holders.contains(&node);
                     let is_drained = !is_registered
+                        || is_log_stuck
                         || exclusions.drained_nodes.contains(&node)
                         || load.is_disk_failing;
                     view.ingest.extend(endpoint.map(|endpoint| IngestView {
@@ -76,7 +83,11 @@ impl Leader {
                         write_rate: load.write_rate,
                         silent_ms,
                         is_drained,
+                        raft_id,
+                        is_log_stuck,
+                        is_unreadable,
                         is_slow: load.is_disk_slow
+                            || is_log_stuck
                             || (node.role == Role::Coordinator
                                 && delays.is_slow(CoordinatorId(node.id))),
                     }));
@@ -96,12 +107,11 @@ impl Leader {
             .map_or(&state.settings, |round| &round.settings)
             .get_verdict_site_count();
         view.verdict_site_count = quorum as u32;
-        let needs_tie_breaker = self.verification.has_unsettled_dispute();
         let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
         view.is_quiet = Duration::from_millis(view.remaining_ms) > QUIET_MARGIN
             && live.all(|ingest| ingest.upload_count == 0);
         view.needs_stand_ins =
-            (site_count <= quorum || needs_tie_breaker) && view.leader_uptime_ms > 500;
+            (site_count <= quorum || needs_further_verifiers) && view.leader_uptime_ms > 500;
         view
     }
 
@@ -124,7 +134,7 @@ impl Leader {
             timeouts: view.get_timeouts(),
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
-            can_store_bodies: targets.len() >= view.get_copy_count(),
+            can_store_bodies: view.can_store_body_on(&targets),
         }
     }
 }

@@ -55,6 +55,7 @@ impl Setup {
                 duration,
                 recovery_window,
                 min_participants: Some(2),
+                silence_timeout: Some(Duration::from_secs(1)),
                 training,
                 ..RoundSettings::default()
             },

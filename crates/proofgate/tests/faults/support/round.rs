@@ -235,6 +235,23 @@ impl Round<'_> {
         join_all(submissions.iter().map(store)).await;
     }
 
+    /// Has the honest banks accepted while the failpoint `fold` keeps them from their receipts.
+    pub async fn accept_unfolded(&self) -> Vec<Proven> {
+        let honest = self.prove_honest();
+        self.cluster.arm_failpoint(super::ANY_NODE, "fold", "fail");
+        self.store_bodies(&honest).await;
+        self.wait_for_acceptances(honest.len() as u32).await;
+        honest
+    }
+
+    pub async fn wait_for_acceptances(&self, accepted_count: u32) {
+        wait_until("the acceptances", async || {
+            let status = self.cluster.operator.get_status().await.unwrap();
+            status.rounds[0].accepted_count == accepted_count
+        })
+        .await;
+    }
+
     /// Sends the header, and the body to `holder` alone. That waits while `holder` counts as slow.
     pub async fn store_body_at(&self, proven: &Proven, holder: Principal) {
         self.send_header(proven).await;

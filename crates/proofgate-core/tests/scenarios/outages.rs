@@ -1,0 +1,158 @@
+//! The leader's driver: no timer runs during an outage of the service. The recovery window is 1 s.
+
+use std::time::Duration;
+
+use proofgate_core::{closing::*, state::*, timeouts::*, *};
+
+use crate::{
+    closing::start_cluster_with,
+    support::{cluster::*, driver::*, *},
+};
+
+const DEADLINE_MS: u64 = 20_000;
+/// Longer than every limit on a pause.
+const OUTAGE_MS: u64 = 1_500_000;
+
+type SetOutage = fn(&mut TestLeader, bool);
+
+fn start_round() -> (Cluster, TestLeader) {
+    let cluster = start_cluster_with(RoundSettings {
+        duration: Duration::from_millis(DEADLINE_MS),
+        ..create_settings()
+    });
+    let leader = TestLeader::new(&cluster);
+    (cluster, leader)
+}
+
+/// Commits succeed, and only the leader's own heartbeat arrives.
+fn set_unreachable(leader: &mut TestLeader, is_down: bool) {
+    for node in &mut leader.health.nodes[1..] {
+        node.silence = NODE_LOST_TIMEOUT * u32::from(is_down);
+    }
+}
+
+fn set_majority_down(leader: &mut TestLeader, is_down: bool) {
+    set_unreachable(leader, is_down);
+    leader.lacks_quorum = is_down;
+}
+
+fn set_commits_failing(leader: &mut TestLeader, is_down: bool) {
+    leader.lacks_quorum = is_down;
+}
+
+fn set_storage_down(leader: &mut TestLeader, is_down: bool) {
+    leader.health.can_store_bodies = !is_down;
+}
+
+/// Runs the driver with an outage during `outage_ms`, and returns the time from its end until `is_done`.
+fn run_outage(
+    (cluster, leader): &mut (Cluster, TestLeader),
+    set_outage: SetOutage,
+    outage_ms: std::ops::Range<u64>,
+    is_done: impl Fn(&Round) -> bool,
+) -> u64 {
+    let done_at_ms = leader.run_until(cluster, |leader, cluster| {
+        set_outage(leader, outage_ms.contains(&(leader.now.as_millis() as u64)));
+        is_done(cluster.get_round())
+    });
+    assert!(done_at_ms >= outage_ms.end, "done at {done_at_ms} ms");
+    let is_stall = |alarm: &RoundAlarm| alarm.get_kind() == "round_stalled";
+    assert!(leader.alarms.iter().any(is_stall));
+    done_at_ms - outage_ms.end
+}
+
+#[test]
+fn recovery_window_follows_any_outage_even_after_the_last_extension() {
+    for set_outage in [set_unreachable, set_majority_down, set_commits_failing] {
+        for is_limit_reached in [false, true] {
+            let mut scenario = start_round();
+            let extension = RoundCommand::Tick(Tick {
+                elapsed_ms: 1_000,
+                round_trip_ms: 0,
+                extension_cause: Some(ExtensionCause::Overload),
+            });
+            while is_limit_reached && scenario.0.get_round().clock.get_extension_ms() < DEADLINE_MS
+            {
+                scenario.0.apply_to_round(extension.clone());
+            }
+            let start_ms = scenario.0.get_round().clock.get_remaining_ms() - 400;
+            let is_closed = |round: &Round| round.phase != Phase::Open;
+            let waited_ms = run_outage(&mut scenario, set_outage, start_ms..OUTAGE_MS, is_closed);
+            assert!((1_000..1_500).contains(&waited_ms), "{waited_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn whole_body_window_follows_any_outage() {
+    for set_outage in [
+        set_unreachable,
+        set_majority_down,
+        set_commits_failing,
+        set_storage_down,
+    ] {
+        let mut scenario = start_round();
+        let submission = scenario.0.prepare_valid(2);
+        scenario.0.submit(&submission);
+        let window_ms = scenario.0.get_round().clock.get_body_window_ms();
+        let is_refused = |round: &Round| round.ledger.get_pending_count() == 0;
+        let waited_ms = run_outage(&mut scenario, set_outage, 21_000..OUTAGE_MS, is_refused);
+        assert!(waited_ms.abs_diff(window_ms) < 500, "{waited_ms} ms");
+    }
+}
+
+/// The holders' heartbeats return after the coordinators'.
+#[test]
+fn long_outage_of_the_majority_loses_no_body() {
+    let (mut cluster, mut leader) = start_round();
+    leader.run_until(&mut cluster, |leader, _| {
+        let now_ms = leader.now.as_millis() as u64;
+        set_majority_down(leader, (21_000..OUTAGE_MS).contains(&now_ms));
+        if (OUTAGE_MS..OUTAGE_MS + 1_500).contains(&now_ms) {
+            (1..=3).for_each(|id| leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT);
+        }
+        now_ms > OUTAGE_MS + 60_000
+    });
+    let round = cluster.get_round();
+    assert_eq!((round.phase, &round.abort_request), (Phase::Closed, &None));
+    assert!(
+        leader
+            .alarms
+            .iter()
+            .all(|alarm| alarm.get_kind() != "bodies_lost")
+    );
+}
+
+#[test]
+fn silent_or_slow_bank_gets_the_whole_window_by_default() {
+    for is_uploading in [false, true] {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        let window_ms = cluster.get_round().clock.get_body_window_ms();
+        let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+            let upload = UploadProgress {
+                submission: submission.header.statement.compute_id(),
+                received_bytes: leader.now.as_millis() as u64 / 200,
+                is_blocked: false,
+                idle_ms: 0,
+            };
+            leader.get_node(get_ingest(1)).uploads = Vec::from_iter(is_uploading.then_some(upload));
+            cluster.get_outcome(&submission).is_some()
+        });
+        let waited_ms = refused_at_ms - DEADLINE_MS;
+        assert!(
+            (window_ms..window_ms + 500).contains(&waited_ms),
+            "{waited_ms} ms"
+        );
+    }
+}
+
+/// Every tick is late, as on slow disks.
+#[test]
+fn slow_commits_do_not_keep_a_round_open_for_ever() {
+    let (mut cluster, mut leader) = start_round();
+    leader.latency = leader.health.timeouts.max_tick * 2;
+    let is_closed = |_: &mut _, cluster: &mut Cluster| cluster.get_round().phase != Phase::Open;
+    assert!(leader.run_until(&mut cluster, is_closed) < 5 * DEADLINE_MS);
+}

@@ -1,0 +1,127 @@
+//! Keeps bodies out of the space that a coordinator's log and results need.
+
+use std::{
+    convert::Infallible,
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use proofgate_core::{Body, state::ClusterState};
+use proofgate_dataplane::body::StoreObserver;
+use tokio::time::sleep;
+
+use super::Ingest;
+use crate::{failpoint, monitor::Monitor, node::run_blocking};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The ticks of a round, and the zeros with which the log grows.
+const BASE_RESERVE_BYTES: u64 = 512 << 10;
+/// The log entries of one submission, and their share of a snapshot.
+const RESERVE_BYTES_PER_BANK: u64 = 12 << 10;
+/// Two folds with their class sums, and the model, the optimizer state and the aggregate of the result.
+const RESERVE_BYTES_PER_COORDINATE: u64 = 64;
+/// A twentieth of the file system is reserved besides, up to this size.
+const MAX_MARGIN_BYTES: u64 = 1 << 30;
+
+/// The space for bodies on this node's disk.
+pub(super) struct DiskSpace {
+    monitor: Arc<Monitor>,
+    reserved_bytes: AtomicU64,
+    is_full: AtomicBool,
+}
+
+impl DiskSpace {
+    pub fn new(monitor: Arc<Monitor>) -> Arc<Self> {
+        Arc::new(Self {
+            monitor,
+            reserved_bytes: AtomicU64::default(),
+            is_full: AtomicBool::default(),
+        })
+    }
+
+    /// Returns whether no further body fits.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
+    /// `needed_bytes` is the space for one round of a coordinator.
+    fn sample_disk(
+        &self,
+        directory: &Path,
+        needed_bytes: Option<u64>,
+        body_bytes: u64,
+    ) -> io::Result<()> {
+        let disk = rustix::fs::statvfs(directory)?;
+        let margin_bytes = (disk.f_blocks * disk.f_frsize / 20).min(MAX_MARGIN_BYTES);
+        // A new snapshot and the copy of the log are written before the old ones are deleted.
+        let reserved_bytes = needed_bytes.map_or(0, |bytes| {
+            bytes + margin_bytes + count_file_bytes(&directory.join("raft"))
+        });
+        self.reserved_bytes.store(reserved_bytes, Relaxed);
+        let free_bytes = disk.f_bavail * disk.f_frsize;
+        let is_full = free_bytes < reserved_bytes + body_bytes || failpoint::trigger("disk_space");
+        if !self.is_full.swap(is_full, Relaxed) && is_full {
+            let message = format!(
+                "this node takes no bodies: {free_bytes} bytes are free, a body has {body_bytes}, and {reserved_bytes} are reserved for the log and the results"
+            );
+            self.monitor.raise_alarm("disk_error", message);
+        }
+        Ok(())
+    }
+}
+
+impl StoreObserver for DiskSpace {
+    fn raise_alarm(&self, kind: &'static str, message: String) {
+        self.monitor.raise_alarm(kind, message);
+    }
+
+    fn inject_fault(&self, step: &'static str) -> io::Result<()> {
+        failpoint::check_disk_space(step)
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(Relaxed)
+    }
+}
+
+impl Ingest {
+    pub(super) async fn watch_disk_space(self: Arc<Self>) -> Infallible {
+        let mut body_bytes = 0;
+        loop {
+            if let Some(context) = &self.leader_connection.get_state().context {
+                body_bytes = Body::get_length(&context.parameters) as u64;
+            }
+            let needed_bytes =
+                (self.replica.get()).map(|it| estimate_round_bytes(&it.applied.read()));
+            let (space, directory) = (
+                self.disk_space.clone(),
+                self.node.config.data_directory.clone(),
+            );
+            let sample = move || space.sample_disk(&directory, needed_bytes, body_bytes);
+            if let Err(error) = run_blocking(sample).await {
+                tracing::warn!(%error, "cannot read the free space of the data directory");
+            }
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns the space that a coordinator needs for one round, without bodies.
+fn estimate_round_bytes(state: &ClusterState) -> u64 {
+    let dimension = state.model.map_or(0, |(_, dimension)| dimension);
+    BASE_RESERVE_BYTES
+        + state.roster.banks.len() as u64 * RESERVE_BYTES_PER_BANK
+        + dimension * RESERVE_BYTES_PER_COORDINATE
+}
+
+fn count_file_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries
+        .filter_map(|it| Some(it.metadata().ok()?.len()))
+        .sum()
+}

@@ -1,0 +1,214 @@
+//! Links that fail in one direction, or between two nodes only, while every node is up.
+
+use proofgate_core::{Principal, Role, state::Operation};
+use proofgate_proto::status::ClusterStatus;
+
+use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+
+async fn start_cluster(setup: Setup) -> Cluster {
+    Cluster::start_with(setup, |cluster| cluster.nodes.enable_partitions().unwrap()).await
+}
+
+/// Drops the connections that each of `callers` opens to each of `callees`.
+fn block_calls(cluster: &Cluster, callers: &[Principal], callees: &[Principal]) {
+    for &caller in callers {
+        (callees.iter()).for_each(|&callee| cluster.nodes.set_link_blocked(caller, callee, true));
+    }
+}
+
+fn is_up(status: &ClusterStatus, node: Principal) -> bool {
+    status.nodes.iter().any(|it| it.node == node && it.is_up)
+}
+
+async fn expect_refused_revocation(cluster: &Cluster, node: Principal) {
+    let error = (cluster.operator.operate(Operation::Revoke(node)).await).unwrap_err();
+    let expected = "2 voting coordinators would be up, and 3 are needed";
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+/// Its own connections carry Raft's messages, so no follower would start an election.
+#[tokio::test]
+async fn leader_that_nobody_can_call_resigns() {
+    let cluster = start_cluster(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let leader = cluster.wait_for_leader().await;
+    block_calls(&cluster, &cluster.list_all_nodes(), &[leader]);
+    let is_replaced = async || (cluster.nodes.find_leader().await).is_some_and(|it| it != leader);
+    wait_until("another leader", is_replaced).await;
+    round.submit_all().await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn follower_that_gets_no_entries_is_down_and_takes_no_bodies() {
+    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let [leader, follower, other, _] = cluster.list_leader_first().await[..] else {
+        unreachable!()
+    };
+    block_calls(&cluster, &[leader], &[follower]);
+    let is_down = |status: &ClusterStatus| !is_up(status, follower);
+    cluster
+        .wait_for_status(leader, "a down follower", is_down)
+        .await;
+    cluster
+        .wait_for_status(follower, "no readiness", |status| !status.is_ready)
+        .await;
+    expect_refused_revocation(&cluster, other).await;
+    cluster.arm_failpoint(follower, "body_write", "fail");
+    round.submit_all().await;
+    round.finish().await;
+    assert!(!cluster.has_fired(follower, "body_write"));
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn coordinator_that_refills_a_lost_disk_counts_as_no_voter() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let coordinators = cluster.list_leader_first().await;
+    let follower = coordinators[1];
+    cluster.arm_failpoint(follower, "request_vote", "fail");
+    cluster.nodes.wipe_node(follower).unwrap();
+    cluster.start_nodes(&[follower]);
+    cluster.wait_for_failpoint(follower, "request_vote").await;
+    expect_refused_revocation(&cluster, coordinators[2]).await;
+    let is_learner = |status: &ClusterStatus| is_up(status, follower) && status.voters.len() == 3;
+    cluster
+        .wait_for_status(coordinators[0], "three voters", is_learner)
+        .await;
+}
+
+#[tokio::test]
+async fn node_that_starts_needs_only_the_leader_and_one_other_coordinator() {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let (coordinators, node) = (
+        cluster.list_leader_first().await,
+        Principal::new(Role::Ingest, 1),
+    );
+    cluster.kill_nodes(&[node]);
+    cluster
+        .wait_for_status(coordinators[0], "a down node", |it| !is_up(it, node))
+        .await;
+    block_calls(&cluster, &[node], &coordinators[2..]);
+    cluster.start_nodes(&[node]);
+    cluster
+        .wait_for_status(coordinators[0], "a heartbeat", |it| is_up(it, node))
+        .await;
+}
+
+/// Each site has two ingest nodes, whose copies alone do not count.
+#[tokio::test]
+async fn ingest_nodes_that_reach_no_other_site_copy_to_a_coordinator() {
+    let mut setup = Setup::new(4, 8);
+    (setup.topology.sites, setup.topology.verifiers) = (4, 4);
+    let topology = setup.topology.clone();
+    let cluster = start_cluster(setup).await;
+    let mut nodes = cluster.nodes.list_nodes(Role::Ingest);
+    let get_site = |node: &Principal| topology.get_site(*node);
+    let sites = [get_site(&nodes[0]), get_site(&nodes[1])];
+    let unused = Vec::from_iter(nodes.extract_if(.., |node| !sites.contains(&get_site(node))));
+    cluster.kill_nodes(&unused);
+    let (first, second): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| get_site(it) == sites[0]);
+    block_calls(&cluster, &first, &second);
+    block_calls(&cluster, &second, &first);
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+#[derive(Clone, Copy)]
+enum HolderFault {
+    /// No holder can be the reducer of another.
+    CannotCallEachOther,
+    /// They count as lost, and every coordinator can fetch their bodies.
+    CannotCallLeader,
+}
+
+define_tests! {
+    bodies_are_folded_although_their_holders_cannot_call_each_other: fold_without_uploads(HolderFault::CannotCallEachOther);
+    bodies_are_folded_although_their_holders_cannot_call_the_leader: fold_without_uploads(HolderFault::CannotCallLeader);
+}
+
+async fn fold_without_uploads(fault: HolderFault) {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.accept_unfolded().await;
+    let (leader, holders) = (
+        cluster.wait_for_leader().await,
+        cluster.nodes.list_nodes(Role::Ingest),
+    );
+    let down_nodes = match fault {
+        HolderFault::CannotCallEachOther => {
+            block_calls(&cluster, &holders, &holders);
+            cluster.kill_nodes(&holders[..1]);
+            &holders[..1]
+        }
+        HolderFault::CannotCallLeader => {
+            block_calls(&cluster, &holders, &[leader]);
+            &holders[..]
+        }
+    };
+    let are_down = |status: &ClusterStatus| down_nodes.iter().all(|&node| !is_up(status, node));
+    cluster
+        .wait_for_status(leader, "down holders", are_down)
+        .await;
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    crate::folds::wait_for_fold(&cluster, 6).await;
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn banks_upload_again_if_their_holders_send_heartbeats_but_no_sums() {
+    let cluster = Cluster::start(Setup::new(4, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.accept_unfolded().await;
+    cluster.arm_failpoint("ingest", "sum_requested", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn coordinators_verify_if_the_verifiers_reach_no_holder() {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let [verifiers, holders] =
+        [Role::Verifier, Role::Ingest].map(|it| cluster.nodes.list_nodes(it));
+    block_calls(&cluster, &verifiers[1..], &holders);
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+/// Each of the two needs the other's signatures, and the mask sum that it shares with the dead one.
+#[tokio::test]
+async fn round_is_certified_with_one_coordinator_down_and_two_followers_cut_apart() {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let coordinators = cluster.list_leader_first().await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    cluster.kill_nodes(&coordinators[3..]);
+    block_calls(&cluster, &coordinators[1..3], &coordinators[1..3]);
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn verdict_quorum_above_the_majority_is_refused() {
+    let setup = Setup::new(3, 0);
+    let mut settings = setup.settings.clone();
+    let cluster = Cluster::start(setup).await;
+    settings.verdict_quorum = 3;
+    let error = (cluster
+        .operator
+        .operate(Operation::Configure(settings))
+        .await)
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("verdict_quorum is 3; expected at most 2"),
+        "{error}"
+    );
+}
