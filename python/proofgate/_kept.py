@@ -21,9 +21,8 @@ class LoadHistory:
 
     digests: dict[str, bytes] = field(default_factory=dict)
     """The digest of the published values of each local tensor and statistic, by its name."""
-    model_hash: str | None = None
-    last_round: tuple[str, int] | None = None
-    """The bank and the number of the latest round."""
+    last_round: tuple[str, int, str] | None = None
+    """The bank, the number and the model hash of the latest round."""
 
     def select_kept_names(
         self, model: _native.Model, origin: Origin | None, keep_statistics: bool
@@ -51,16 +50,19 @@ class LoadHistory:
             for name in names
             if model.get_role(name) in ("local", "statistic")
         }
-        self.model_hash = model.compute_hash()
         if origin and origin.training_round:
-            self.last_round = origin.bank_key, origin.training_round.get_number()
+            self.last_round = (
+                origin.bank_key,
+                origin.training_round.get_number(),
+                model.compute_hash(),
+            )
 
     def _is_replaced(self, model: _native.Model, origin: Origin | None) -> bool:
         if not (origin and origin.training_round and self.last_round):
             return False
-        if model.compute_hash() == self.model_hash:
+        bank_key, number, model_hash = self.last_round
+        if model.compute_hash() == model_hash:
             return False
-        bank_key, number = self.last_round
         return bank_key != origin.bank_key or origin.training_round.follows_replacement(number)
 
 

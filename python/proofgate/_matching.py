@@ -203,11 +203,12 @@ def _list_own_base(source: Source, matches: Mapping[str, str]) -> set[str]:
         return re.sub(r"\d+", "", name.rpartition(".")[0])
 
     frozen_names = source.tensors.keys() - source.parameter_names
-    base_names = {name for name in frozen_names if name not in source.adapter_aliases}
-    shared_kinds = {get_layer_kind(name) for name in base_names if name in matches}
-    inactive_names = {name for name in frozen_names if source.adapter_aliases.get(name, "") is None}
-    return inactive_names | {
-        name for name in base_names if get_layer_kind(name) not in shared_kinds
+    shared_kinds = {get_layer_kind(name) for name in frozen_names if name in matches}
+    inactive_names = {name for name, alias in source.adapter_aliases.items() if alias is None}
+    return {
+        name
+        for name in frozen_names
+        if name in inactive_names or get_layer_kind(name) not in shared_kinds
     }
 
 

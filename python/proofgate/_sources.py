@@ -178,7 +178,8 @@ def _has_infinity(source: Source, name: str) -> bool:
     tensor = source.read_value(name)
     if isinstance(tensor, np.ndarray):
         return tensor.dtype.kind == "f" and bool(np.isinf(tensor).any())
-    return not is_meta_tensor(tensor) and bool(tensor.isinf().any())
+    # PyTorch has no isinf for 8-bit floats.
+    return not is_meta_tensor(tensor) and tensor.element_size() > 1 and bool(tensor.isinf().any())
 
 
 def _read_keras_model(model: Any) -> Source:

@@ -21,11 +21,17 @@ def encode_trained(
 ) -> list[EncodedTensor]:
     """Encode `weights` for a submission. `own_loads` were made through the round's `Model`."""
     source = read_source(weights, matcher.names)
-    loads = _find_loads(matcher, own_loads, weights, source)
+    module_loads = find_module_loads(weights, source, matcher.native.compute_hash())
+    loads = module_loads or _select_loads(own_loads, source)
     if conversion := next(filter(None, (load.conversion for load in loads)), None):
         source = conversion.convert_source(source)
     matches = _find_matches(matcher, loads, source)
-    skipped_names = _find_skipped_names(matcher, loads, set(matches.values()))
+    skipped_names = {name for load in loads for name in load.skipped_names}
+    # What was skipped for a frozen reference says nothing about the weights of another module.
+    is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
+    _check_skipped_names(
+        matcher, loads, skipped_names & set(matches.values()), is_trained_module_known
+    )
     absent_names = {name for load in loads for name in load.absent_names}
     ignored_names = {
         name
@@ -69,13 +75,8 @@ def encode_trained(
     )
 
 
-def _find_loads(
-    matcher: Matcher, own_loads: Sequence[Load], weights: Weights, source: Source
-) -> list[Load]:
-    """Return the loads that may have preceded the training of `weights`."""
-    if loads := find_module_loads(weights, source, matcher.native.compute_hash()):
-        return loads
-    # The weights are a copy, as on another device, or they are arrays.
+def _select_loads(own_loads: Sequence[Load], source: Source) -> list[Load]:
+    """Return the loads that may have preceded the training of a copy, as on another device."""
     loads = [load for load in own_loads if load.is_trainable] or list(own_loads)
     return [load for load in loads if set(load.local_names) == source.tensors.keys()] or loads
 
@@ -87,20 +88,24 @@ def _find_matches(matcher: Matcher, loads: Sequence[Load], source: Source) -> di
     return matcher.match_source(source)
 
 
-def _find_skipped_names(matcher: Matcher, loads: Sequence[Load], names: set[str]) -> set[str]:
-    skipped_names = {name for load in loads for name in load.skipped_names}
+def _check_skipped_names(
+    matcher: Matcher, loads: Sequence[Load], names: set[str], is_trained_module_known: bool
+) -> None:
+    """Fail if one of the skipped tensors `names` may have been loaded and trained after all."""
+    loaded_names = {
+        name for load in loads for name in set(load.matches.values()) - load.skipped_names
+    }
     if unclear_names := [
         name
-        for name in sorted(skipped_names & names)
+        for name in sorted(names)
         if matcher.get_role(name) in ("trained", "statistic")
-        and any(name not in load.skipped_names and name in load.matches.values() for load in loads)
+        and (name in loaded_names or not is_trained_module_known)
     ]:
         raise InvalidTensorError(
-            f"load_into has loaded {format_names(unclear_names)} into one module and skipped that"
-            " for another, and the weights do not show which of them was trained; pass the module"
-            " itself to submit"
+            f"load_into has skipped {format_names(unclear_names)} for one module, and the weights"
+            " may be those of another; call load_into on the module that is trained, and pass the"
+            " module itself to submit"
         )
-    return skipped_names
 
 
 def _is_ignored(matcher: Matcher, name: str, value: Any) -> bool:

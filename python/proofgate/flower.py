@@ -104,6 +104,9 @@ def run_client(
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)
             continue
+        # Noise, as from LocalDpMod, can take a small variance below 0.
+        for name in trained.keys() & model._native.list_spread_names():
+            trained[name] = np.maximum(trained[name], 0)
         kept_names = {name for name in model if model.get_role(name) in kept_roles}
         kept_arrays = {name: trained[name] for name in kept_names if name in trained}
         metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)

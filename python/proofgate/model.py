@@ -15,7 +15,13 @@ from proofgate._matching import Matcher
 from proofgate._names import matches_pattern
 from proofgate._sources import find_ties, list_positions, read_source
 from proofgate._submitting import encode_trained
-from proofgate._tensors import EncodedTensor, Weights, convert_array, decode_tensor, encode_tensors
+from proofgate._tensors import (
+    EncodedTensor,
+    Weights,
+    convert_array,
+    decode_tensor,
+    encode_initial_tensors,
+)
 
 
 class Model(Mapping[str, NDArray[Any]]):
@@ -120,7 +126,7 @@ def write_initial_model(
     source = read_source(weights)
     names = [name for name in source.tensors if name not in source.quantized_names]
     source.tensors = {name: source.read_value(name) for name in names}
-    tensors = encode_tensors(source.tensors)
+    tensors = encode_initial_tensors(source.tensors)
     ties = find_ties(source.tensors)
     statistics = []
     if list(source.tensors) == list_positions(len(tensors)):

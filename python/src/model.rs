@@ -101,6 +101,10 @@ impl Model {
         Some(self.0.get_imported_dtype(name)?.to_string())
     }
 
+    fn list_spread_names(&self) -> Vec<&str> {
+        self.0.list_spread_names().collect()
+    }
+
     fn get_ties(&self) -> &BTreeMap<String, String> {
         self.0.get_ties()
     }

@@ -148,6 +148,14 @@ def test_weights_that_may_be_of_either_of_two_modules_are_refused(write_model):
         encode_submission(model, copy.deepcopy(shared.state_dict()))
 
 
+def test_what_a_frozen_reference_skips_is_not_taken_from_another_module(write_model):
+    model, network, reference = (create_network("plain") for _ in range(3))
+    model = write_model(model)
+    model.load_into(reference.requires_grad_(False), skip="head.*")
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model, network)
+
+
 def test_changed_arrays_are_not_loaded(write_model):
     initial, network = nn.Linear(2, 2), nn.Linear(2, 2)
     model = write_model(initial)
@@ -266,3 +274,14 @@ def test_the_statistics_of_a_flattened_tree_are_not_trained(write_model):
     assert flat["params", "dense", "kernel"][0, 0] == 2
     with pytest.raises(proofgate.InvalidTensorError, match="can be a running mean and variance"):
         write_model(list(flat.values()))
+
+
+@pytest.mark.parametrize("dtype", [torch.float8_e4m3fn, torch.float8_e5m2, torch.complex64])
+def test_an_excluded_tensor_of_any_dtype_is_loaded(write_model, dtype):
+    initial, network = nn.Linear(2, 2), nn.Linear(2, 2)
+    initial.register_buffer("table", torch.arange(256, dtype=torch.uint8).view(dtype))
+    network.register_buffer("table", torch.zeros_like(initial.table))
+    model = write_model(initial, "table")
+    model.load_into(network)
+    np.testing.assert_array_equal(*(each.table.to(torch.complex64) for each in (network, initial)))
+    assert list(encode_submission(model, network)) == ["weight", "bias"]

@@ -225,3 +225,15 @@ def test_a_client_does_not_submit_its_rounding_error(create_cluster, initial_dty
         results = list(pool.map(partial(run_client, round_count=1), banks, clients))
     norms = [receipt.clipping.original_l2_norm for (receipt,) in results]
     assert norms == pytest.approx([0.25] * 3, abs=2e-7)
+
+
+def test_a_variance_that_noise_has_made_negative_becomes_0(tmp_path):
+    class NoisyClient(NumPyClient):
+        def fit(self, parameters, config):
+            return [array - np.array([2, 0], "f4") for array in parameters], 1, {}
+
+    weights = OrderedDict(weight=np.ones(2), running_mean=np.ones(2), running_var=np.ones(2))
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", weights), [])
+    run_client(bank, NoisyClient())
+    expected = {"weight": [-1, 1], "running_mean": [-1, 1], "running_var": [0, 1]}
+    np.testing.assert_equal(bank.submissions, [expected])

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofgate_core::{BlobRef, Committee};
-use proofgate_dataplane::blob::{BlobDownload, OpeningStream};
+use proofgate_dataplane::blob::{BLOB_CHUNK_BYTES, BlobDownload, OpeningStream};
 use proofgate_model::Model;
 use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::Endpoint;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error, Session, failover::compute_backoff, run_blocking, run_computation, storage::replace_file,
+    Error, Session, failover::compute_backoff, run_blocking, run_computation,
+    session::sleep_while_running, storage::replace_file,
 };
 
 /// Once a majority of coordinators lacks a blob, another source has this long to deliver its next chunk.
@@ -19,7 +20,7 @@ const LAST_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without a majority, no coordinator names new sources, but each still serves what it holds.
 const SOURCE_LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Any earlier model of the cluster. Its contents are never trusted, only compared.
+/// Any earlier model of the cluster, or a part of one. Its contents are never trusted, only compared.
 const FROZEN_MODEL_FILE: &str = "frozen-model.safetensors";
 /// A shorter download shows the round trip of the link, not its rate.
 const MIN_MEASURED_BYTES: u64 = 200_000;
@@ -27,7 +28,12 @@ const MIN_FROZEN_BYTES: usize = 1 << 20;
 
 /// Returns whether enough of `model` is not trained for a copy to be worth keeping.
 pub(crate) fn has_frozen_tensors(model: &Model) -> bool {
-    model.as_bytes().len() >= model.get_dimension() * size_of::<f32>() + MIN_FROZEN_BYTES
+    exceeds_trained_tensors(model.as_bytes().len(), model)
+}
+
+/// Returns whether `byte_count` bytes of `model` include enough of its frozen tensors to keep a copy.
+fn exceeds_trained_tensors(byte_count: usize, model: &Model) -> bool {
+    byte_count >= model.get_dimension() * size_of::<f32>() + MIN_FROZEN_BYTES
 }
 
 impl Session {
@@ -44,26 +50,38 @@ impl Session {
         blob: BlobRef,
         opening: Option<OpeningStream>,
     ) -> Result<Model, Error> {
-        let (mut download, path) = (
-            self.start_download(blob)?,
-            self.get_directory().join(FROZEN_MODEL_FILE),
-        );
-        let read_path = path.clone();
-        let is_reused = match run_blocking(move || std::fs::read(read_path)).await {
-            Ok(previous) => Box::pin(download.reuse_chunks(sources, previous)).await,
-            Err(_) => false,
-        };
-        let bytes = self
-            .finish_download(download, sources, blob, opening)
-            .await?;
-        let model = run_computation(move || Model::decode(bytes)).await?;
-        if !is_reused && has_frozen_tensors(&model) {
-            let bytes = model.as_bytes().clone();
-            if let Err(error) = run_blocking(move || replace_file(&path, &bytes)).await {
-                tracing::warn!(%error, "cannot keep the frozen tensors, so they will be downloaded again");
+        let mut download = self.start_download(blob)?;
+        let path = self.get_directory().join(FROZEN_MODEL_FILE);
+        if let Ok(previous) = run_blocking(move || std::fs::read(path)).await {
+            Box::pin(download.reuse_chunks(sources, previous)).await;
+        }
+        let count_missing_bytes =
+            |download: &BlobDownload<'_>| download.count_missing_chunks() * BLOB_CHUNK_BYTES;
+        let missing_bytes = count_missing_bytes(&download);
+        if let Err(error) = self
+            .finish_download(&download, sources, blob, opening)
+            .await
+        {
+            // A model that has expired shares its frozen tensors with the next one.
+            if count_missing_bytes(&download) + MIN_FROZEN_BYTES <= missing_bytes {
+                self.keep_frozen_tensors(download.into_partial_bytes())
+                    .await;
             }
+            return Err(error);
+        }
+        let bytes = download.into_blob().as_bytes().clone();
+        let model = run_computation(move || Model::decode(bytes)).await?;
+        if exceeds_trained_tensors(missing_bytes, &model) {
+            self.keep_frozen_tensors(model.as_bytes().clone()).await;
         }
         Ok(model)
+    }
+
+    async fn keep_frozen_tensors(&self, bytes: Bytes) {
+        let path = self.get_directory().join(FROZEN_MODEL_FILE);
+        if let Err(error) = run_blocking(move || replace_file(&path, &bytes)).await {
+            tracing::warn!(%error, "cannot keep the frozen tensors, so they will be downloaded again");
+        }
     }
 
     /// Downloads `blob` from `sources` and checks its hash. It may take any time, as long as it advances.
@@ -78,8 +96,9 @@ impl Session {
         blob: BlobRef,
         opening: Option<OpeningStream>,
     ) -> Result<Bytes, Error> {
-        self.finish_download(self.start_download(blob)?, sources, blob, opening)
-            .await
+        let download = self.start_download(blob)?;
+        (self.finish_download(&download, sources, blob, opening)).await?;
+        Ok(download.into_blob().as_bytes().clone())
     }
 
     fn start_download(&self, blob: BlobRef) -> Result<BlobDownload<'_>, Error> {
@@ -88,24 +107,24 @@ impl Session {
 
     async fn finish_download(
         &self,
-        download: BlobDownload<'_>,
+        download: &BlobDownload<'_>,
         sources: &[Endpoint],
         blob: BlobRef,
         opening: Option<OpeningStream>,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<(), Error> {
         let count_received_bytes = || self.0.client.get_byte_counts().1;
         let (start, initial_bytes) = (Instant::now(), count_received_bytes());
         tokio::select! {
             biased;
-            result = Box::pin(self.fetch_chunks(&download, sources.to_vec(), blob, opening)) => result?,
-            error = self.wait_for_stall(&download, blob) => return Err(error),
+            result = Box::pin(self.fetch_chunks(download, sources.to_vec(), blob, opening)) => result?,
+            error = self.wait_for_stall(download, blob) => return Err(error),
         }
         let received_bytes = count_received_bytes() - initial_bytes;
         if received_bytes >= MIN_MEASURED_BYTES {
             let rate = received_bytes as f64 / start.elapsed().as_secs_f64();
             *self.0.download_rate.lock() = Some(rate);
         }
-        Ok(download.into_blob().as_bytes().clone())
+        Ok(())
     }
 
     async fn fetch_chunks(
@@ -156,15 +175,14 @@ impl Session {
 
     /// Returns once no chunk has been verified for `timeouts.request`, or for less if `blob` has expired.
     async fn wait_for_stall(&self, download: &BlobDownload<'_>, blob: BlobRef) -> Error {
-        let (mut remaining_count, mut advanced_at) =
-            (download.count_remaining_chunks(), Instant::now());
-        while advanced_at.elapsed() < self.0.timeouts.request {
-            sleep(PROGRESS_CHECK_INTERVAL).await;
+        let (mut remaining_count, mut stall) = (download.count_remaining_chunks(), Duration::ZERO);
+        while stall < self.0.timeouts.request {
+            sleep_while_running(PROGRESS_CHECK_INTERVAL).await;
+            stall += PROGRESS_CHECK_INTERVAL;
             if download.count_remaining_chunks() < remaining_count {
-                (remaining_count, advanced_at) =
-                    (download.count_remaining_chunks(), Instant::now());
+                (remaining_count, stall) = (download.count_remaining_chunks(), Duration::ZERO);
             }
-            if advanced_at.elapsed() >= LAST_SOURCE_TIMEOUT
+            if stall >= LAST_SOURCE_TIMEOUT
                 && let Err(error) = self.check_served(download, blob)
             {
                 return error;

@@ -8,6 +8,7 @@ mod config;
 mod delivery;
 mod failover;
 mod floor;
+mod frozen_tensors;
 mod mock_cluster;
 mod mock_service;
 mod scripted;

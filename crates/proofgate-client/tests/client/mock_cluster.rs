@@ -35,6 +35,8 @@ pub enum Fault {
     Stale(Box<RoundInfo>),
     /// Serves wrong blobs and inline models, and receipts for another submission.
     Byzantine,
+    /// Serves the first half of a stream of chunks, after which no node has the blob.
+    ExpiringBlobs,
     /// Answers uploads with this status.
     FailingUploads(Status),
     /// Sends statuses for this long before it reads an upload.
@@ -459,7 +461,13 @@ impl Node {
         request: ReadBlob,
     ) -> Result<((), IntoIter<Bytes>), Status> {
         let fault = self.begin_call("ReadBlob").await?;
-        Ok(((), self.list_chunks(&fault, request)?))
+        let blob = request.get_blob();
+        let mut pieces = Vec::from_iter(self.list_chunks(&fault, request)?);
+        if matches!(fault, Fault::ExpiringBlobs) {
+            pieces.truncate(pieces.len() / 2);
+            self.service.lock().blobs.remove(&blob);
+        }
+        Ok(((), pieces.into_iter()))
     }
 
     async fn subscribe(

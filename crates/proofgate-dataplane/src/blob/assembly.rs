@@ -82,6 +82,16 @@ impl Assembly {
         self.unverified.len()
     }
 
+    pub fn count_missing_chunks(&self) -> usize {
+        let slots = self.unverified.iter();
+        slots.filter(|slot| slot.get_source().is_none()).count()
+    }
+
+    /// Returns the buffer, whether or not its chunks are verified.
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes.into()
+    }
+
     /// Returns the last run of missing chunks, which is needed first.
     pub fn find_missing_chunks(&self) -> Range<usize> {
         let last_stored = self

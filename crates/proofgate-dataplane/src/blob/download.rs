@@ -140,6 +140,16 @@ impl<'a> BlobDownload<'a> {
         self.assembly.lock().count_unverified_chunks()
     }
 
+    /// Returns the number of chunks that are neither received nor reused.
+    pub fn count_missing_chunks(&self) -> usize {
+        self.assembly.lock().count_missing_chunks()
+    }
+
+    /// Returns the unverified bytes of an incomplete download, as an input of [`Self::reuse_chunks`].
+    pub fn into_partial_bytes(self) -> Bytes {
+        self.assembly.into_inner().into_bytes()
+    }
+
     /// Returns whether the latest answer of `source` was that it does not serve the blob.
     pub fn is_lacked_by(&self, source: Principal) -> bool {
         self.lacking_sources.lock().contains(&source)
