@@ -45,6 +45,7 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
         planned_fault_count: 0,
         model_file_version: ModelFileVersion::V1,
         has_unlisted_outages: true,
+        retained_rounds: 12,
         tolerances: Tolerances::default(),
     };
     let parameters = RoundParameters {
@@ -84,6 +85,7 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
                 update,
                 link: None,
                 advice: None,
+                service_delay: None,
             }));
             kinds.push(EventKind::Answer(Answer {
                 round,

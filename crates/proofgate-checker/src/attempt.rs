@@ -17,4 +17,6 @@ pub(crate) struct Attempt<'a> {
     pub is_on_time: bool,
     /// Whether the update is known to exceed the round's dimension or bounds. Set by the recomputation.
     pub is_out_of_bounds: bool,
+    /// Whether it has no answer, and the published model shows that it was accepted. Set by the recomputation.
+    pub is_inferred: bool,
 }

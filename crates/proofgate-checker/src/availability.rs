@@ -1,8 +1,8 @@
 //! What the recorded faults prove about the service's availability.
 //!
-//! A fault's times are approximate, so there are three estimates. Safety checks use the intervals in which a coordinator
+//! A fault's times are approximate, so there are two estimates. Safety checks use the intervals in which a coordinator
 //! was *certainly* down. A stall is excused while the service was *possibly* unavailable, recovery time included. An
-//! excluded bank is excused only while the faults *held* a majority down.
+//! excluded bank is excused only while banks could reach no working coordinator, which the service cannot see.
 
 use std::collections::BTreeSet;
 
@@ -34,10 +34,11 @@ pub(crate) struct Availability {
     pub uncertainty_s: f64,
     certain: Vec<Downtime>,
     possible: Vec<Downtime>,
-    /// The intervals in which the service was possibly unavailable.
+    slowdowns: Vec<Downtime>,
+    /// The intervals in which the service was possibly unavailable, sorted by their starts.
     outages: Vec<(f64, f64)>,
-    /// The intervals in which the faults held a majority down, without the time to recover from them.
-    majority_losses: Vec<(f64, f64)>,
+    /// The intervals in which packets of banks were dropped, and they reached no working coordinator.
+    bank_isolations: Vec<(f64, f64)>,
 }
 
 impl Availability {
@@ -60,9 +61,17 @@ impl Availability {
                 downtime.end_s += run.tolerances.recovery_s;
             }
         }
-        let mut majority_losses = find_outages(outage_size, &held);
+        held.retain(|it| it.action.can_disable_node() || it.action.is_blocking_banks());
+        let mut bank_isolations = find_outages(run.coordinator_count as usize, &held);
+        bank_isolations.retain(|&(start_s, _)| {
+            select_active(&held, start_s)
+                .any(|it| is_coordinator(&it.node) && it.action.is_blocking_banks())
+        });
 
         let mut possible = recorded;
+        let slowdowns: Vec<_> = (possible.extract_if(.., |it| !it.action.can_disable_node()))
+            .filter(|it| it.action != FaultAction::BankPartition)
+            .collect();
         for downtime in &mut possible {
             downtime.start_s -= uncertainty_s;
             downtime.end_s += run.tolerances.recovery_s;
@@ -80,10 +89,14 @@ impl Availability {
         }
         extend_fatal_disk_losses(&mut possible, outage_size);
         let mut outages = find_outages(outage_size, &possible);
+        let recovery_s = run.tolerances.recovery_s;
+        outages.extend(
+            (bank_isolations.iter()).map(|&(start_s, end_s)| (start_s, end_s + recovery_s)),
+        );
         if run.has_unlisted_outages {
             outages.push((f64::NEG_INFINITY, f64::INFINITY));
-            majority_losses.push((f64::NEG_INFINITY, f64::INFINITY));
         }
+        outages.sort_by(|left, right| left.0.total_cmp(&right.0));
         Self {
             majority,
             outage_size,
@@ -91,7 +104,8 @@ impl Availability {
             certain,
             possible,
             outages,
-            majority_losses,
+            slowdowns,
+            bank_isolations,
         }
     }
 
@@ -109,28 +123,39 @@ impl Availability {
         has_overlap(&self.outages, start_s, end_s)
     }
 
-    /// Whether the faults held a majority down at some time in the interval.
-    pub fn has_majority_loss(&self, start_s: f64, end_s: f64) -> bool {
-        has_overlap(&self.majority_losses, start_s, end_s)
+    /// Returns the length of the longest part of the interval in which the service was certainly available.
+    pub fn measure_longest_uptime(&self, mut start_s: f64, end_s: f64) -> f64 {
+        let mut longest_s = 0.0_f64;
+        for &(outage_start_s, outage_end_s) in &self.outages {
+            longest_s = longest_s.max(outage_start_s.min(end_s) - start_s);
+            start_s = start_s.max(outage_end_s);
+        }
+        longest_s.max(end_s - start_s)
     }
 
-    /// Whether a coordinator was possibly unavailable at some time in the interval.
+    /// Whether banks reached no working coordinator at some time in the interval, because their packets were dropped.
+    pub fn has_bank_isolation(&self, start_s: f64, end_s: f64) -> bool {
+        has_overlap(&self.bank_isolations, start_s, end_s)
+    }
+
+    /// Whether a coordinator was possibly unavailable or slow at some time in the interval.
     pub fn has_coordinator_fault(&self, start_s: f64, end_s: f64) -> bool {
-        count_nodes(self.list_overlapping(start_s, end_s), is_coordinator) > 0
+        let overlapping = (self.possible.iter().chain(&self.slowdowns))
+            .filter(|downtime| downtime.start_s <= end_s && start_s <= downtime.end_s);
+        count_nodes(overlapping, is_coordinator) > 0
     }
 
-    fn list_overlapping(&self, start_s: f64, end_s: f64) -> impl Iterator<Item = &Downtime> {
-        // A node that only banks cannot reach keeps its data and its keys available to the others.
-        (self.possible.iter())
-            .filter(|downtime| downtime.action != FaultAction::BankPartition)
-            .filter(move |downtime| downtime.start_s <= end_s && start_s <= downtime.end_s)
-    }
-
-    /// Whether enough nodes failed in the interval to make every copy of a body unreachable.
+    /// Whether as many nodes as a body has copies lost their disks in the interval, or were still down at its end.
     pub fn can_lose_data(&self, start_s: f64, end_s: f64) -> bool {
-        let overlapping = self.list_overlapping(start_s, end_s);
-        self.has_outage(start_s, end_s)
-            || count_nodes(overlapping, can_hold_bodies) >= self.outage_size
+        let losses = self.possible.iter().filter(|downtime| {
+            let earliest_s = if downtime.is_disk_lost() {
+                start_s
+            } else {
+                end_s
+            };
+            downtime.start_s <= end_s && earliest_s <= downtime.end_s
+        });
+        count_nodes(losses, can_hold_bodies) >= self.outage_size
     }
 }
 

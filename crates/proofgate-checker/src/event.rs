@@ -35,6 +35,8 @@ pub enum EventKind {
     Fault(Fault),
     Recovery(Recovery),
     BankOutage(BankOutage),
+    AbortOrder(AbortOrder),
+    Failure(Failure),
     Scan(Scan),
     Resources(Resources),
     Traffic(Traffic),
@@ -65,11 +67,18 @@ pub struct Run {
     pub planned_behaviors: Vec<Behavior>,
     /// The number of faults that the workload lists. Each index below it must occur in a [`Fault`].
     pub planned_fault_count: u32,
-    /// Whether faults that the history does not list may have taken a majority down. If so, stalls and excluded banks
-    /// are no violation. Unlisted faults of a minority need no flag.
+    /// Whether faults that the history does not list may have taken a majority down. If so, stalls are no violation.
+    /// Unlisted faults of a minority need no flag.
     pub has_unlisted_outages: bool,
+    /// The number of ended rounds whose outcomes the service keeps.
+    #[serde(default = "get_default_retained_rounds")]
+    pub retained_rounds: u64,
     /// The limits of what the history's times can prove.
     pub tolerances: Tolerances,
+}
+
+fn get_default_retained_rounds() -> u64 {
+    12
 }
 
 /// The limits of what the history's times can prove.
@@ -83,6 +92,13 @@ pub struct Tolerances {
     pub schedule_delay_s: f64,
     /// The time that a restarted node needs to serve again, or to rejoin after the loss of its disk.
     pub recovery_s: f64,
+    /// The longest time without progress while a majority works, besides extensions and the transfer of a body.
+    #[serde(default = "get_default_stall_s")]
+    pub stall_s: f64,
+}
+
+fn get_default_stall_s() -> f64 {
+    30.0
 }
 
 impl Default for Tolerances {
@@ -92,6 +108,7 @@ impl Default for Tolerances {
             transit_s: 0.1,
             schedule_delay_s: 1.0,
             recovery_s: 10.0,
+            stall_s: get_default_stall_s(),
         }
     }
 }
@@ -150,6 +167,18 @@ pub struct Submission {
     /// The library's advice, if the bank followed it instead of a schedule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advice: Option<Advice>,
+    /// How much later the bank sent because it waited for the service.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub service_delay: Option<ServiceDelay>,
+}
+
+/// The share of the service in the time at which a bank sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServiceDelay {
+    /// The deadline from which the bank derived `scheduled_s`. It is late if the bank learned of the round late.
+    pub known_deadline_s: f64,
+    /// By how much the wait for the round and its model postponed the sending beyond `scheduled_s`.
+    pub wait_s: f64,
 }
 
 /// The times of a bank that trains for as long as its library advises.
@@ -248,7 +277,7 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    /// Whether the service must accept an on-time submission with this behavior.
+    /// Whether a bank with this behavior follows the protocol and does not delay the round on purpose.
     pub fn is_honest(self) -> bool {
         matches!(
             self,
@@ -259,6 +288,11 @@ impl Behavior {
                 | Self::InterruptedUpload
                 | Self::ExitAfterReceipt
         )
+    }
+
+    /// Whether the service must accept an on-time submission with this behavior.
+    pub fn is_entitled(self) -> bool {
+        self.is_honest() || self == Self::TrickleUpload
     }
 
     /// Whether the service may accept a submission with this behavior.
@@ -339,6 +373,34 @@ pub enum AbortReason {
     Operator,
 }
 
+/// An operator starts to order the abort of a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AbortOrder {
+    /// The round number.
+    pub round: u64,
+}
+
+/// A program of the product has failed, although no fault was injected for that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// What failed.
+    pub kind: FailureKind,
+    /// The node or client, and the error.
+    pub message: String,
+}
+
+/// What fails in a [`Failure`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    /// A node's process ended by itself.
+    NodeExit,
+    /// The library of a bank or an operator returned an error other than a refusal or a timeout.
+    ClientError,
+    /// A wait for the service timed out, such as for a model or for a coordinator to be ready. An outage excuses it.
+    Timeout,
+}
+
 /// A bank holds the verified model that results from `round`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelRead {
@@ -415,15 +477,36 @@ pub enum FaultAction {
     BankPartition,
     /// Each sync of the node's disk is delayed.
     SlowSync,
+    /// The packets of the connections that the node opens to one other node are dropped.
+    CutLink,
+    /// The packets of every connection to the node are dropped, those of banks too. Its own connections work.
+    InboundPartition,
+    /// No sync of the node's disk returns.
+    HungDisk,
+    /// Each write that needs more space on the node's disk fails.
+    FullDisk,
 }
 
 impl FaultAction {
     /// Whether the node may work despite the fault.
     pub fn is_degradation(self) -> bool {
-        matches!(
+        !matches!(
             self,
-            Self::Degrade | Self::Stutter | Self::Throttle | Self::BankPartition | Self::SlowSync
+            Self::Kill | Self::Pause | Self::Partition | Self::Wipe | Self::Rollback
         )
+    }
+
+    /// Whether the node may be unable to do its part in a majority. A slow node is able to.
+    pub fn can_disable_node(self) -> bool {
+        !matches!(
+            self,
+            Self::Stutter | Self::Throttle | Self::SlowSync | Self::BankPartition
+        )
+    }
+
+    /// Whether banks cannot reach the node, although it runs.
+    pub fn is_blocking_banks(self) -> bool {
+        matches!(self, Self::BankPartition | Self::InboundPartition)
     }
 }
 

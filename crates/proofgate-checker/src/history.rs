@@ -28,6 +28,10 @@ pub(crate) struct Round<'a> {
     /// The earliest recorded scheduled deadline.
     pub deadline_s: f64,
     pub extension_s: f64,
+    /// When an operator first ordered its abort.
+    pub abort_order_s: Option<f64>,
+    /// Whether every possible outcome of the unanswered submissions was compared with the published model.
+    pub is_search_complete: bool,
     pub resources: Vec<&'a Resources>,
     pub traffic: Vec<&'a Traffic>,
 }
@@ -80,6 +84,9 @@ impl<'a> History<'a> {
                 EventKind::BankOutage(event) => {
                     outages.entry(event.bank).or_default().push((time_s, event))
                 }
+                EventKind::AbortOrder(event) => {
+                    (get_round(&mut rounds, event.round).abort_order_s).get_or_insert(time_s);
+                }
                 EventKind::Extension(event) => {
                     let round = get_round(&mut rounds, event.round);
                     round.extension_s = round.extension_s.max(event.extension_s);
@@ -101,7 +108,6 @@ impl<'a> History<'a> {
                 opening_s: (round.announcements.first()).map_or(f64::NAN, |(time_s, _)| *time_s),
                 deadline_s: round.deadline_s,
                 tolerances: &run.tolerances,
-                availability: &availability,
             };
             for attempt in round.banks.values_mut().flatten() {
                 let answer_s = attempt.get_answer_time().unwrap_or(f64::INFINITY);
@@ -130,10 +136,11 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Whether a majority was down at some time while `attempt` waited for its first answer.
-    pub fn is_disrupted(&self, attempt: &Attempt) -> bool {
-        self.availability.has_majority_loss(
-            attempt.sent_s,
+    /// Whether the bank could reach no working coordinator at some time from the opening of `round` to its first answer.
+    pub fn is_bank_isolated(&self, round: &Round, attempt: &Attempt) -> bool {
+        let opening_s = round.announcements.first().map(|(time_s, _)| *time_s);
+        self.availability.has_bank_isolation(
+            opening_s.unwrap_or(attempt.sent_s),
             attempt.get_answer_time().unwrap_or(self.end_s),
         )
     }
@@ -185,6 +192,7 @@ impl<'a> Round<'a> {
                 outages: Vec::new(),
                 is_on_time: false,
                 is_out_of_bounds: false,
+                is_inferred: false,
             }),
             Some(first) if first.submission.update == submission.update => {}
             Some(first) => {
@@ -271,19 +279,19 @@ impl<'a> Round<'a> {
         stated_count.or(self.get_participants().map(<[u32]>::len))
     }
 
-    /// The submissions that the service accepted: the receipted ones, and for a listed participant without a receipt,
+    /// The submissions that the service accepted: the receipted and inferred ones, and for a listed participant without a receipt,
     /// its first submission that was not refused.
     pub fn find_accepted(&self) -> Vec<&Attempt<'a>> {
         let mut accepted: Vec<_> = self
             .iter_attempts()
-            .filter(|attempt| attempt.has_receipt())
+            .filter(|attempt| attempt.is_known_accepted())
             .collect();
         let participants: BTreeSet<_> = self.get_participants().into_iter().flatten().collect();
         for attempts in participants
             .into_iter()
             .filter_map(|bank| self.banks.get(bank))
         {
-            if !attempts.iter().any(Attempt::has_receipt) {
+            if !attempts.iter().any(Attempt::is_known_accepted) {
                 accepted.extend(attempts.iter().find(|attempt| attempt.refusals.is_empty()));
             }
         }
@@ -305,20 +313,21 @@ impl<'a> Round<'a> {
         aggregated
     }
 
+    /// Lists, for each bank that has some, the submissions that may have been accepted although they have no answer.
+    pub fn list_undecided(&self) -> Vec<Vec<&Attempt<'a>>> {
+        let is_undecided = |attempt: &&Attempt| attempt.is_unanswered() && attempt.is_acceptable();
+        (self.banks.values())
+            .filter(|attempts| !attempts.iter().any(Attempt::has_receipt))
+            .map(|attempts| Vec::from_iter(attempts.iter().filter(is_undecided)))
+            .filter(|attempts| !attempts.is_empty())
+            .collect()
+    }
+
     /// Whether the history determines the accepted set, although answers may be missing.
     pub fn is_accepted_set_known(&self) -> bool {
-        let count_undecided = |attempts: &Vec<Attempt>| {
-            let undecided = attempts
-                .iter()
-                .filter(|attempt| attempt.is_unanswered() && attempt.is_acceptable());
-            if attempts.iter().any(Attempt::has_receipt) {
-                0
-            } else {
-                undecided.count()
-            }
-        };
-        let largest_count = self.banks.values().map(count_undecided).max().unwrap_or(0);
-        largest_count <= usize::from(self.get_participants().is_some())
+        let largest_count = self.list_undecided().iter().map(Vec::len).max();
+        self.is_search_complete
+            || largest_count.unwrap_or(0) <= usize::from(self.get_participants().is_some())
             || self.get_participant_count()
                 == Some(
                     self.iter_attempts()
@@ -331,6 +340,10 @@ impl<'a> Round<'a> {
 impl Attempt<'_> {
     pub fn has_receipt(&self) -> bool {
         !self.receipts.is_empty()
+    }
+
+    fn is_known_accepted(&self) -> bool {
+        self.has_receipt() || self.is_inferred
     }
 
     pub fn get_answer_time(&self) -> Option<f64> {
@@ -357,6 +370,20 @@ impl Attempt<'_> {
 
     pub fn is_honest(&self) -> bool {
         self.submission.behavior.is_honest() && !self.is_out_of_bounds
+    }
+
+    pub fn is_entitled(&self) -> bool {
+        self.submission.behavior.is_entitled() && !self.is_out_of_bounds
+    }
+
+    /// How much earlier the bank would have sent, had it learned of the round and got its model at once.
+    pub fn get_service_delay_s(&self, deadline_s: f64) -> f64 {
+        // The bank's own outage may have caused the wait.
+        (self.submission.service_delay)
+            .filter(|_| self.outages.is_empty())
+            .map_or(0.0, |it| {
+                it.wait_s + (it.known_deadline_s - deadline_s).max(0.0)
+            })
     }
 
     pub fn is_acceptable(&self) -> bool {

@@ -31,12 +31,16 @@ pub enum Check {
     EverySubmissionAnswered,
     /// Nothing is announced, receipted or certified without a majority of coordinators.
     MajorityRequired,
-    /// Every honest on-time bank is in the aggregate, unless there was an outage.
+    /// Every honest on-time bank is in the aggregate.
     HonestBanksIncluded,
     /// A bank has at most one acceptance per round.
     OneAcceptancePerBank,
     /// No disk or log of the service holds a plain update.
     NoPlainUpdateStored,
+    /// Rounds go on, and nodes and clients are served, while a majority works.
+    ProgressWithMajority,
+    /// No node exits by itself, and no client's library fails.
+    NoProgramFailure,
 }
 
 /// A broken promise.

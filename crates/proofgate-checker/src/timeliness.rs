@@ -3,7 +3,6 @@
 use crate::{
     Advice, BankOutage, Behavior, Tolerances,
     attempt::{Attempt, Timed},
-    availability::Availability,
 };
 
 /// A bank that follows the advice survives one outage of this length, or of
@@ -18,11 +17,10 @@ pub(crate) struct Timeline<'a> {
     pub opening_s: f64,
     pub deadline_s: f64,
     pub tolerances: &'a Tolerances,
-    pub availability: &'a Availability,
 }
 
 impl Timeline<'_> {
-    /// Whether a promise covers `attempt`, provided that it is honest and a majority stays up.
+    /// Whether a promise covers `attempt`, provided that it is honest.
     pub fn is_on_time(&self, attempt: &Attempt) -> bool {
         let advice = attempt.submission.advice;
         attempt.submission.behavior != Behavior::Late
@@ -30,7 +28,8 @@ impl Timeline<'_> {
                 || advice.is_some_and(|advice| self.is_covered_by_advice(attempt, advice)))
     }
 
-    /// Whether the header precedes the deadline, every outage ends by then, and the link can deliver the body.
+    /// Whether the header precedes the deadline but for the service's delay, every outage ends by then, and the link
+    /// can deliver the body.
     fn is_sent_on_time(&self, attempt: &Attempt) -> bool {
         let cutoff_s = self.deadline_s - self.tolerances.transit_s - self.tolerances.clock_skew_s;
         let precedes_deadline = |sent_s: f64| sent_s + attempt.get_link_transit_s() <= cutoff_s;
@@ -41,7 +40,7 @@ impl Timeline<'_> {
                 precedes_deadline(end_s + RECONNECTION_S)
             }
         };
-        precedes_deadline(attempt.sent_s)
+        precedes_deadline(attempt.sent_s - attempt.get_service_delay_s(self.deadline_s))
             && !attempt.is_link_too_slow()
             && attempt.outages.iter().all(is_tolerated)
     }
@@ -63,6 +62,5 @@ impl Timeline<'_> {
         let delay_s = proving_start_s - advice.training_deadline_s - self.tolerances.transit_s;
         let margin_s = MAX_ADVISED_OUTAGE_S.min(ADVISED_OUTAGE_SHARE * advice.round_duration_s);
         outage_s + delay_s.max(0.0) <= margin_s
-            && !(self.availability).has_majority_loss(self.opening_s, attempt.sent_s)
     }
 }

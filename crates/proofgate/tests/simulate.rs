@@ -2,12 +2,17 @@
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output, Stdio},
     sync::LazyLock,
 };
 
-use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Workload};
+use proofgate_sim::{
+    ClusterSpecification, LocalCluster,
+    simulation::{SimulationOptions, simulate},
+    workload::Workload,
+};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
@@ -163,12 +168,7 @@ async fn uploads_fail_on_shaped_links() {
     ) + "\nlink = [{ fraction = 0.5, mbit_s = 2, round_trip_ms = 80 }]";
     for round in simulate_successfully(&workload).await {
         assert_eq!(round["honest_in_aggregate"], 22, "{round}");
-        assert!(
-            round["refusals"]["body_missing"]
-                .as_u64()
-                .is_some_and(|count| (1..=2).contains(&count)),
-            "{round}"
-        );
+        assert_eq!(round["refusals"], json!({ "body_missing": 1 }), "{round}");
         // A body of 17 KB takes 68 ms at 2 Mbit/s, and its receipt another round trip.
         assert!(
             round["receipt_latency_s"]["p99"].as_f64().unwrap() > 0.14,
@@ -388,6 +388,35 @@ async fn smallest_rounds_abort_without_enough_participants() {
     assert!(
         is_published.contains(&true) && is_published.contains(&false),
         "{is_published:?}"
+    );
+}
+
+/// The simulator starts the nodes with the same binary as the banks, so a script can make one exit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_exits_by_itself_is_a_violation() {
+    let _permit = CLUSTER_PERMITS.acquire().await;
+    let directory = tempfile::tempdir().unwrap();
+    let binary = directory.path().join("proofgate");
+    let script = format!(
+        "#!/bin/sh\n[ $1 = verifier ] && mkdir \"$0.exited\" && exit 9\nexec '{BINARY}' \"$@\"\n"
+    );
+    fs::write(&binary, script).unwrap();
+    fs::set_permissions(&binary, PermissionsExt::from_mode(0o700)).unwrap();
+    let workload = "seed = 1
+        round = { duration_s = 2, min_participants = 1 }
+        banks = { count = 1, participation = 0 }";
+    let options = SimulationOptions {
+        binary,
+        ..SimulationOptions::default()
+    };
+    let report = simulate(&toml::from_str(workload).unwrap(), &options)
+        .await
+        .unwrap();
+    let text = report.to_string();
+    assert!(report.checks.valid && !report.checks.is_success(), "{text}");
+    assert!(
+        text.contains("exited by itself, with exit status: 9"),
+        "{text}"
     );
 }
 

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
+use super::inference::infer_acceptances;
 use crate::{
-    Check, Model, Report, RoundOutcome, RoundParameters,
+    Check, Model, Report, RoundOutcome, RoundParameters, Run,
     attempt::Attempt,
     hash_aggregate,
     history::{History, Round},
@@ -28,16 +29,13 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
                 Err(error) => return report.invalidate(format!("initial_model: {error}")),
             }
         }
-        let banks = BTreeSet::from_iter(
-            round
-                .find_accepted()
-                .iter()
-                .map(|attempt| attempt.submission.bank),
-        );
-        let weights = match &history.run.sizes {
-            Some(sizes) => sizes.assign_weights(&banks, parameters.min_participants),
-            None => banks.into_iter().map(|bank| (bank, 1)).collect(),
-        };
+        if let Some(model) = &model
+            && round.get_outcome() == RoundOutcome::Published
+            && !round.is_accepted_set_known()
+        {
+            infer_acceptances(history.run, round, parameters, model);
+        }
+        let weights = assign_weights(history.run, parameters, &round.find_accepted());
         let sum = sum_updates(round, parameters, &weights, report);
         // After a mismatch the model is unknown. Later rounds still have their aggregates checked.
         if let Some(hash) = model
@@ -59,6 +57,19 @@ pub(super) fn recompute_models(history: &mut History, report: &mut Report) {
             RoundOutcome::Aborted => {}
             RoundOutcome::Stalled => model = None,
         }
+    }
+}
+
+/// Returns the weight of the bank of each of `accepted`.
+pub(super) fn assign_weights(
+    run: &Run,
+    parameters: &RoundParameters,
+    accepted: &[&Attempt],
+) -> BTreeMap<u32, u32> {
+    let banks = BTreeSet::from_iter(accepted.iter().map(|attempt| attempt.submission.bank));
+    match &run.sizes {
+        Some(sizes) => sizes.assign_weights(&banks, parameters.min_participants),
+        None => banks.into_iter().map(|bank| (bank, 1)).collect(),
     }
 }
 
@@ -111,7 +122,7 @@ fn sum_updates(
     sum
 }
 
-fn add_values<T: Copy + Into<i64>>(sum: &mut Vec<i64>, values: &[T], weight: u32) {
+pub(super) fn add_values<T: Copy + Into<i64>>(sum: &mut Vec<i64>, values: &[T], weight: u32) {
     sum.resize(sum.len().max(values.len()), 0);
     for (total, value) in sum.iter_mut().zip(values) {
         *total += i64::from(weight) * (*value).into();

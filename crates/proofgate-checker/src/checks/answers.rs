@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    Behavior, Check, Report, RoundOutcome,
+    AbortReason, Behavior, Check, Report, RoundOutcome,
     attempt::Attempt,
     history::{History, Round},
 };
 
 /// The number of different headers that a bank may send in a round.
 const MAX_HEADER_COUNT: usize = 3;
-/// A silent bank is awaited for at least this long after the deadline.
-const MIN_SILENCE_WAIT_S: f64 = 1.0;
+/// A silent bank is awaited for the whole body window, which is at least this long.
+const MIN_SILENCE_WAIT_S: f64 = 4.0;
 
 pub(super) fn check_only_proven_updates(history: &History, round: &Round, report: &mut Report) {
     let certified_s = round.get_certified_time().unwrap_or(f64::INFINITY);
@@ -54,12 +54,20 @@ pub(super) fn check_receipts_survive(history: &History, round: &Round, report: &
             ));
         }
         for &(refusal_s, reason) in &attempt.refusals {
-            if refusal_s >= receipt_s && !is_compatible_with_receipt(history, round, reason) {
+            if refusal_s >= receipt_s
+                && !is_compatible_with_receipt(history, round, refusal_s, reason)
+            {
                 add_violation(format!(
                     "{attempt} has a receipt, but was then refused as {reason:?}"
                 ));
             }
         }
+    }
+    let abort_reason = round.get_certificate().and_then(|it| it.abort_reason);
+    if abort_reason == Some(AbortReason::DataLost) && receipt_count > 0 {
+        add_violation(format!(
+            "the round was aborted for lost data, which voids {receipt_count} receipts"
+        ));
     }
     if let Some(count) = round
         .get_participant_count()
@@ -78,18 +86,19 @@ pub(super) fn check_right_refusal_reason(history: &History, round: &Round, repor
                 .receipts
                 .first()
                 .is_some_and(|receipt| receipt.0 > refusal_s);
-            let defect =
-                if is_receipted_later && !is_compatible_with_receipt(history, round, reason) {
-                    "then got a receipt"
-                } else if !is_reason_true(history, round, attempt, refusal_s, reason) {
-                    "that reason does not apply"
-                } else if reason == "body_missing"
-                    && is_silence_wait_cut_short(history, round, attempt, refusal_s)
-                {
-                    "a silent bank must be awaited for longer after the deadline"
-                } else {
-                    continue;
-                };
+            let defect = if is_receipted_later
+                && !is_compatible_with_receipt(history, round, refusal_s, reason)
+            {
+                "then got a receipt"
+            } else if !is_reason_true(history, round, attempt, refusal_s, reason) {
+                "that reason does not apply"
+            } else if reason == "body_missing"
+                && is_silence_wait_cut_short(history, round, attempt, refusal_s)
+            {
+                "a silent bank must be awaited for longer after the deadline"
+            } else {
+                continue;
+            };
             let message = format!("{attempt} was refused as {reason:?}, but {defect}");
             report.add_violation(Check::RightRefusalReason, round.number, message);
         }
@@ -120,15 +129,24 @@ fn is_silence_wait_cut_short(
 }
 
 /// Whether `reason` is a true statement about the whole round, which says nothing about an earlier receipt.
-fn is_compatible_with_receipt(history: &History, round: &Round, reason: &str) -> bool {
+fn is_compatible_with_receipt(
+    history: &History,
+    round: &Round,
+    refusal_s: f64,
+    reason: &str,
+) -> bool {
     match reason {
         // The history may end before the certificate is seen.
         "round_aborted" => round.get_outcome() != RoundOutcome::Published,
-        "expired" => history
-            .rounds
-            .keys()
-            .next_back()
-            .is_some_and(|last| *last > round.number),
+        "expired" => {
+            // A recorder may see a certificate late, but the round that it ends has opened long before.
+            let later = history
+                .rounds
+                .get(&(round.number + history.run.retained_rounds));
+            later
+                .and_then(|it| it.announcements.first())
+                .is_some_and(|it| it.0 <= refusal_s)
+        }
         _ => false,
     }
 }
@@ -148,14 +166,14 @@ fn is_reason_true(
         .filter(|other| other.submission.id != attempt.submission.id);
     let is_after_deadline = refusal_s >= round.deadline_s - history.availability.uncertainty_s;
     let can_miss_deadline =
-        is_after_deadline && (!attempt.is_on_time || history.is_disrupted(attempt));
+        is_after_deadline && (!attempt.is_on_time || history.is_bank_isolated(round, attempt));
     match reason {
         _ if behavior == OtherInvalid => true,
         "late" => can_miss_deadline,
         "body_missing" => {
             can_miss_deadline
                 || behavior == CommitOnly
-                || (is_after_deadline && matches!(behavior, AbandonUpload | TrickleUpload))
+                || (is_after_deadline && behavior == AbandonUpload)
         }
         "model_mismatch" => behavior == StaleModel,
         "replayed" => behavior == Replay,
@@ -185,6 +203,6 @@ fn is_reason_true(
         "commitment_conflict" => behavior == SwappedUpdate || others.next().is_some(),
         "already_accepted" => others.any(|other| other.has_receipt() || other.is_unanswered()),
         "too_many_attempts" => attempts.len() > MAX_HEADER_COUNT,
-        _ => is_compatible_with_receipt(history, round, reason),
+        _ => is_compatible_with_receipt(history, round, refusal_s, reason),
     }
 }

@@ -3,8 +3,10 @@
 mod aggregate;
 mod answers;
 mod chain;
+mod inference;
 mod liveness;
 mod majority;
+mod progress;
 mod validity;
 
 use crate::history::History;
@@ -47,6 +49,8 @@ fn check_history(mut history: History, report: &mut Report) {
         }
     }
     chain::check_strict_order(&history, report);
+    progress::check_progress_with_majority(&history, report);
+    progress::check_failures(&history, report);
     check_no_plain_update_stored(&history, report);
     validity::check_validity(&history, report);
 }

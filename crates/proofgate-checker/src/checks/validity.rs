@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    Behavior, EventKind, Report,
+    Behavior, Check, EventKind, Report,
     attempt::Attempt,
     history::{History, Round},
 };
@@ -43,7 +43,10 @@ pub(super) fn check_validity(history: &History, report: &mut Report) {
         .values()
         .filter(|round| !round.certificates.is_empty())
         .count();
-    if (certified_count as u64) < run.round_count && !history.is_stalled() {
+    let has_service_failed = [Check::ProgressWithMajority, Check::NoProgramFailure]
+        .iter()
+        .any(|check| report.violation_counts.contains_key(check));
+    if (certified_count as u64) < run.round_count && !history.is_stalled() && !has_service_failed {
         report.invalidate(format!(
             "{certified_count} rounds were certified, expected {}",
             run.round_count
@@ -90,21 +93,24 @@ fn check_labels(round: &Round, report: &mut Report) {
 
 fn check_schedule(history: &History, round: &Round, report: &mut Report) {
     let tolerances = &history.run.tolerances;
-    // During an outage a bank may be unable to read the announcement, so its delay is not the recorder's fault.
     let attempts: Vec<&Attempt> = (round.iter_attempts())
         .filter(|attempt| {
             attempt.submission.behavior != Behavior::Late && attempt.outages.is_empty()
         })
+        // Without a recorded share of the service, an outage may have kept the bank from reading the announcement.
         .filter(|attempt| {
-            !history
-                .availability
-                .has_outage(attempt.submission.scheduled_s, attempt.sent_s)
+            attempt.submission.service_delay.is_some()
+                || !(history.availability)
+                    .has_outage(attempt.submission.scheduled_s, attempt.sent_s)
         })
         .collect();
     let limit_s = tolerances.schedule_delay_s;
     let delayed_count = attempts
         .iter()
-        .filter(|attempt| attempt.sent_s - attempt.submission.scheduled_s > limit_s)
+        .filter(|attempt| {
+            let wait_s = attempt.submission.service_delay.map_or(0.0, |it| it.wait_s);
+            attempt.sent_s - wait_s - attempt.submission.scheduled_s > limit_s
+        })
         .count();
     if delayed_count * 100 > attempts.len() {
         let (number, count) = (round.number, attempts.len());
@@ -115,9 +121,11 @@ fn check_schedule(history: &History, round: &Round, report: &mut Report) {
         .iter()
         .filter(|attempt| attempt.is_honest() && !attempt.is_on_time && !attempt.has_receipt())
     {
-        if attempt.submission.scheduled_s + attempt.get_link_transit_s() <= cutoff_s
-            && !attempt.is_link_too_slow()
-        {
+        let known_deadline_s =
+            (attempt.submission.service_delay).map_or(round.deadline_s, |it| it.known_deadline_s);
+        let scheduled_s =
+            attempt.submission.scheduled_s - (known_deadline_s - round.deadline_s).max(0.0);
+        if scheduled_s + attempt.get_link_transit_s() <= cutoff_s && !attempt.is_link_too_slow() {
             let delay_s = attempt.sent_s - attempt.submission.scheduled_s;
             report.invalidate(format!("round {}: {attempt} started {delay_s:.3} s behind schedule and missed the deadline", round.number));
         }

@@ -119,7 +119,12 @@ impl Fixture {
             model_file_version: ModelFileVersion::V1,
             has_unlisted_outages: false,
             sizes: None,
-            tolerances: Tolerances::default(),
+            retained_rounds: 2,
+            tolerances: Tolerances {
+                // The next round opens 59 s after a certificate.
+                stall_s: 60.0,
+                ..Tolerances::default()
+            },
         };
         let mut fixture = Self {
             events: Vec::new(),
@@ -188,6 +193,10 @@ impl Fixture {
         if let Some(end_s) = end_s {
             self.record(end_s, EventKind::Recovery(Recovery { index }));
         }
+    }
+
+    pub fn record_abort_order(&mut self, time_s: f64, round: u64) {
+        self.record(time_s, EventKind::AbortOrder(AbortOrder { round }));
     }
 
     /// Appends a round. `doctor` can change the updates that the service adds up.
@@ -278,6 +287,7 @@ impl Fixture {
             update: update.clone(),
             link: None,
             advice: None,
+            service_delay: None,
         };
         if behavior == Behavior::Equivocate {
             let update = Some(describe_update(round, bank, 1, None));

@@ -105,27 +105,6 @@ fn accepts_an_announcement_whose_previous_certificate_was_never_read() {
 }
 
 #[test]
-fn accepts_an_exclusion_or_lost_data_during_an_outage() {
-    let mut fixture = create_history_with_refusal("late");
-    let mut unlisted = fixture.clone();
-    edit!(unlisted, Run(run) if true => run.has_unlisted_outages = true);
-    unlisted.assert_success();
-    fixture.record_fault(FaultAction::Kill, &[0, 1], 213.1, Some(230.0));
-    fixture.run_round(&HONEST, Vec::clear);
-    edit!(fixture, Certificate(certificate) if certificate.round == 3 => certificate.abort_reason = Some(AbortReason::DataLost));
-    let nodes = vec![Node::Ingest(0), Node::Ingest(1)];
-    fixture.record(
-        320.0,
-        EventKind::Fault(Fault {
-            index: 0,
-            action: FaultAction::Wipe,
-            nodes,
-        }),
-    );
-    fixture.assert_success();
-}
-
-#[test]
 fn accepts_either_answer_for_a_bank_that_sends_at_the_deadline_or_in_an_extension() {
     for sent_s in [239.95, 240.2] {
         let mut accepted = Fixture::new(&[&HONEST, &HONEST]);
@@ -144,11 +123,11 @@ fn accepts_either_answer_for_a_bank_that_sends_at_the_deadline_or_in_an_extensio
 }
 
 #[test]
-fn recomputes_a_model_despite_a_lost_receipt_if_the_participants_are_listed() {
+fn recomputes_a_model_despite_a_lost_receipt() {
     let mut fixture = Fixture::new(&[&HONEST]);
     fixture.remove_events(|time_s, _| time_s == 113.25);
     fixture.record_fault(FaultAction::Kill, &[0, 1, 2], 150.0, None);
-    fixture.assert_invalid("cannot be recomputed");
+    assert_eq!(fixture.assert_success().rounds[0].honest_in_aggregate, 4);
     edit!(fixture, Certificate(certificate) if true => certificate.participants = Some(vec![0, 1, 2, 3]));
     assert_eq!(fixture.assert_success().rounds[0].honest_in_aggregate, 4);
 }

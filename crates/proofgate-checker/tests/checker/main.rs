@@ -1,6 +1,7 @@
 //! The checker's tests: every check fails on a doctored history, and none fails on a legitimate one.
 
 mod command_line;
+mod excuses;
 mod fixture;
 mod generator;
 mod legitimate;

@@ -84,10 +84,10 @@ fn invalidates_a_run_that_did_not_follow_its_workload() {
             "Late did not happen",
             |fixture| edit!(fixture, Run(run) if true => run.planned_behaviors.push(Behavior::Late)),
         ),
-        (
-            "expected 2",
-            |fixture| edit!(fixture, Run(run) if true => run.round_count = 2),
-        ),
+        ("expected 2", |fixture| {
+            edit!(fixture, Run(run) if true => run.round_count = 2);
+            fixture.move_events(1000.0, 150.0);
+        }),
         (
             "version 2",
             |fixture| edit!(fixture, Run(run) if true => run.version = 2),

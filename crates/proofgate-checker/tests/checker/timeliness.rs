@@ -76,7 +76,7 @@ fn advice_covers_one_outage_of_a_quarter_of_the_round() {
 }
 
 #[test]
-fn advice_covers_a_slow_link_but_no_lost_majority() {
+fn advice_covers_a_slow_link_and_a_lost_majority() {
     let mut fixture = create_late_advised_bank(228.0);
     let link = LinkTimes {
         header_transit_s: 0.1,
@@ -85,12 +85,12 @@ fn advice_covers_a_slow_link_but_no_lost_majority() {
     edit!(fixture, Submission(sent) if sent.advice.is_some() => sent.link = Some(link));
     assert_refusal_verdict(&fixture, false);
     fixture.record_fault(FaultAction::Kill, &[0, 1], 220.0, Some(225.0));
-    assert_refusal_verdict(&fixture, true);
+    assert_refusal_verdict(&fixture, false);
 }
 
 #[test]
-fn a_partition_from_banks_excuses_a_refusal_only_at_a_majority_of_coordinators() {
-    for (coordinators, is_exempt) in [(&[0][..], false), (&[0, 1], true)] {
+fn a_partition_from_banks_excuses_a_refusal_only_at_every_coordinator() {
+    for (coordinators, is_exempt) in [(&[0][..], false), (&[0, 1], false), (&[0, 1, 2], true)] {
         let mut fixture = create_history_with_refusal("body_missing");
         fixture.record_fault(FaultAction::BankPartition, coordinators, 212.0, Some(245.0));
         assert_refusal_verdict(&fixture, is_exempt);
@@ -98,10 +98,12 @@ fn a_partition_from_banks_excuses_a_refusal_only_at_a_majority_of_coordinators()
 }
 
 #[test]
-fn a_silent_bank_is_awaited_for_a_second_after_the_deadline() {
+fn a_silent_bank_is_awaited_for_the_body_window() {
     let mut fixture = create_history_with_refusal("body_missing");
     edit!(fixture, Submission(sent) if (sent.round, sent.bank) == (2, 3) => sent.behavior = Behavior::AbandonUpload);
     fixture.assert_violations(&[RightRefusalReason]);
-    fixture.move_events(240.5, 241.0);
+    fixture.move_events(240.5, 243.5);
+    fixture.assert_violations(&[RightRefusalReason]);
+    fixture.move_events(243.5, 244.0);
     fixture.assert_success();
 }

@@ -109,6 +109,7 @@ fn detects_a_wrong_aggregate_hash_initial_model_or_participant_list() {
 fn detects_an_abort_that_changes_the_model() {
     let mut fixture = Fixture::new(&[&HONEST]);
     edit!(fixture, Certificate(certificate) if true => certificate.abort_reason = Some(AbortReason::Operator));
+    fixture.record_abort_order(130.0, 1);
     fixture.assert_violations(&[AbortsApplyNothing]);
 }
 
@@ -148,10 +149,10 @@ fn detects_a_broken_chain() {
     fixture.assert_violations(&[StrictOrder]);
     fixture = original.clone();
     fixture.remove_events(|time_s, _| (200.0..300.0).contains(&time_s));
-    fixture.assert_violations(&[StrictOrder]);
+    fixture.assert_violations(&[StrictOrder, ProgressWithMajority]);
     fixture = original.clone();
     fixture.move_events(241.0, 105.0);
-    fixture.assert_violations(&[OnlyProvenUpdates, StrictOrder]);
+    fixture.assert_violations(&[OnlyProvenUpdates, StrictOrder, ProgressWithMajority]);
     fixture = original;
     edit!(fixture, Announcement(announcement) if announcement.round == 3 => announcement.parameters.model_hash = "00".into());
     fixture.assert_violations(&[ExactlyOnce, StrictOrder]);
@@ -299,7 +300,7 @@ fn detects_a_refusal_before_a_receipt() {
 fn detects_an_honest_bank_accused_during_an_outage() {
     let mut fixture = create_history_with_refusal("invalid_proof");
     fixture.record_fault(FaultAction::Kill, &[0, 1], 213.1, Some(230.0));
-    fixture.assert_violations(&[RightRefusalReason]);
+    fixture.assert_violations(&[RightRefusalReason, HonestBanksIncluded]);
 }
 
 #[test]
@@ -316,7 +317,7 @@ fn detects_a_stall_while_a_majority_is_up() {
         let mut fixture = Fixture::new(&[&HONEST]);
         fixture.record_fault(FaultAction::Kill, coordinators, 130.0, end_s);
         fixture.stall_from(130.0);
-        fixture.assert_violations(&[EverySubmissionAnswered]);
+        fixture.assert_violations(&[EverySubmissionAnswered, ProgressWithMajority]);
     }
 }
 

@@ -91,15 +91,14 @@ impl SimulatedBank {
         for index in first_index..=self.shard.workload.rounds {
             let opened = self.shard.follower.wait_for_opening(index).await;
             let bank_schedule = self.shard.get_bank_schedule(index, self.role.bank);
-            sleep_until(
-                opened
-                    .to_instant(bank_schedule.map_or(
-                        self.shard.workload.get_idle_join_time(self.role.bank),
-                        |bank_schedule| bank_schedule.prove_s,
-                    ))
-                    .into(),
-            )
-            .await;
+            let start = opened.to_instant(bank_schedule.map_or(
+                self.shard.workload.get_idle_join_time(self.role.bank),
+                |bank_schedule| bank_schedule.prove_s,
+            ));
+            // Until now the bank has waited for the previous model and the opening.
+            let mut service_wait = start.elapsed();
+            sleep_until(start.into()).await;
+            let join_start = Instant::now();
             let resumable = self.progress.lock().resumable.clone();
             let (joined, bank_schedule) = match resumable {
                 Some(outgoing) => {
@@ -108,6 +107,7 @@ impl SimulatedBank {
                 }
                 None => (self.join_round(&opened).await?, bank_schedule),
             };
+            service_wait += join_start.elapsed();
             let (bank, last_old_round) = (
                 self.clone(),
                 opened.get_number().saturating_sub(recheck_age),
@@ -120,8 +120,14 @@ impl SimulatedBank {
                 let submissions = self
                     .prepare_submissions(&opened, joined.as_ref(), bank_schedule.target)
                     .await?;
-                self.run_bank_schedule(&opened, bank_schedule, submissions, &mut background)
-                    .await?;
+                self.run_bank_schedule(
+                    &opened,
+                    bank_schedule,
+                    service_wait,
+                    submissions,
+                    &mut background,
+                )
+                .await?;
             }
             let round = joined.unwrap_or_else(|| Round {
                 announcement: opened.announcement.clone(),
@@ -169,6 +175,7 @@ impl SimulatedBank {
         self: &Arc<Self>,
         opened: &OpenedRound,
         bank_schedule: BankSchedule,
+        service_wait: Duration,
         submissions: Vec<Outgoing>,
         background: &mut Tasks,
     ) -> anyhow::Result<()> {
@@ -177,14 +184,19 @@ impl SimulatedBank {
             true => Instant::now(),
             false => opened.to_instant(bank_schedule.send_s),
         };
+        let service_delay = history::ServiceDelay {
+            known_deadline_s: self.shard.recorder.to_seconds(opened.deadline),
+            wait_s: service_wait.min(scheduled.elapsed()).as_secs_f64(),
+        };
+        let service_delay = (!self.role.is_advised).then_some(service_delay);
         sleep_until(scheduled.into()).await;
         if behavior == Behavior::Late {
             self.wait_until_closed(opened).await?;
             scheduled = Instant::now();
         }
-        submissions
-            .iter()
-            .for_each(|outgoing| self.record_submission(outgoing, scheduled, opened.deadline));
+        submissions.iter().for_each(|outgoing| {
+            self.record_submission(outgoing, scheduled, opened.deadline, service_delay)
+        });
         if let Some(outage) = self.role.outage {
             self.prepare_outage(opened, &submissions[0], outage).await?;
         }
@@ -404,7 +416,13 @@ impl SimulatedBank {
         Ok(())
     }
 
-    fn record_submission(&self, outgoing: &Outgoing, scheduled: Instant, deadline: Instant) {
+    fn record_submission(
+        &self,
+        outgoing: &Outgoing,
+        scheduled: Instant,
+        deadline: Instant,
+        service_delay: Option<history::ServiceDelay>,
+    ) {
         let (round, digest, recorder) = (
             outgoing.get_header().round,
             outgoing.get_header().compute_digest(),
@@ -430,6 +448,7 @@ impl SimulatedBank {
             behavior: self.role.behavior,
             update: outgoing.update.map(Update::Generated),
             advice: outgoing.advice,
+            service_delay,
             link: link.map(|link| history::LinkTimes {
                 header_transit_s: link
                     .compute_transfer_s(self.shard.parameters.get_commitment_len(), 1.0),

@@ -138,6 +138,11 @@ impl Shard {
         (self.banks.len().div_ceil(MAX_READ_WAVE_COUNT)).max(MIN_CONCURRENT_READ_COUNT)
     }
 
+    /// Records the error of `result` if it is one of the client library.
+    pub fn record_failure(&self, result: &anyhow::Result<()>) {
+        self.state.recorder.record_client_error(result);
+    }
+
     /// Ends the history.
     pub fn close_history(&self) -> anyhow::Result<()> {
         self.state.recorder.record_event(EventKind::End);

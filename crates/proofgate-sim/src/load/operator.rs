@@ -33,6 +33,7 @@ pub fn describe_run(workload: &Workload) -> Run {
         planned_fault_count: workload.faults.len() as u32,
         model_file_version: ModelFileVersion::V2,
         has_unlisted_outages: false,
+        retained_rounds: workload.to_settings().retained_rounds.into(),
         sizes: None,
         tolerances: Tolerances::default(),
     }

@@ -21,6 +21,11 @@ impl SimulatedBank {
         let get_advice = |round| self.bank.get_training_deadline(round);
         let deadline =
             (self.role.is_advised).then(|| joined.map_or_else(Instant::now, get_advice))?;
+        // A bank that gets the round after the advised time has not chosen to be late.
+        let deadline = match self.role.outage {
+            None => deadline.max(Instant::now()),
+            Some(_) => deadline,
+        };
         tokio::time::sleep_until(deadline.into()).await;
         Some(deadline)
     }

@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use proofgate_checker::{self as history, Event, EventKind};
+use proofgate_checker::{self as history, Event, EventKind, FailureKind};
+use proofgate_client::Error;
 use proofgate_core::{
     AbortReason, BankId, Certificate, Digest, Endorsed, Outcome, RoundResult, Statement,
 };
@@ -53,10 +54,28 @@ impl Recorder {
 
     /// Records an event at the current time.
     pub fn record_event(&self, kind: EventKind) {
-        let event = Event {
-            time_s: self.to_seconds(Instant::now()),
-            kind,
+        self.record_event_at(self.to_seconds(Instant::now()), kind);
+    }
+
+    /// Records a failure of the product at the current time.
+    pub(crate) fn record_failure(&self, kind: FailureKind, message: String) {
+        self.record_event(EventKind::Failure(history::Failure { kind, message }));
+    }
+
+    /// Records the error of `result` if it is one of the client library, and returns whether it is.
+    pub fn record_client_error(&self, result: &anyhow::Result<()>) -> bool {
+        let Err(error) = result else { return false };
+        let kind = match error.downcast_ref() {
+            None => return false,
+            Some(Error::Timeout { .. }) => FailureKind::Timeout,
+            Some(_) => FailureKind::ClientError,
         };
+        self.record_failure(kind, format!("{error:#}"));
+        true
+    }
+
+    pub(crate) fn record_event_at(&self, time_s: f64, kind: EventKind) {
+        let event = Event { time_s, kind };
         let line = serde_json::to_string(&event).expect("events have string keys");
         let mut writer = self.0.writer.lock();
         if let Ok(Err(error)) = writer.as_mut().map(|writer| writeln!(writer, "{line}")) {

@@ -40,6 +40,10 @@ impl NodeFaults {
         self.active.values().any(|action| actions.contains(action))
     }
 
+    fn is_disabled(&self) -> bool {
+        self.active.values().any(|action| action.can_disable_node())
+    }
+
     fn is_stopped(&self) -> bool {
         self.has_action(&[
             FaultAction::Kill,
@@ -95,7 +99,7 @@ impl<'a> FaultInjector<'a> {
     pub fn may_lack_majority(&self) -> bool {
         let nodes = self.nodes.lock();
         let failed = nodes.iter().filter(|(node, faults)| {
-            node.role == Role::Coordinator && (faults.has_lost_disk || !faults.active.is_empty())
+            node.role == Role::Coordinator && (faults.has_lost_disk || faults.is_disabled())
         });
         failed.count() as u32 > self.workload.cluster.count_tolerated_failures()
     }
@@ -104,7 +108,7 @@ impl<'a> FaultInjector<'a> {
         self.nodes
             .lock()
             .get(&node)
-            .is_none_or(|faults| faults.active.values().all(|action| action.is_degradation()))
+            .is_none_or(|faults| !faults.is_disabled())
     }
 
     /// Returns once every fault was injected, and healed if it has a duration.

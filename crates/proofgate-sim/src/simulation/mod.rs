@@ -9,13 +9,13 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context, bail};
-use futures::future::try_join_all;
+use anyhow::Context;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use proofgate_checker::{EventKind, FaultAction, Resources};
+use proofgate_checker::{EventKind, Failure, FailureKind, FaultAction, Resources};
 use proofgate_core::Principal;
 use tokio::time::{sleep, timeout};
 
@@ -119,20 +119,24 @@ pub async fn simulate(
     };
     let mut banks = simulation.start_banks(options, &mut history_paths).await?;
 
-    let mut problems: Vec<_> = simulation
-        .run_rounds(&mut banks)
-        .await
-        .err()
-        .into_iter()
-        .collect();
+    let result = simulation.run_rounds(&mut banks).await;
+    let is_product_error = recorder.record_client_error(&result);
+    let mut problems = Vec::from_iter(result.err().filter(|_| !is_product_error));
     simulation.injector.end_stutters();
-    let recovery = simulation.wait_for_recovery().await;
-    let is_rechecked = matches!(recovery, Ok(true));
-    problems.extend(recovery.err());
+    let is_rechecked = simulation.wait_for_recovery().await;
     problems.extend(stop_banks(banks, is_rechecked).await.err());
     cluster.kill_nodes();
-    problems.extend(simulation.scan_remaining_files().await.err());
+    let exits = cluster.list_exits();
+    for exit in &exits {
+        let failure = Failure {
+            kind: FailureKind::NodeExit,
+            message: format!("{} exited by itself, with {}", exit.node, exit.status),
+        };
+        let time_s = exit.time.duration_since(UNIX_EPOCH)?.as_secs_f64();
+        recorder.record_event_at(time_s, EventKind::Failure(failure));
+    }
     recorder.record_event(EventKind::End);
+    problems.extend(simulation.scan_remaining_files().await.err());
     recorder.flush_events()?;
     if let Some(path) = &options.history_path {
         concatenate_files(&history_paths, path)
@@ -145,8 +149,7 @@ pub async fn simulate(
     problems
         .iter()
         .for_each(|problem| report.checks.invalidate(format!("{problem:#}")));
-    report.node_exits = cluster
-        .list_exits()
+    report.node_exits = exits
         .iter()
         .map(|exit| format!("{}: {}", exit.node, exit.status))
         .collect();
@@ -247,15 +250,14 @@ impl Simulation<'_> {
             };
             tokio::select! {
                 result = run => result.map(drop),
-                is_expected = self.wait_for_stall() => {
+                () = self.wait_for_stall() => {
                     let (opened_count, ended_count) = self.driver.get_follower().count_rounds();
                     if self.usage.lock().len() < opened_count as usize {
                         self.record_usage(opened_count);
                     }
-                    if !is_expected {
-                        bail!("the run stalled with a majority up, after {opened_count} rounds had opened and {ended_count} had ended");
-                    }
-                    tracing::warn!(opened_count, ended_count, "the run has stalled without a majority of coordinators");
+                    let message = format!("the run stalled after {opened_count} rounds had opened and {ended_count} had ended");
+                    tracing::warn!("{message}");
+                    self.recorder.record_failure(FailureKind::Timeout, message);
                     Ok(())
                 }
             }
@@ -272,8 +274,7 @@ impl Simulation<'_> {
     }
 
     /// Returns once no round has opened or ended for too long, and no fault is still to be healed.
-    /// The result says whether the faults explain the stall.
-    async fn wait_for_stall(&self) -> bool {
+    async fn wait_for_stall(&self) {
         let follower = self.driver.get_follower();
         let duration = Duration::from_secs_f64(self.workload.round.duration_s);
         let mut counts = follower.count_rounds();
@@ -291,11 +292,11 @@ impl Simulation<'_> {
                 leader_time = now;
             }
             if now > (progress_time + duration).max(fault_time).max(leader_time) + OUTAGE_TIMEOUT {
-                return true;
+                return;
             }
             // Round time stands still in an outage, so a whole extended round may follow its end.
             if now > progress_time.max(fault_time) + duration * 2 + self.get_phase_timeout() {
-                return false;
+                return;
             }
         }
     }
@@ -324,35 +325,40 @@ impl Simulation<'_> {
         self.usage.lock().insert(round, usage);
     }
 
-    /// Waits until every coordinator that no fault holds down is ready. Returns `false` if the
-    /// faults have left no majority.
-    async fn wait_for_recovery(&self) -> anyhow::Result<bool> {
+    /// Waits until every coordinator that no fault disables is ready, and returns whether they are.
+    async fn wait_for_recovery(&self) -> bool {
         let (start, mut leader_time) = (Instant::now(), Instant::now());
-        while start.elapsed() < self.get_phase_timeout() {
-            let coordinators = self.injector.list_healthy_coordinators();
-            if coordinators.len() as u32 <= self.workload.cluster.coordinators / 2
-                || leader_time.elapsed() > OUTAGE_TIMEOUT
-            {
-                return Ok(false);
-            }
-            let statuses = try_join_all(
-                coordinators
-                    .iter()
-                    .map(|&node| self.cluster.get_status(node)),
-            )
-            .await;
-            if statuses.is_ok_and(|statuses| statuses.iter().all(|status| status.is_ready)) {
-                return Ok(true);
-            }
+        let coordinators = self.injector.list_healthy_coordinators();
+        if coordinators.len() as u32 <= self.workload.cluster.coordinators / 2 {
+            return false;
+        }
+        loop {
+            let statuses =
+                join_all(coordinators.iter().map(|&it| self.cluster.get_status(it))).await;
+            let is_ready = statuses
+                .iter()
+                .map(|it| it.as_ref().is_ok_and(|it| it.is_ready));
+            let Some((node, _)) = coordinators
+                .iter()
+                .zip(is_ready)
+                .find(|(_, is_ready)| !is_ready)
+            else {
+                return true;
+            };
             if !self.is_outage_expected().await {
                 leader_time = Instant::now();
             }
+            if leader_time.elapsed() > OUTAGE_TIMEOUT || start.elapsed() > self.get_phase_timeout()
+            {
+                let message = format!(
+                    "{node} was not ready {:.0?} after the last round",
+                    start.elapsed()
+                );
+                self.recorder.record_failure(FailureKind::Timeout, message);
+                return false;
+            }
             sleep(POLL_INTERVAL).await;
         }
-        bail!(
-            "a running coordinator was not ready {:?} after the last round",
-            self.get_phase_timeout()
-        )
     }
 }
 
@@ -367,10 +373,7 @@ async fn stop_banks(mut banks: Vec<BankProcess>, is_rechecked: bool) -> anyhow::
     let closings = banks
         .iter_mut()
         .map(|bank| bank.wait_for_line(bank_process::CLOSED));
-    futures::future::join_all(closings)
-        .await
-        .into_iter()
-        .collect()
+    join_all(closings).await.into_iter().collect()
 }
 
 async fn wait_for_banks(banks: &mut [BankProcess], expected_line: &str) -> anyhow::Result<()> {

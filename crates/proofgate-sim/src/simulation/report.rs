@@ -114,9 +114,6 @@ impl fmt::Display for SimulationReport {
                 format_time(round.turnaround_s),
             )?;
         }
-        self.node_exits
-            .iter()
-            .try_for_each(|exit| writeln!(formatter, "node exit: {exit}"))?;
         self.checks
             .invalid_reasons
             .iter()

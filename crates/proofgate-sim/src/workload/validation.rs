@@ -205,7 +205,14 @@ impl Workload {
 
     fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {
         ensure!(
-            fault.action != FaultAction::Degrade,
+            !matches!(
+                fault.action,
+                FaultAction::Degrade
+                    | FaultAction::CutLink
+                    | FaultAction::InboundPartition
+                    | FaultAction::HungDisk
+                    | FaultAction::FullDisk
+            ),
             "action degrade cannot be simulated"
         );
         check_range("round", fault.round, 1..=self.rounds)?;

@@ -156,6 +156,7 @@ impl LoadOptions {
                 true => self.run_supervised(&shard).await,
                 false => run_interruptibly(self.run_alone(&workload, &shard)).await,
             };
+            shard.record_failure(&result);
             shard.close_history().and(result)?;
             print_line(if self.supervised {
                 bank_process::CLOSED
@@ -208,7 +209,7 @@ pub struct RunRoundsOptions {
     /// The largest difference between the clocks of the machines that record histories
     #[arg(long, default_value = "50ms", value_parser = proofgate_core::duration::parse_duration)]
     clock_skew: Duration,
-    /// Faults that no history lists may take a majority of coordinators down, which excuses excluded banks
+    /// Faults that no history lists may take a majority of coordinators down, which excuses stalls
     #[arg(long)]
     unlisted_outages: bool,
 }
@@ -245,6 +246,7 @@ impl RunRoundsOptions {
                 .limit_time(driver.get_follower().recheck_certificates())
                 .await
         }));
+        recorder.record_client_error(&result);
         recorder.record_event(EventKind::End);
         recorder.flush_events().and(result)
     }
