@@ -159,7 +159,8 @@ fn random_workloads_draw_every_size_behavior_and_fault() {
         (3..=7).flat_map(|count| ["coordinators", "sites"].map(|key| format!("{key} = {count}")));
     let keys = "[[link]] abandon_upload trickle_upload interrupted_upload exit_after_receipt \
                 stutter throttle wipe rollback leader_site follower_site \
-                packet_loss restart idle_timeout_s bank_partition";
+                packet_loss restart idle_timeout_s bank_partition \
+                cut_link inbound_partition hung_disk full_disk 300000";
     for expected in sizes.chain(keys.split(' ').map(String::from)) {
         assert!(
             texts.iter().any(|text| text.contains(&expected)),

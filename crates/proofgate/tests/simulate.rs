@@ -264,6 +264,35 @@ async fn compact_steps_reach_every_bank_although_the_leader_dies() {
 }
 
 #[tokio::test]
+async fn leader_is_unreachable_and_a_follower_cannot_call_the_next() {
+    let faults = [
+        "round = 1, at_s = -2, action = 'inbound_partition', target = 'leader'",
+        "round = 2, at_s = -2, action = 'cut_link', target = 'follower', peer = 'leader'",
+    ];
+    assert_faults_tolerated("coordinators = 5, verifiers = 3", &faults).await;
+}
+
+/// Without the faults, the receipts would take a fraction of a second.
+#[tokio::test]
+async fn hung_and_full_disks_of_every_coordinator_only_delay_the_round() {
+    for action in ["hung_disk", "full_disk"] {
+        let workload = format!(
+            "seed = 1
+            round = {{ duration_s = 5, min_participants = 1 }}
+            banks = {{ count = 3 }}
+            arrival = {{ margin_s = 1, burst_fraction = 1.0, burst_window_s = 0.1 }}
+            fault = [{{ at_s = -3, action = '{action}', target = 'all_coordinators', duration_s = 6 }}]"
+        );
+        let round = &simulate_successfully(&workload).await[0];
+        assert_eq!(round["honest_in_aggregate"], 3, "{round}");
+        assert!(
+            round["receipt_latency_s"]["p50"].as_f64() > Some(3.0),
+            "{round}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn the_site_of_the_leader_is_lost() {
     let faults = ["round = 1, at_s = -1.5, action = 'kill', target = 'leader_site'"];
     assert_faults_tolerated("coordinators = 4, sites = 4, ingest_nodes = 4", &faults).await;

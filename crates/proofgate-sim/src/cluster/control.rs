@@ -85,19 +85,46 @@ impl LocalCluster {
         self.get_network().set_rate(node, mbit_s);
     }
 
-    /// Prepares `node` for [`Self::delay_syncs`]. Call it before the node starts.
+    /// Prepares `node` for [`Self::delay_syncs`] and [`Self::set_disk_hung`]. Call it before the node starts.
     pub fn enable_sync_delay(&self, node: Principal) -> anyhow::Result<()> {
-        self.lock_node(node).sync_delay = Some(SyncDelay::start()?);
+        self.lock_node(node).sync_delay = Some(SyncDelay::start(false)?);
+        Ok(())
+    }
+
+    /// Does the same, and prepares `node` for [`Self::set_disk_full`].
+    pub fn enable_full_disk(&self, node: Principal) -> anyhow::Result<()> {
+        self.lock_node(node).sync_delay = Some(SyncDelay::start(true)?);
         Ok(())
     }
 
     /// Adds `delay` to each later `fsync` and `fdatasync` of `node`.
     pub fn delay_syncs(&self, node: Principal, delay: Duration) {
-        let process = self.lock_node(node);
-        let sync_delay = process.sync_delay.as_ref();
-        sync_delay
-            .expect("enable_sync_delay was called")
-            .set_delay(delay);
+        self.lock_disk(node).set_delay(delay);
+    }
+
+    /// Blocks each later `fsync` and `fdatasync` of `node`, or lets them all continue.
+    pub fn set_disk_hung(&self, node: Principal, is_hung: bool) {
+        self.lock_disk(node).set_hung(is_hung);
+    }
+
+    /// Fails each write that extends a file in the data or identity directory of `node` with `ENOSPC`, or ends that.
+    pub fn set_disk_full(&self, node: Principal, is_full: bool) -> std::io::Result<()> {
+        let data_path = self
+            .directory
+            .get_node(node)
+            .get_data_path()
+            .canonicalize()?;
+        self.lock_disk(node).set_full_directories(match is_full {
+            true => vec![data_path.with_file_name("identity"), data_path],
+            false => Vec::new(),
+        });
+        Ok(())
+    }
+
+    fn lock_disk(&self, node: Principal) -> MappedMutexGuard<'_, SyncDelay> {
+        MappedMutexGuard::map(self.lock_node(node), |process| {
+            (process.sync_delay.as_mut()).expect("enable_sync_delay was called")
+        })
     }
 
     fn get_network(&self) -> &ServiceNetwork {

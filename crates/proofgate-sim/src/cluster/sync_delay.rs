@@ -1,9 +1,10 @@
-//! A disk with slow syncs, for an unmodified binary and without privileges. A seccomp filter makes
-//! each `fsync` and `fdatasync` of a child wait until this process lets it continue.
+//! A disk that is slow, hung or full, for an unmodified binary and without privileges. A seccomp
+//! filter makes each sync, and optionally each write, of a child wait until this process answers it.
 
 use std::{
-    io,
-    os::fd::OwnedFd,
+    fs, io,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -13,49 +14,119 @@ use parking_lot::Mutex;
 
 use crate::child::Spawner;
 
-/// Delays the syncs of the children of its spawner.
+/// Disturbs the syncs and writes of the children of its spawner.
 pub(super) struct SyncDelay {
     pub spawner: Spawner,
-    delay: Arc<Mutex<Duration>>,
+    listener: Arc<OwnedFd>,
+    conditions: Arc<Mutex<DiskConditions>>,
+}
+
+#[derive(Default)]
+struct DiskConditions {
+    delay: Duration,
+    /// While the disk hangs, the ids of the syncs that wait for it.
+    hung_calls: Option<Vec<u64>>,
+    /// The files below these directories cannot grow.
+    full_directories: Vec<PathBuf>,
+}
+
+/// A system call that waits for an answer.
+struct Call {
+    id: u64,
+    /// `None` for a sync.
+    write: Option<FileWrite>,
+}
+
+struct FileWrite {
+    thread_id: u32,
+    descriptor: u64,
+    /// `None` for the descriptor's position.
+    offset: Option<u64>,
+    length: u64,
 }
 
 impl SyncDelay {
-    /// Starts with a delay of zero.
-    pub fn start() -> anyhow::Result<Self> {
+    /// Starts with a healthy disk. `can_fill` also intercepts writes, which slows them.
+    pub fn start(can_fill: bool) -> anyhow::Result<Self> {
         let (sender, receiver) = mpsc::channel();
         // A filter applies to the thread that installs it, and to that thread's children.
-        let spawner = Spawner::start(move || _ = sender.send(seccomp::install_filter()));
+        let spawner = Spawner::start(move || _ = sender.send(seccomp::install_filter(can_fill)));
         let listener = (receiver.recv()?)
-            .context("slow syncs need seccomp user notifications, from Linux 5.8 on")?;
-        let delay = Arc::<Mutex<Duration>>::default();
-        let shared_delay = delay.clone();
+            .context("disk faults need seccomp user notifications, from Linux 5.8 on")?;
+        let (listener, conditions) = (Arc::new(listener), Arc::default());
+        let shared = (listener.clone(), Arc::clone(&conditions));
         std::thread::spawn(move || {
-            if let Err(error) = delay_syncs(Arc::new(listener), &shared_delay) {
-                tracing::warn!(%error, "cannot receive the syncs of a node");
+            if let Err(error) = answer_calls(&shared.0, &shared.1) {
+                tracing::warn!(%error, "cannot receive the system calls of a node");
             }
         });
-        Ok(Self { spawner, delay })
+        Ok(Self {
+            spawner,
+            listener,
+            conditions,
+        })
     }
 
     pub fn set_delay(&self, delay: Duration) {
-        *self.delay.lock() = delay;
+        self.conditions.lock().delay = delay;
+    }
+
+    pub fn set_hung(&self, is_hung: bool) {
+        let hung_calls = &mut self.conditions.lock().hung_calls;
+        if is_hung {
+            hung_calls.get_or_insert_default();
+        } else {
+            (hung_calls.take().into_iter().flatten())
+                .for_each(|id| seccomp::answer_call(&self.listener, id, None));
+        }
+    }
+
+    /// `directories` are canonical paths.
+    pub fn set_full_directories(&self, directories: Vec<PathBuf>) {
+        self.conditions.lock().full_directories = directories;
     }
 }
 
 /// Returns once no thread has the filter. Concurrent syncs wait concurrently.
-fn delay_syncs(listener: Arc<OwnedFd>, delay: &Mutex<Duration>) -> io::Result<()> {
-    while let Some(id) = seccomp::receive_call(&listener)? {
-        let (listener, delay) = (listener.clone(), *delay.lock());
-        if delay.is_zero() {
-            seccomp::continue_call(&listener, id);
+fn answer_calls(listener: &Arc<OwnedFd>, conditions: &Mutex<DiskConditions>) -> io::Result<()> {
+    while let Some(Call { id, write }) = seccomp::receive_call(listener)? {
+        let conditions = &mut *conditions.lock();
+        if let Some(write) = write {
+            let is_refused = (conditions.full_directories.iter())
+                .any(|directory| write.needs_space_in(directory).unwrap_or(false));
+            seccomp::answer_call(listener, id, is_refused.then_some(rustix::io::Errno::NOSPC));
+        } else if let Some(hung_calls) = &mut conditions.hung_calls {
+            hung_calls.push(id);
+        } else if conditions.delay.is_zero() {
+            seccomp::answer_call(listener, id, None);
         } else {
+            let (listener, delay) = (listener.clone(), conditions.delay);
             std::thread::spawn(move || {
                 std::thread::sleep(delay);
-                seccomp::continue_call(&listener, id);
+                seccomp::answer_call(&listener, id, None);
             });
         }
     }
     Ok(())
+}
+
+impl FileWrite {
+    /// Returns whether the write ends beyond the blocks of a file below `directory`; `None` if the caller has exited.
+    fn needs_space_in(&self, directory: &Path) -> Option<bool> {
+        let get_path = |table| format!("/proc/{}/{table}/{}", self.thread_id, self.descriptor);
+        if !fs::read_link(get_path("fd")).ok()?.starts_with(directory) {
+            return Some(false);
+        }
+        let offset = self.offset.or_else(|| {
+            let text = fs::read_to_string(get_path("fdinfo")).ok()?;
+            text.strip_prefix("pos:")?
+                .split_whitespace()
+                .next()?
+                .parse()
+                .ok()
+        })?;
+        Some(offset + self.length > fs::metadata(get_path("fd")).ok()?.blocks() * 512)
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -67,21 +138,38 @@ mod seccomp {
     };
 
     use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
-    use rustix::event::{PollFd, PollFlags, poll};
+    use rustix::{
+        event::{PollFd, PollFlags, poll},
+        io::Errno,
+    };
 
-    /// Returns the listener that receives the syncs of this thread and of its later children.
-    pub fn install_filter() -> io::Result<OwnedFd> {
+    use super::{Call, FileWrite};
+
+    /// Returns the listener that receives the calls of this thread and of its later children.
+    pub fn install_filter(has_writes: bool) -> io::Result<OwnedFd> {
         let instruction = |code: u32, k, jt| libc::sock_filter {
             code: code as u16,
             jt,
             jf: 0,
             k,
         };
+        let write_action = match has_writes {
+            true => libc::SECCOMP_RET_USER_NOTIF,
+            false => libc::SECCOMP_RET_ALLOW,
+        };
         let mut instructions = [
             // The number of the system call is at offset 0.
             instruction(BPF_LD | BPF_W | BPF_ABS, 0, 0),
-            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fsync as u32, 2),
-            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fdatasync as u32, 1),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fsync as u32, 9),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fdatasync as u32, 8),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_pwrite64 as u32, 5),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fallocate as u32, 4),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_write as u32, 1),
+            instruction(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+            // The length is at offset 32. A write of 8 bytes wakes an event loop, and must stay fast.
+            instruction(BPF_LD | BPF_W | BPF_ABS, 32, 0),
+            instruction(BPF_JMP | BPF_JEQ, 8, 1),
+            instruction(BPF_RET, write_action, 0),
             instruction(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
             instruction(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0),
         ];
@@ -103,8 +191,8 @@ mod seccomp {
         }
     }
 
-    /// Returns the id of the next call, or `None` once no thread has the filter.
-    pub fn receive_call(listener: &OwnedFd) -> io::Result<Option<u64>> {
+    /// Returns the next call, or `None` once no thread has the filter.
+    pub fn receive_call(listener: &OwnedFd) -> io::Result<Option<Call>> {
         loop {
             let mut descriptors = [PollFd::new(listener, PollFlags::IN)];
             rustix::io::retry_on_intr(|| poll(&mut descriptors, None))?;
@@ -122,7 +210,7 @@ mod seccomp {
             };
             let error = io::Error::last_os_error();
             match error.raw_os_error() {
-                _ if result == 0 => return Ok(Some(notification.id)),
+                _ if result == 0 => return Ok(Some(decode_call(&notification))),
                 // A signal has interrupted the caller or this thread.
                 Some(libc::ENOENT | libc::EINTR) => {}
                 _ => return Err(error),
@@ -130,13 +218,35 @@ mod seccomp {
         }
     }
 
-    /// Has the kernel run the call `id`, unless a signal has interrupted it.
-    pub fn continue_call(listener: &OwnedFd, id: u64) {
+    fn decode_call(notification: &libc::seccomp_notif) -> Call {
+        let [descriptor, second, third, fourth, ..] = notification.data.args;
+        let range = match libc::c_long::from(notification.data.nr) {
+            libc::SYS_write => Some((None, third)),
+            libc::SYS_pwrite64 => Some((Some(fourth), third)),
+            libc::SYS_fallocate if second as i32 & libc::FALLOC_FL_PUNCH_HOLE != 0 => {
+                Some((Some(0), 0))
+            }
+            libc::SYS_fallocate => Some((Some(third), fourth)),
+            _ => None,
+        };
+        Call {
+            id: notification.id,
+            write: range.map(|(offset, length)| FileWrite {
+                thread_id: notification.pid,
+                descriptor,
+                offset,
+                length,
+            }),
+        }
+    }
+
+    /// Fails the call `id` with `error`, or else has the kernel run it, unless a signal has interrupted it.
+    pub fn answer_call(listener: &OwnedFd, id: u64, error: Option<Errno>) {
         let mut response = libc::seccomp_notif_resp {
             id,
             val: 0,
-            error: 0,
-            flags: libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            error: error.map_or(0, |error| -error.raw_os_error()),
+            flags: error.map_or(libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, |_| 0),
         };
         let request = libc::SECCOMP_IOCTL_NOTIF_SEND;
         // SAFETY: the call accesses only `response`.
@@ -148,13 +258,13 @@ mod seccomp {
 mod seccomp {
     use std::{io, os::fd::OwnedFd};
 
-    pub fn install_filter() -> io::Result<OwnedFd> {
+    pub fn install_filter(_: bool) -> io::Result<OwnedFd> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    pub fn receive_call(_: &OwnedFd) -> io::Result<Option<u64>> {
+    pub fn receive_call(_: &OwnedFd) -> io::Result<Option<super::Call>> {
         Ok(None)
     }
 
-    pub fn continue_call(_: &OwnedFd, _: u64) {}
+    pub fn answer_call(_: &OwnedFd, _: u64, _: Option<rustix::io::Errno>) {}
 }

@@ -28,6 +28,40 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fault that outlasts the last round by this time is healed early.
 const MAX_OVERRUN: Duration = Duration::from_secs(15);
 
+/// Puts the proxies and filters that the faults of `workload` need into `cluster`, before it starts.
+pub(super) fn prepare_cluster(cluster: &LocalCluster, workload: &Workload) -> anyhow::Result<()> {
+    use FaultAction::*;
+    let has_fault = |actions: &[FaultAction], role: Role| {
+        (workload.faults.iter()).any(|fault| {
+            actions.contains(&fault.action)
+                && fault.target.list_roles(&workload.cluster).contains(&role)
+        })
+    };
+    let roles = [Role::Coordinator, Role::Ingest, Role::Verifier];
+    let network_actions = [
+        Partition,
+        CutLink,
+        Throttle,
+        BankPartition,
+        InboundPartition,
+    ];
+    if workload.cluster.site_round_trip_ms > 0.0
+        || roles.iter().any(|&role| has_fault(&network_actions, role))
+    {
+        cluster.enable_network(workload.cluster.clone(), |node| {
+            has_fault(&[Throttle, BankPartition, InboundPartition], node.role)
+        })?;
+    }
+    for node in roles.into_iter().flat_map(|role| cluster.list_nodes(role)) {
+        if has_fault(&[FullDisk], node.role) {
+            cluster.enable_full_disk(node)?;
+        } else if has_fault(&[SlowSync, HungDisk], node.role) {
+            cluster.enable_sync_delay(node)?;
+        }
+    }
+    Ok(())
+}
+
 #[derive(Default)]
 struct NodeFaults {
     /// The faults in effect, by their index in the workload.
@@ -62,6 +96,8 @@ pub(super) struct FaultInjector<'a> {
     nodes: Mutex<BTreeMap<Principal, NodeFaults>>,
     /// The nodes of each fault that has started, by its index.
     injections: watch::Sender<BTreeMap<u32, Vec<Principal>>>,
+    /// The caller and the callee of each link that a fault in effect blocks, by the fault's index.
+    blocked_links: Mutex<BTreeMap<u32, Vec<[Principal; 2]>>>,
     /// The faults of opened rounds that are still to be injected or healed.
     pending_count: AtomicUsize,
 }
@@ -80,6 +116,7 @@ impl<'a> FaultInjector<'a> {
             recorder,
             nodes: Mutex::default(),
             injections: watch::Sender::default(),
+            blocked_links: Mutex::default(),
             pending_count: AtomicUsize::new(0),
         }
     }
@@ -93,6 +130,12 @@ impl<'a> FaultInjector<'a> {
         let mut coordinators = self.cluster.list_nodes(Role::Coordinator);
         coordinators.retain(|&node| self.is_healthy(node));
         coordinators
+    }
+
+    /// Returns whether a fault keeps another coordinator, which may be the leader, from calling `node`.
+    pub fn is_cut_from_coordinator(&self, node: Principal) -> bool {
+        (self.blocked_links.lock().values().flatten())
+            .any(|&[caller, callee]| caller.role == Role::Coordinator && callee == node)
     }
 
     /// Returns whether too many coordinators for a majority are down or have lost a disk at some time.
@@ -210,8 +253,8 @@ impl<'a> FaultInjector<'a> {
             | FaultTarget::Majority
             | FaultTarget::LeaderSite
             | FaultTarget::FollowerSite => true,
-            FaultTarget::Ingest => self.workload.cluster.ingest_nodes == 0,
-            _ => false,
+            FaultTarget::Ingest if self.workload.cluster.ingest_nodes == 0 => true,
+            _ => fault.action == FaultAction::CutLink,
         });
         let mut leader = None;
         if is_leader_needed
@@ -226,6 +269,7 @@ impl<'a> FaultInjector<'a> {
         let mut healings = Vec::new();
         for &(index, fault) in faults {
             let nodes = self.select_nodes(fault, leader);
+            self.block_links(index, fault, &nodes, leader);
             self.inject_fault(index, fault, &nodes)?;
             healings.push(self.heal_when_due(index, fault, nodes));
         }
@@ -299,6 +343,45 @@ impl<'a> FaultInjector<'a> {
         nodes
     }
 
+    /// Blocks the links between nodes that `fault` cuts, if any.
+    fn block_links(
+        &self,
+        index: u32,
+        fault: &Fault,
+        nodes: &[Principal],
+        leader: Option<Principal>,
+    ) {
+        let mut links = Vec::new();
+        for &node in nodes {
+            if fault.action == FaultAction::InboundPartition {
+                let callers = self.list_candidates(FaultTarget::LeaderSite);
+                links.extend(callers.into_iter().map(|caller| [caller, node]));
+            } else if fault.action == FaultAction::CutLink {
+                let is_leader_peer = fault.get_peer() == FaultTarget::Leader;
+                let callee = (self.list_candidates(fault.get_peer()).into_iter())
+                    .filter(|&callee| callee != node)
+                    .min_by_key(|&callee| (Some(callee) == leader) != is_leader_peer);
+                links.extend(callee.map(|callee| [node, callee]));
+            }
+        }
+        for &[caller, callee] in &links {
+            self.cluster.set_link_blocked(caller, callee, true);
+        }
+        if fault.action == FaultAction::CutLink {
+            tracing::info!(index, ?links, "cut links");
+        }
+        self.blocked_links.lock().insert(index, links);
+    }
+
+    fn unblock_links(&self, index: u32) {
+        let mut blocked_links = self.blocked_links.lock();
+        for link in blocked_links.remove(&index).into_iter().flatten() {
+            if !blocked_links.values().flatten().any(|other| *other == link) {
+                self.cluster.set_link_blocked(link[0], link[1], false);
+            }
+        }
+    }
+
     fn inject_fault(&self, index: u32, fault: &Fault, nodes: &[Principal]) -> anyhow::Result<()> {
         let (start, action) = (Instant::now(), fault.action);
         for &node in nodes {
@@ -310,11 +393,15 @@ impl<'a> FaultInjector<'a> {
             match action {
                 FaultAction::Partition => self.cluster.partition_node(node),
                 FaultAction::Throttle => self.cluster.throttle_node(node, Some(fault.get_mbit_s())),
-                FaultAction::BankPartition => self.cluster.set_isolated_from_banks(node, true),
+                FaultAction::BankPartition | FaultAction::InboundPartition => {
+                    self.cluster.set_isolated_from_banks(node, true)
+                }
+                FaultAction::HungDisk => self.cluster.set_disk_hung(node, true),
+                FaultAction::FullDisk => self.cluster.set_disk_full(node, true)?,
                 FaultAction::SlowSync => self
                     .cluster
                     .delay_syncs(node, Duration::from_secs_f64(fault.get_delay_s())),
-                FaultAction::Stutter => {}
+                FaultAction::Stutter | FaultAction::CutLink => {}
                 _ => self.cluster.pause_node(node),
             }
         }
@@ -344,6 +431,7 @@ impl<'a> FaultInjector<'a> {
     fn heal_fault(&self, index: u32, nodes: &[Principal]) -> anyhow::Result<()> {
         self.recorder
             .record_event(EventKind::Recovery(history::Recovery { index }));
+        self.unblock_links(index);
         for &node in nodes {
             let mut all_faults = self.nodes.lock();
             let faults = all_faults.entry(node).or_default();
@@ -352,8 +440,11 @@ impl<'a> FaultInjector<'a> {
                 Some(FaultAction::Partition) => self.cluster.heal_node(node),
                 Some(FaultAction::Throttle) => self.cluster.throttle_node(node, None),
                 Some(FaultAction::SlowSync) => self.cluster.delay_syncs(node, Duration::ZERO),
-                Some(FaultAction::BankPartition) => {
-                    self.cluster.set_isolated_from_banks(node, false)
+                Some(FaultAction::HungDisk) => self.cluster.set_disk_hung(node, false),
+                Some(FaultAction::FullDisk) => self.cluster.set_disk_full(node, false)?,
+                Some(action) if action.is_blocking_banks() => {
+                    let is_isolated = faults.active.values().any(|it| it.is_blocking_banks());
+                    self.cluster.set_isolated_from_banks(node, is_isolated)
                 }
                 _ => {}
             }

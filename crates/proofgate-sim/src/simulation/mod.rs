@@ -5,7 +5,7 @@ mod faults;
 mod report;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
@@ -15,7 +15,7 @@ use std::{
 use anyhow::Context;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use proofgate_checker::{EventKind, Failure, FailureKind, FaultAction, Resources};
+use proofgate_checker::{EventKind, Failure, FailureKind, Resources};
 use proofgate_core::Principal;
 use tokio::time::{sleep, timeout};
 
@@ -63,36 +63,7 @@ pub async fn simulate(
         Some(path) => LocalCluster::create(&options.binary, path, &specification)?,
         None => LocalCluster::create_temporary(&options.binary, &specification)?,
     };
-    let list_faults = |action| {
-        workload
-            .faults
-            .iter()
-            .filter(move |fault| fault.action == action)
-    };
-    let list_bank_faults =
-        || list_faults(FaultAction::Throttle).chain(list_faults(FaultAction::BankPartition));
-    let is_network_needed = workload.cluster.site_round_trip_ms > 0.0
-        || list_faults(FaultAction::Partition)
-            .chain(list_bank_faults())
-            .next()
-            .is_some();
-    if is_network_needed {
-        cluster.enable_network(workload.cluster.clone(), |node| {
-            list_bank_faults().any(|fault| {
-                fault
-                    .target
-                    .list_roles(&workload.cluster)
-                    .contains(&node.role)
-            })
-        })?;
-    }
-    let slow_roles: BTreeSet<_> = list_faults(FaultAction::SlowSync)
-        .flat_map(|fault| fault.target.list_roles(&workload.cluster))
-        .collect();
-    (slow_roles
-        .into_iter()
-        .flat_map(|&role| cluster.list_nodes(role)))
-    .try_for_each(|node| cluster.enable_sync_delay(node))?;
+    faults::prepare_cluster(&cluster, workload)?;
     cluster.start().await?;
     let run_directory = cluster.get_directory().get_path().join("simulation");
     fs::create_dir(&run_directory)?;
@@ -328,10 +299,11 @@ impl Simulation<'_> {
     /// Waits until every coordinator that no fault disables is ready, and returns whether they are.
     async fn wait_for_recovery(&self) -> bool {
         let (start, mut leader_time) = (Instant::now(), Instant::now());
-        let coordinators = self.injector.list_healthy_coordinators();
+        let mut coordinators = self.injector.list_healthy_coordinators();
         if coordinators.len() as u32 <= self.workload.cluster.coordinators / 2 {
             return false;
         }
+        coordinators.retain(|&node| !self.injector.is_cut_from_coordinator(node));
         loop {
             let statuses =
                 join_all(coordinators.iter().map(|&it| self.cluster.get_status(it))).await;

@@ -266,6 +266,8 @@ pub struct Fault {
     pub mbit_s: Option<f64>,
     /// For `slow_sync`, the time that each sync takes longer; 0.5 by default.
     pub delay_s: Option<f64>,
+    /// For `cut_link`, the node that the target cannot call; a follower by default.
+    pub peer: Option<FaultTarget>,
 }
 
 impl Default for Fault {
@@ -281,6 +283,7 @@ impl Default for Fault {
             period_s: None,
             mbit_s: None,
             delay_s: None,
+            peer: None,
         }
     }
 }
@@ -294,6 +297,11 @@ impl Fault {
     /// Returns `mbit_s` or its default.
     pub fn get_mbit_s(&self) -> f64 {
         self.mbit_s.unwrap_or(100.0)
+    }
+
+    /// Returns `peer` or its default.
+    pub fn get_peer(&self) -> FaultTarget {
+        self.peer.unwrap_or(FaultTarget::Follower)
     }
 
     /// Returns `delay_s` or its default.

@@ -71,8 +71,8 @@ fn draw_links(generator: &mut ChaCha8Rng) -> Vec<LinkShare> {
 }
 
 impl Workload {
-    /// Draws a workload of a few short rounds. Every fault heals, and a majority of coordinator
-    /// disks stays intact, so every round must end.
+    /// Draws a workload of a few short rounds. A majority of coordinators keeps its disks, and works
+    /// once the temporary faults have healed, so every round must end.
     pub fn generate_random(seed: u32) -> Self {
         let generator = &mut ChaCha8Rng::seed_from_u64(seed.into());
         let (rounds, bank_count) = (
@@ -146,7 +146,81 @@ impl Workload {
         if generator.random_bool(0.8) {
             workload.add_random_bank_conditions(generator);
         }
+        for index in 0..choose(generator, &[0, 1, 1, 1, 2]) {
+            workload.add_partial_fault(generator, index == 0);
+        }
+        if generator.random_bool(0.2) {
+            workload.add_long_outage(generator);
+        }
+        if generator.random_bool(0.15) {
+            workload.enlarge_bodies();
+        }
         workload
+    }
+
+    fn count_disk_losses(&self) -> u32 {
+        let is_loss =
+            |fault: &&Fault| matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback);
+        self.faults.iter().filter(is_loss).count() as u32
+    }
+
+    /// Adds a fault under which one node runs, but cannot do all of its work.
+    fn add_partial_fault(&mut self, generator: &mut ChaCha8Rng, can_be_permanent: bool) {
+        use FaultAction::{CutLink, FullDisk, HungDisk, InboundPartition};
+        use FaultTarget::{Follower, Ingest, Leader, Verifier};
+        let action = choose(
+            generator,
+            &[CutLink, CutLink, InboundPartition, HungDisk, FullDisk],
+        );
+        let mut targets = vec![Leader, Leader, Follower, Ingest];
+        targets.extend((action == CutLink && self.cluster.verifiers > 0).then_some(Verifier));
+        let target = choose(generator, &targets);
+        let mut peers = vec![Follower, Ingest];
+        peers.extend((target != Leader).then_some(Leader));
+        // Only a fault that never heals shows that the others go on without the node.
+        let is_permanent = can_be_permanent
+            && self.count_disk_losses() < self.cluster.count_tolerated_failures()
+            && !(1..self.cluster.coordinators).contains(&self.cluster.sites)
+            && generator.random_bool(0.6);
+        self.faults.push(Fault {
+            round: generator.random_range(1..=self.rounds),
+            at_s: draw_seconds(generator, -4.0..0.3),
+            action,
+            target,
+            peer: (action == CutLink).then(|| choose(generator, &peers)),
+            duration_s: (!is_permanent).then(|| draw_seconds(generator, 2.0..15.0)),
+            ..Fault::default()
+        });
+    }
+
+    /// Takes a majority down for longer than the extensions and the body window of a round, and leaves the leader up.
+    fn add_long_outage(&mut self, generator: &mut ChaCha8Rng) {
+        use FaultAction::{HungDisk, Kill, Partition, Pause};
+        self.faults.push(Fault {
+            round: generator.random_range(1..=self.rounds),
+            at_s: draw_seconds(generator, -2.0..0.3),
+            action: choose(generator, &[Kill, Pause, Partition, HungDisk]),
+            target: FaultTarget::Follower,
+            count: Some(self.cluster.count_tolerated_failures() + 1),
+            duration_s: Some(draw_seconds(generator, 20.0..35.0)),
+            ..Fault::default()
+        });
+    }
+
+    /// Gives a body several blocks, so that uploads can resume. Fewer banks keep the proofs within a small machine.
+    fn enlarge_bodies(&mut self) {
+        self.round = Round {
+            dimension: 300_000,
+            coordinate_bound: 32_767,
+            l2_bound: 2_000_000,
+            duration_s: self.round.duration_s + 8.0,
+            min_participants: self.round.min_participants.min(3),
+            ..self.round
+        };
+        self.banks.count = 14;
+        self.behaviors
+            .drain(..self.behaviors.len().saturating_sub(4));
+        (self.behaviors.iter_mut()).for_each(|share| share.fraction = 0.07);
     }
 
     /// Adds advised banks, outages, idle timeouts, and nodes that banks cannot reach.
@@ -227,11 +301,6 @@ impl Workload {
             targets.extend([Verifier, AllVerifiers]);
         }
         let target = choose(generator, &targets);
-        let disk_loss_count = self
-            .faults
-            .iter()
-            .filter(|fault| matches!(fault.action, Wipe | Rollback))
-            .count() as u32;
         let has_one_coordinator = match target {
             Leader | Follower | Ingest => true,
             LeaderSite | FollowerSite => {
@@ -240,7 +309,8 @@ impl Workload {
             _ => false,
         };
         let mut actions = vec![Kill, Kill, Pause, Partition, Stutter, Throttle];
-        if has_one_coordinator && disk_loss_count < self.cluster.count_tolerated_failures() {
+        if has_one_coordinator && self.count_disk_losses() < self.cluster.count_tolerated_failures()
+        {
             actions.extend([Wipe, Rollback]);
         }
         let action = choose(generator, &actions);
@@ -256,7 +326,7 @@ impl Workload {
             pause_s: (action == Stutter).then(|| draw_seconds(generator, 0.1..0.8)),
             period_s: (action == Stutter).then(|| draw_seconds(generator, 1.0..2.0)),
             mbit_s: (action == Throttle).then(|| choose(generator, &[5.0, 20.0, 100.0])),
-            delay_s: None,
+            ..Fault::default()
         });
     }
 }

@@ -205,14 +205,7 @@ impl Workload {
 
     fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {
         ensure!(
-            !matches!(
-                fault.action,
-                FaultAction::Degrade
-                    | FaultAction::CutLink
-                    | FaultAction::InboundPartition
-                    | FaultAction::HungDisk
-                    | FaultAction::FullDisk
-            ),
+            fault.action != FaultAction::Degrade,
             "action degrade cannot be simulated"
         );
         check_range("round", fault.round, 1..=self.rounds)?;
@@ -233,6 +226,20 @@ impl Workload {
         ensure!(
             fault.action == FaultAction::SlowSync || fault.delay_s.is_none(),
             "delay_s applies to action slow_sync only"
+        );
+        ensure!(
+            fault.action == FaultAction::CutLink || fault.peer.is_none(),
+            "peer applies to action cut_link only"
+        );
+        ensure!(
+            match fault.get_peer() {
+                FaultTarget::Leader => fault.target != FaultTarget::Leader,
+                FaultTarget::Follower => true,
+                FaultTarget::Ingest =>
+                    self.cluster.ingest_nodes != 1 || fault.target != FaultTarget::Ingest,
+                _ => false,
+            },
+            "peer must be leader, follower or ingest, and another node than target"
         );
         check_range("delay_s", fault.get_delay_s(), 0.0..=MAX_SECONDS)?;
         let (pause_s, period_s) = fault.get_stutter_s();
