@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use bitpacking::{BitPacker, BitPacker8x};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
@@ -19,6 +20,9 @@ const MAX_WINDOW_LENGTH: usize = WINDOW_LENGTHS[WINDOW_LENGTHS.len() - 1];
 const MIN_ENTROPY_BITS: f64 = 80.0;
 const CHUNK_LENGTH: usize = 1 << 20;
 const HASH_BASE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The distances from 2^16, ..., 2^31 down to the primes modulo which the service packs vectors.
+const PRIME_OFFSETS: [u32; 16] = [15, 1, 5, 1, 3, 9, 3, 15, 3, 39, 5, 39, 57, 3, 35, 1];
 
 /// Appends one coordinate, given with the round's scale.
 type Encoder = fn(&mut Vec<u8>, i32, f64) -> io::Result<()>;
@@ -247,32 +251,61 @@ fn compute_rolling_hash(bytes: &[u8]) -> u64 {
 
 fn select_windows(target: &ScanTarget) -> Result<Vec<Window>, UpdateError> {
     let values = target.update.get_values()?;
-    let values = &values[values.iter().position(|value| *value != 0).unwrap_or(0)..];
+    let start = values.iter().position(|value| *value != 0).unwrap_or(0);
+    let create_window = |encoding, bytes: &[u8]| Window {
+        round: target.round,
+        bank: target.bank,
+        encoding,
+        length: bytes.len(),
+        rolling_hash: compute_rolling_hash(bytes),
+        digest: Sha256::digest(bytes).into(),
+    };
     let select_window = |(encoding, encode): (&'static str, Encoder)| {
-        let (mut bytes, mut value_count) = (Vec::new(), 0);
+        let (values, mut bytes, mut value_count) = (&values[start..], Vec::new(), 0);
         for length in WINDOW_LENGTHS {
             while bytes.len() < length {
                 encode(&mut bytes, *values.get(value_count)?, target.scale).ok()?;
                 value_count += 1;
             }
             if is_distinctive(&values[..value_count]) {
-                let (rolling_hash, digest) = (
-                    compute_rolling_hash(&bytes[..length]),
-                    Sha256::digest(&bytes[..length]).into(),
-                );
-                return Some(Window {
-                    round: target.round,
-                    bank: target.bank,
-                    encoding,
-                    length,
-                    rolling_hash,
-                    digest,
-                });
+                return Some(create_window(encoding, &bytes[..length]));
             }
         }
         None
     };
-    Ok(ENCODINGS.into_iter().filter_map(select_window).collect())
+    let select_packed_window = |(width, offset): (u8, u32)| {
+        let values = &values[start - start % BitPacker8x::BLOCK_LEN..];
+        let mut blocks = values.chunks(BitPacker8x::BLOCK_LEN);
+        let mut bytes = Vec::new();
+        for length in WINDOW_LENGTHS {
+            while bytes.len() < length {
+                bytes.extend(pack_residues(blocks.next()?, width, (1 << width) - offset));
+            }
+            // The packer deals the values to 8 lanes.
+            let value_count = (length / usize::from(width) * 8).min(values.len());
+            if is_distinctive(&values[..value_count]) {
+                return Some(create_window("packed_residues", &bytes[..length]));
+            }
+        }
+        None
+    };
+    let packed_windows = (16..).zip(PRIME_OFFSETS).filter_map(select_packed_window);
+    Ok(ENCODINGS
+        .into_iter()
+        .filter_map(select_window)
+        .chain(packed_windows)
+        .collect())
+}
+
+/// Returns one block of a masked update whose mask is zero.
+fn pack_residues(block: &[i32], width: u8, modulus: u32) -> Vec<u8> {
+    let mut residues = [0; BitPacker8x::BLOCK_LEN];
+    for (residue, value) in residues.iter_mut().zip(block) {
+        *residue = value.rem_euclid(modulus as i32) as u32;
+    }
+    let mut bytes = vec![0; BitPacker8x::compressed_block_size(width)];
+    BitPacker8x::new().compress(&residues, &mut bytes, width);
+    bytes
 }
 
 /// Whether `values` are unlikely in unrelated data. The differences exclude counters, such as a list of bank ids.

@@ -1,5 +1,6 @@
 //! The search for plain updates in files.
 
+use bitpacking::{BitPacker, BitPacker8x};
 use proofgate_checker::*;
 
 use crate::generator::{KINDS, describe_standard_update};
@@ -76,6 +77,26 @@ fn finds_each_kind_of_update_in_each_encoding() {
                 assert_eq!(banks, [1], "encoding {index} of {descriptor:?}");
             }
         }
+    }
+}
+
+#[test]
+fn finds_an_update_that_is_packed_like_a_masked_one() {
+    let is_prime = |number: &i32| (2..=number.isqrt()).all(|divisor| number % divisor != 0);
+    for (kind, width) in KINDS.into_iter().cycle().zip(16..=31) {
+        let modulus = (0..=i32::MAX >> (31 - width)).rfind(is_prime).unwrap();
+        let descriptor = describe_standard_update(kind, 0);
+        let residues = descriptor.generate().unwrap().into_iter();
+        let residues = Vec::from_iter(residues.map(|value| value.rem_euclid(modulus) as u32));
+        let mut bytes = vec![0; residues.len() * usize::from(width) / 8];
+        for (block, output) in residues
+            .chunks(256)
+            .zip(bytes.chunks_mut(32 * usize::from(width)))
+        {
+            BitPacker8x::new().compress(block, output, width);
+        }
+        let scan = scan_bytes(&[Update::Generated(descriptor)], &bytes);
+        assert_eq!(scan.leaks.len(), 1, "{kind:?} at {width} bits");
     }
 }
 

@@ -122,24 +122,31 @@ async fn a_small_body_does_not_return_to_a_silent_coordinator() {
     assert!(upload_count <= 1, "{calls:?}");
 }
 
-/// An extended hedge delay is never early, so one early hedge suffices. A slow machine may need several attempts.
+/// Asserts that `call` ends before an extended hedge would start. Only time in which this runtime ran counts:
+/// a sleep that the machine prolongs counts as one step.
+async fn assert_hedge_is_not_extended(call: impl Future) {
+    const STEP: Duration = Duration::from_millis(10);
+    let count_steps = async {
+        for _ in 0..(2 * SLOW_RESPONSE).div_duration_f32(STEP) as u32 {
+            tokio::time::sleep(STEP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = call => {}
+        () = count_steps => panic!("the hedge was delayed for {:?}", 2 * SLOW_RESPONSE),
+    }
+}
+
 #[tokio::test]
 async fn a_poll_that_ends_early_undoes_the_delay_of_a_slow_response() {
-    const MAX_ATTEMPT_COUNT: usize = 10;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let cluster = Cluster::start(1).await;
-        let bank = cluster.open_bank(0);
-        receive_slow_response(&cluster, &bank).await;
-        cluster.set_fault(0, Fault::None);
-        bank.get_session().await_round(1).await.unwrap();
-        cluster.set_fault(0, Fault::Paused);
-        let start = Instant::now();
-        bank.get_session().get_round().await.unwrap();
-        if start.elapsed() < 2 * SLOW_RESPONSE {
-            return;
-        }
-    }
-    panic!("the hedge was delayed in all {MAX_ATTEMPT_COUNT} attempts");
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    receive_slow_response(&cluster, &bank).await;
+    cluster.set_fault(0, Fault::None);
+    bank.get_session().await_round(1).await.unwrap();
+    cluster.set_fault(0, Fault::Paused);
+    assert_hedge_is_not_extended(async { bank.get_session().get_round().await.unwrap() }).await;
 }
 
 #[tokio::test]
@@ -153,26 +160,20 @@ async fn a_slow_response_delays_the_next_hedge() {
     assert!(elapsed >= HEDGE_DELAY + 2 * SLOW_RESPONSE, "{elapsed:?}");
 }
 
-/// An extended hedge delay is never early, so one early hedge suffices. A slow machine may need several attempts.
 #[tokio::test]
 async fn a_slow_response_does_not_delay_the_hedge_of_a_header() {
-    const MAX_ATTEMPT_COUNT: usize = 10;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let cluster = Cluster::start(1).await;
-        let bank = cluster.open_bank(0);
-        let round = bank.await_next_round().await.unwrap();
-        let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
-        receive_slow_response(&cluster, &bank).await;
-        let start = Instant::now();
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    receive_slow_response(&cluster, &bank).await;
+    assert_hedge_is_not_extended(async {
         tokio::select! {
             result = bank.send(&prepared) => drop(result.unwrap()),
             () = wait_until(|| cluster.nodes[1].calls.lock().contains(&"Submit")) => {}
         }
-        if start.elapsed() < 2 * SLOW_RESPONSE {
-            return;
-        }
-    }
-    panic!("the hedge was delayed in all {MAX_ATTEMPT_COUNT} attempts");
+    })
+    .await;
 }
 
 #[tokio::test]

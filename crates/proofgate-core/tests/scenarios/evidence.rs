@@ -381,7 +381,6 @@ fn coordinator_cannot_have_a_header_refused_by_exchanging_its_commitment() {
 
 /// With a cost of findings times repetitions, the command would hold the lock on the state for half a minute.
 #[test]
-#[ignore = "measures time"]
 fn repeated_submission_with_many_false_findings_is_decided_once() {
     let (mut cluster, proof, submission) = start_with_submission(ProofKind::Valid(0));
     let (id, round) = (get_id(&submission), cluster.get_round().clone());

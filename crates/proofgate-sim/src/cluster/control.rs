@@ -1,6 +1,6 @@
 //! Starts, stops and disturbs single nodes.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use proofgate_core::Principal;
@@ -109,16 +109,30 @@ impl LocalCluster {
 
     /// Fails each write that extends a file in the data or identity directory of `node` with `ENOSPC`, or ends that.
     pub fn set_disk_full(&self, node: Principal, is_full: bool) -> std::io::Result<()> {
-        let data_path = self
-            .directory
-            .get_node(node)
-            .get_data_path()
-            .canonicalize()?;
-        self.lock_disk(node).set_full_directories(match is_full {
-            true => vec![data_path.with_file_name("identity"), data_path],
-            false => Vec::new(),
-        });
+        let directories = self.list_disk_directories(node)?;
+        (self.lock_disk(node)).set_full_directories(if is_full { directories } else { Vec::new() });
         Ok(())
+    }
+
+    /// Prepares `node` for [`Self::cut_power`], which keeps a copy of its files in memory. Call it before the node starts.
+    pub fn enable_power_loss(&self, node: Principal) -> anyhow::Result<()> {
+        self.enable_sync_delay(node)?;
+        let directories = self.list_disk_directories(node)?;
+        Ok(self.lock_disk(node).track_syncs(&directories)?)
+    }
+
+    /// Kills `nodes` at once, and undoes every change of their files and directories that they have not synced.
+    pub fn cut_power(&self, nodes: &[Principal]) -> std::io::Result<()> {
+        nodes.iter().for_each(|&node| self.pause_node(node));
+        nodes.iter().for_each(|&node| self.kill_node(node));
+        (nodes.iter()).try_for_each(|&node| self.lock_disk(node).drop_unsynced_writes())
+    }
+
+    fn list_disk_directories(&self, node: Principal) -> std::io::Result<Vec<PathBuf>> {
+        let directory = self.directory.get_node(node);
+        std::fs::create_dir_all(directory.get_data_path())?;
+        let paths = [directory.get_data_path(), directory.get_identity_path()];
+        paths.iter().map(|path| path.canonicalize()).collect()
     }
 
     fn lock_disk(&self, node: Principal) -> MappedMutexGuard<'_, SyncDelay> {

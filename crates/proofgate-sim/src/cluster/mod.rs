@@ -16,6 +16,7 @@
 //! ```
 
 mod control;
+mod durable_files;
 mod layout;
 mod node;
 mod ports;

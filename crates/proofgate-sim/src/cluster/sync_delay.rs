@@ -1,4 +1,4 @@
-//! A disk that is slow, hung or full, for an unmodified binary and without privileges. A seccomp
+//! A disk that is slow, hung or full or loses power, for an unmodified binary and without privileges. A seccomp
 //! filter makes each sync, and optionally each write, of a child wait until this process answers it.
 
 use std::{
@@ -12,6 +12,7 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 
+use super::durable_files::DurableFiles;
 use crate::child::Spawner;
 
 /// Disturbs the syncs and writes of the children of its spawner.
@@ -28,18 +29,20 @@ struct DiskConditions {
     hung_calls: Option<Vec<u64>>,
     /// The files below these directories cannot grow.
     full_directories: Vec<PathBuf>,
+    /// What a power loss would leave, if that is tracked.
+    durable_files: Option<DurableFiles>,
 }
 
 /// A system call that waits for an answer.
 struct Call {
     id: u64,
+    thread_id: u32,
+    descriptor: u64,
     /// `None` for a sync.
     write: Option<FileWrite>,
 }
 
 struct FileWrite {
-    thread_id: u32,
-    descriptor: u64,
     /// `None` for the descriptor's position.
     offset: Option<u64>,
     length: u64,
@@ -85,15 +88,32 @@ impl SyncDelay {
     pub fn set_full_directories(&self, directories: Vec<PathBuf>) {
         self.conditions.lock().full_directories = directories;
     }
+
+    /// Tracks the syncs below `directories`, which are canonical paths, from now on.
+    pub fn track_syncs(&self, directories: &[PathBuf]) -> io::Result<()> {
+        self.conditions.lock().durable_files = Some(DurableFiles::load(directories)?);
+        Ok(())
+    }
+
+    pub fn drop_unsynced_writes(&self) -> io::Result<()> {
+        let files = &mut self.conditions.lock().durable_files;
+        (files.as_mut().expect("track_syncs was called")).drop_unsynced_writes()
+    }
 }
 
 /// Returns once no thread has the filter. Concurrent syncs wait concurrently.
 fn answer_calls(listener: &Arc<OwnedFd>, conditions: &Mutex<DiskConditions>) -> io::Result<()> {
-    while let Some(Call { id, write }) = seccomp::receive_call(listener)? {
-        let conditions = &mut *conditions.lock();
-        if let Some(write) = write {
+    while let Some(call) = seccomp::receive_call(listener)? {
+        let (id, conditions) = (call.id, &mut *conditions.lock());
+        if let (None, Some(files)) = (&call.write, &mut conditions.durable_files)
+            && fs::read_link(call.get_path("fd")).is_ok_and(|path| files.contains(&path))
+        {
+            // It fails if the caller has been killed, whose sync then never returns.
+            _ = files.record_sync(&call.get_path("fd"));
+        }
+        if call.write.is_some() {
             let is_refused = (conditions.full_directories.iter())
-                .any(|directory| write.needs_space_in(directory).unwrap_or(false));
+                .any(|directory| call.needs_space_in(directory).unwrap_or(false));
             seccomp::answer_call(listener, id, is_refused.then_some(rustix::io::Errno::NOSPC));
         } else if let Some(hung_calls) = &mut conditions.hung_calls {
             hung_calls.push(id);
@@ -110,14 +130,19 @@ fn answer_calls(listener: &Arc<OwnedFd>, conditions: &Mutex<DiskConditions>) -> 
     Ok(())
 }
 
-impl FileWrite {
+impl Call {
+    /// Returns the entry of the descriptor in the caller's `fd` or `fdinfo`.
+    fn get_path(&self, table: &str) -> PathBuf {
+        format!("/proc/{}/{table}/{}", self.thread_id, self.descriptor).into()
+    }
+
     /// Returns whether the write ends beyond the blocks of a file below `directory`; `None` if the caller has exited.
     fn needs_space_in(&self, directory: &Path) -> Option<bool> {
-        let get_path = |table| format!("/proc/{}/{table}/{}", self.thread_id, self.descriptor);
+        let (write, get_path) = (self.write.as_ref()?, |table| self.get_path(table));
         if !fs::read_link(get_path("fd")).ok()?.starts_with(directory) {
             return Some(false);
         }
-        let offset = self.offset.or_else(|| {
+        let offset = write.offset.or_else(|| {
             let text = fs::read_to_string(get_path("fdinfo")).ok()?;
             text.strip_prefix("pos:")?
                 .split_whitespace()
@@ -125,7 +150,7 @@ impl FileWrite {
                 .parse()
                 .ok()
         })?;
-        Some(offset + self.length > fs::metadata(get_path("fd")).ok()?.blocks() * 512)
+        Some(offset + write.length > fs::metadata(get_path("fd")).ok()?.blocks() * 512)
     }
 }
 
@@ -231,12 +256,9 @@ mod seccomp {
         };
         Call {
             id: notification.id,
-            write: range.map(|(offset, length)| FileWrite {
-                thread_id: notification.pid,
-                descriptor,
-                offset,
-                length,
-            }),
+            thread_id: notification.pid,
+            descriptor,
+            write: range.map(|(offset, length)| FileWrite { offset, length }),
         }
     }
 

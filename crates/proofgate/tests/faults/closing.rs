@@ -1,7 +1,14 @@
 //! What delays the end of a round, and what must not: slow and distant coordinators, and slow or
 //! silent banks.
 
-use std::time::{Duration, Instant};
+use std::{
+    io::Write,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use proofgate_client::SendOptions;
 use proofgate_core::{BankId, Principal, closing::RoundWait, state::Phase};
@@ -18,19 +25,45 @@ fn create_setup(duration_s: u64) -> Setup {
     setup
 }
 
-/// Runs checked rounds until one is extended by `limit` at most. A loaded machine can overload a
-/// majority, which rightly extends a round; the fault under test is present in all of them.
+/// Sleeps and syncs a file until `is_done`, and returns the longest that one repetition took.
+fn measure_machine_delay(is_done: &AtomicBool) -> Duration {
+    let (mut file, mut longest) = (tempfile::tempfile().unwrap(), Duration::ZERO);
+    while !is_done.load(Relaxed) {
+        let start = Instant::now();
+        std::thread::sleep(Duration::from_millis(10));
+        file.write_all(b"x")
+            .and_then(|()| file.sync_data())
+            .unwrap();
+        longest = longest.max(start.elapsed());
+    }
+    longest
+}
+
+/// Requires a checked round that is extended by `limit` at most. A delay of the machine can overload
+/// a majority, which rightly extends a round, so only a round with a measured delay is repeated.
 async fn expect_round_with_extension_up_to(cluster: &Cluster, limit: Duration) {
-    let mut extensions_ms = Vec::new();
+    const MAX_IDLE_DELAY: Duration = Duration::from_millis(50);
+    let mut results = Vec::new();
     for _ in 0..3 {
+        let is_done = Arc::new(AtomicBool::new(false));
+        let probe = std::thread::spawn({
+            let is_done = is_done.clone();
+            move || measure_machine_delay(&is_done)
+        });
         cluster.run_round().await;
+        is_done.store(true, Relaxed);
         let status = cluster.operator.get_status().await.unwrap();
-        extensions_ms.push(status.rounds[0].extension_ms);
-        if Duration::from_millis(status.rounds[0].extension_ms) <= limit {
+        let extension = Duration::from_millis(status.rounds[0].extension_ms);
+        if extension <= limit {
             return;
         }
+        let machine_delay = probe.join().unwrap();
+        results.push((extension, machine_delay));
+        if machine_delay <= MAX_IDLE_DELAY {
+            break;
+        }
     }
-    panic!("the extensions are {extensions_ms:?} ms; expected {limit:?} at most");
+    panic!("the extensions and the machine's delays are {results:?}; expected {limit:?} at most");
 }
 
 async fn find_follower(cluster: &Cluster) -> Principal {
