@@ -2,6 +2,7 @@
 
 use std::{fs::File, io, path::Path};
 
+use proofgate_transport::RequestPermit;
 use tokio::task::{JoinError, spawn_blocking};
 
 /// Syncs `file` and evicts its pages, so that later reads return what the disk holds.
@@ -20,8 +21,14 @@ pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().expect("the path names a file in a directory"))?.sync_all()
 }
 
-/// Runs CPU-bound or blocking `work` off the threads that serve RPCs. It completes even if the caller is dropped.
+/// Runs CPU-bound or blocking `work` off the threads that serve RPCs. It completes even if the caller is dropped,
+/// and counts against the limits of the calling bank until then.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = RequestPermit::get_current();
+    let work = move || {
+        let _permit = permit;
+        work()
+    };
     match spawn_blocking(work)
         .await
         .map_err(JoinError::try_into_panic)

@@ -1,15 +1,21 @@
 //! A node's connection to the leader: it finds the leader, sends heartbeats and holds the latest view.
 
+mod access;
 mod committee_watch;
 mod delays;
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
     Announcement, Committee, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal,
-    Statement,
+    PublicKey, Statement,
     decision::{DecisionContext, VerifierSites},
     retention::Retention,
     state::Exclusions,
@@ -94,6 +100,8 @@ pub(crate) struct LeaderConnection {
     leader: watch::Sender<Option<Endpoint>>,
     /// The exclusions and their version; `None` until the first heartbeat succeeds.
     exclusions: RwLock<Option<(u64, Exclusions)>>,
+    /// The keys of the banks and the operators at that version, on a dedicated ingest node.
+    client_keys: RwLock<BTreeMap<Principal, PublicKey>>,
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
     /// Set once a majority has been asked for revocations. No heartbeat is sent before that.
@@ -134,6 +142,7 @@ impl LeaderConnection {
             state,
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
+            client_keys: RwLock::default(),
             has_learned_revocations: OnceCell::new(),
             retention: watch::Sender::default(),
             refresh: Notify::new(),
@@ -452,7 +461,10 @@ impl LeaderConnection {
             )));
         }
         if response.exclusions.is_some() {
+            *self.client_keys.write() = response.client_keys.into_iter().collect();
             *self.exclusions.write() = response.exclusions;
+            // The command of a revocation waits until every node has confirmed it.
+            self.refresh.notify_one();
         }
         let replace_leader = |known: &mut Option<_>| known.replace(leader.clone()) != Some(leader);
         if self.leader.send_if_modified(replace_leader) {

@@ -1,5 +1,6 @@
 //! The nodes of proofgate: coordinator, ingest and verifier. `docs/architecture.md` describes them.
 
+mod access;
 mod batcher;
 mod claim_client;
 mod config;

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
-use proofgate_core::{Principal, Role};
+use proofgate_core::Role;
 use proofgate_proto::link_probe::{
     MAX_PROBE_BYTES, NodeClock, PROBE_CHUNK, ProbeDownload, ProbeUpload, UploadRate, measure_rate,
 };
@@ -21,13 +21,13 @@ const BUDGET_PERIOD: Duration = Duration::from_secs(3_600);
 /// The period for a node, which repeats its transfer whenever its measurement has expired.
 const NODE_BUDGET_PERIOD: Duration = Duration::from_secs(60);
 
-/// The start of each caller's period, and its transfers since.
+/// The start of each caller's period, and its transfers since. Another key for the same id has its own budget.
 #[derive(Default)]
-struct Budgets(Mutex<HashMap<Principal, (Instant, u32)>>);
+struct Budgets(Mutex<HashMap<Peer, (Instant, u32)>>);
 
 impl Budgets {
-    fn admit_transfer(&self, caller: Principal, now: Instant) -> Result<(), Status> {
-        let period = match caller.role {
+    fn admit_transfer(&self, caller: Peer, now: Instant) -> Result<(), Status> {
+        let period = match caller.principal.role {
             Role::Bank => BUDGET_PERIOD,
             _ => NODE_BUDGET_PERIOD,
         };
@@ -63,7 +63,7 @@ async fn handle_download(
         return Err(Status::out_of_range(message));
     }
     if length > 0 {
-        budgets.admit_transfer(peer.principal, Instant::now())?;
+        budgets.admit_transfer(peer, Instant::now())?;
     }
     let (length, chunk_length) = (length as usize, PROBE_CHUNK.len());
     let chunks = (0..length).step_by(chunk_length);
@@ -81,7 +81,7 @@ async fn handle_upload(
     _: ProbeUpload,
     chunks: ChunkReader,
 ) -> Result<UploadRate, Status> {
-    budgets.admit_transfer(peer.principal, Instant::now())?;
+    budgets.admit_transfer(peer, Instant::now())?;
     let pieces = stream::try_unfold(chunks, |mut chunks| async move {
         Ok(chunks.read_piece().await?.map(|piece| (piece, chunks)))
     });
@@ -91,7 +91,7 @@ async fn handle_upload(
 
 #[cfg(test)]
 mod tests {
-    use proofgate_core::BankId;
+    use proofgate_core::{BankId, PublicKey};
 
     use super::*;
 
@@ -99,7 +99,11 @@ mod tests {
     fn budget_is_per_bank_and_per_period() {
         let (budgets, start) = (Budgets::default(), Instant::now());
         let count_admitted = |bank, now| {
-            let results = (0..100).map(|_| budgets.admit_transfer(BankId(bank).into(), now));
+            let peer = Peer {
+                principal: BankId(bank).into(),
+                public_key: PublicKey([0; 32]),
+            };
+            let results = (0..100).map(|_| budgets.admit_transfer(peer, now));
             results.filter(Result::is_ok).count() as u32
         };
         assert_eq!(count_admitted(1, start), MAX_TRANSFER_COUNT);

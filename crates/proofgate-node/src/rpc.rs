@@ -145,8 +145,10 @@ pub struct IngestLoad {
 pub struct HeartbeatResponse {
     /// The leader's view.
     pub view: View,
-    /// The exclusions and their version, if they are newer than the sender's.
+    /// The exclusions and their version, if the sender has another.
     pub exclusions: Option<(u64, Exclusions)>,
+    /// With the exclusions, a dedicated ingest node gets the keys of the enrolled banks and of the operators.
+    pub client_keys: Vec<(proofgate_core::Principal, proofgate_core::PublicKey)>,
 }
 
 /// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.

@@ -46,6 +46,8 @@ pub struct View {
     pub round_trip_ms: u32,
     /// What the round waits for, once it is closed.
     pub waits: Vec<RoundWait>,
+    /// The oldest version of the exclusions on any registered node that is up.
+    pub exclusions_version: u64,
     /// The alarms of all nodes.
     pub alarms: Vec<Alarm>,
 }
@@ -119,6 +121,12 @@ impl View {
         let healthy = (self.coordinators.iter()).filter(|it| is_slow(it.principal) == Some(false));
         is_slow(coordinator) == Some(true)
             && healthy.count() >= Committee::compute_majority(self.coordinators.len())
+    }
+
+    /// Lists the ingest roles that an operator has registered. Any other has only a certificate.
+    pub(crate) fn list_registered_ingest(&self) -> impl Iterator<Item = &Endpoint> {
+        let endpoints = self.ingest.iter().map(|ingest| &ingest.endpoint);
+        endpoints.filter(|endpoint| self.registry.get_key(endpoint.principal).is_some())
     }
 
     /// Moves the nodes that are up to the front, and otherwise keeps the order.

@@ -2,7 +2,8 @@
 //! files and for the connections of other nodes, so that banks cannot make a write or a peer fail.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -20,6 +21,43 @@ const RESERVE_DIVISOR: usize = 16;
 const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
 /// The newest connections, this fraction of all, may only be waiting for their first call and do not count as idle.
 const GRACE_DIVISOR: usize = 64;
+
+/// One address has this fraction of the handshakes as its share.
+const ADDRESS_SHARE_DIVISOR: usize = 16;
+
+/// The number of pending handshakes from each address. An IPv6 host has a whole network of 64 bits.
+#[derive(Default)]
+pub(crate) struct HandshakeCounts(Mutex<HashMap<IpAddr, usize>>);
+
+/// One pending handshake. It is removed on drop.
+pub(crate) struct HandshakeEntry<'a>(&'a HandshakeCounts, IpAddr);
+
+impl HandshakeCounts {
+    pub fn add_handshake(&self, address: IpAddr) -> HandshakeEntry<'_> {
+        let source = match address.to_canonical() {
+            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
+            address => address,
+        };
+        *self.0.lock().entry(source).or_default() += 1;
+        HandshakeEntry(self, source)
+    }
+}
+
+impl HandshakeEntry<'_> {
+    /// Returns whether its address has more than its share of `max_handshakes`.
+    pub fn exceeds_share(&self, max_handshakes: usize) -> bool {
+        self.0.0.lock()[&self.1] > max_handshakes / ADDRESS_SHARE_DIVISOR
+    }
+}
+
+impl Drop for HandshakeEntry<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.0.lock();
+        if let Some(count @ 2..) = counts.remove(&self.1) {
+            counts.insert(self.1, count - 1);
+        }
+    }
+}
 
 /// Dropping the sender closes the connection.
 type OpenConnection = (Arc<Activity>, oneshot::Sender<()>);

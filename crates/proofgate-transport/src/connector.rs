@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use http::uri::Authority;
 use parking_lot::Mutex;
-use proofgate_core::timeouts::MAX_CLIENT_ROUND_TRIP;
+use proofgate_core::{Role, timeouts::MAX_CLIENT_ROUND_TRIP};
 use tokio::{
     io::AsyncBufReadExt,
     sync::Semaphore,
@@ -48,7 +48,8 @@ pub(crate) async fn open_connection(
     let profile = get_profile(identity.get_principal().role);
     let dns_name = format_dns_name(endpoint.principal);
     let authority = dns_name.parse()?;
-    let connector = TlsConnector::from(identity.refresh_credentials().client_config);
+    let credentials = identity.refresh_credentials();
+    let connector = TlsConnector::from(credentials.client_config.clone());
     let (connector, dns_name) = (&connector, &dns_name);
     let handshake = |socket| async move {
         let connect = async {
@@ -79,6 +80,10 @@ pub(crate) async fn open_connection(
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);
     *options.round_trip.lock() = round_trip;
     let activity = stream.get_ref().0.activity.clone();
+    let chain = stream.get_ref().1.peer_certificates();
+    let (identity, chain) = (identity.clone(), chain.ok_or("no certificate")?.to_vec());
+    // A bank or an operator believes only what coordinators have signed.
+    let is_node = !matches!(identity.get_principal().role, Role::Bank | Role::Operator);
     let (sender, mut connection) = h2::client::Builder::new()
         .initial_window_size(RESPONSE_WINDOW)
         .initial_connection_window_size(profile.connection_window.max(2 * RESPONSE_WINDOW))
@@ -95,6 +100,7 @@ pub(crate) async fn open_connection(
     let task = tokio::spawn(async move {
         tokio::select! {
             _ = connection => {}
+            () = identity.wait_until_distrusted(credentials, chain), if is_node => {}
             () = task_activity.wait_until_dead(ping_pong, &keepalive) => {}
         }
         task_activity.retire();

@@ -42,6 +42,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 const EXPIRY_LOG_INTERVAL: Duration = Duration::from_secs(3_600);
+/// An open connection is closed within twice this time once the authority of its peer is no longer trusted.
+const TRUST_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A principal with its private key and certificates. Clones share their state.
 ///
@@ -57,6 +59,8 @@ struct Inner {
     signing_key: SigningKey,
     /// The credentials, and the contents of the files from which they were built.
     current: Mutex<(Credentials, CertificateFiles)>,
+    /// When an open connection last had the files read.
+    checked_at: Mutex<Instant>,
     expiry_logged_at: Mutex<Option<Instant>>,
     expiring_peers: ExpiringPeers,
 }
@@ -71,6 +75,8 @@ struct CertificateFiles {
 pub(crate) struct Credentials {
     pub client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
+    /// `None` if every authority has expired.
+    verifier: Option<Verifier>,
     peer: Peer,
     expiry: Expiry,
     /// When the first of the trusted authorities expires.
@@ -90,6 +96,7 @@ impl Identity {
             peer: credentials.peer,
             signing_key,
             current: Mutex::new((credentials, files)),
+            checked_at: Mutex::new(Instant::now()),
             expiry_logged_at: Mutex::default(),
             expiring_peers: ExpiringPeers::default(),
         }));
@@ -185,6 +192,32 @@ impl Identity {
         credentials
     }
 
+    /// Returns once the current authorities reject `chain`, which a peer has presented to `credentials`.
+    pub(crate) async fn wait_until_distrusted(
+        &self,
+        mut credentials: Credentials,
+        chain: Vec<CertificateDer<'static>>,
+    ) {
+        loop {
+            tokio::time::sleep(TRUST_CHECK_INTERVAL).await;
+            if let Some(mut checked_at) = self.0.checked_at.try_lock()
+                && checked_at.elapsed() >= TRUST_CHECK_INTERVAL
+            {
+                *checked_at = Instant::now();
+                self.refresh_credentials();
+            }
+            let previous = std::mem::replace(&mut credentials, self.0.current.lock().0.clone());
+            let is_trusted = |verifier: &Verifier| {
+                (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())).is_ok()
+            };
+            if !Arc::ptr_eq(&previous.server_config, &credentials.server_config)
+                && !credentials.verifier.as_ref().is_some_and(is_trusted)
+            {
+                return;
+            }
+        }
+    }
+
     fn reload_certificates(&self) -> Result<(), PkiError> {
         let files = CertificateFiles::read(&self.0.directory)?;
         let mut current = self.0.current.lock();
@@ -200,7 +233,7 @@ impl Identity {
         let (credentials, files) = &mut *self.0.current.lock();
         let next_expiry = credentials.next_authority_expiry;
         if next_expiry.is_some_and(|expiry| expiry < SystemTime::now()) {
-            *credentials = files.build_credentials(self.get_signing_key())?.0;
+            *credentials = files.build_credentials(self.get_signing_key())?;
         }
         Ok(())
     }
@@ -235,9 +268,10 @@ impl CertificateFiles {
         &self,
         signing_key: &SigningKey,
     ) -> Result<Credentials, PkiError> {
-        let (credentials, verifier) = self.build_credentials(signing_key)?;
+        let credentials = self.build_credentials(signing_key)?;
         let (now, expiry) = (SystemTime::now(), credentials.expiry);
-        let Some(verifier) = verifier.filter(|_| now <= expiry.authority) else {
+        let Some(verifier) = (credentials.verifier.as_ref()).filter(|_| now <= expiry.authority)
+        else {
             return Err(PkiError::ExpiredAuthority(expiry.authority));
         };
         if expiry.certificate < now {
@@ -249,10 +283,7 @@ impl CertificateFiles {
     }
 
     /// There is no verifier if every authority has expired. The credentials then accept no peer.
-    fn build_credentials(
-        &self,
-        signing_key: &SigningKey,
-    ) -> Result<(Credentials, Option<Verifier>), PkiError> {
+    fn build_credentials(&self, signing_key: &SigningKey) -> Result<Credentials, PkiError> {
         let chain = decode_certificates(&self.certificate)?;
         let (peer, expiry) = parse_certificate(&chain[0])?;
         if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
@@ -288,17 +319,17 @@ impl CertificateFiles {
         server_config.alpn_protocols = client_config.alpn_protocols.clone();
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
-        let credentials = Credentials {
+        Ok(Credentials {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
+            verifier,
             peer,
             expiry: Expiry {
                 certificate: expiry,
                 authority: trust.issuer_expiry,
             },
             next_authority_expiry: trust.next_expiry,
-        };
-        Ok((credentials, verifier))
+        })
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -12,6 +15,34 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
 
 use crate::Peer;
+
+/// A bank whose calls hold less memory than this always gets that for one more message.
+const BANK_MEMORY_BYTES: usize = 768 << 10;
+/// All banks share this memory for further messages.
+const SHARED_MEMORY_BYTES: usize = 64 << 20;
+
+tokio::task_local! {
+    static CURRENT_PERMIT: RequestPermit;
+}
+
+/// One of a bank's `max_concurrent_requests`, which is in use until every clone is dropped. Work that can outlive
+/// its handler holds a clone, so that a bank cannot pile it up by cancelling calls.
+#[derive(Clone, Default)]
+pub struct RequestPermit {
+    _permit: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+impl RequestPermit {
+    /// Returns the permit of the request that this task serves. It is empty unless that is a bank's.
+    pub fn get_current() -> Self {
+        CURRENT_PERMIT.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// Returns `work`, which holds this permit as the current one.
+    pub fn attach_to<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        CURRENT_PERMIT.scope(self, work)
+    }
+}
 
 /// The limits of each bank on one server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +73,7 @@ impl Default for BankLimits {
 pub(crate) struct BankTable {
     limits: BankLimits,
     banks: Mutex<HashMap<Peer, Arc<BankUsage>>>,
+    shared_memory: Arc<Semaphore>,
 }
 
 pub(crate) struct BankUsage {
@@ -50,6 +82,21 @@ pub(crate) struct BankUsage {
     connections: Mutex<VecDeque<oneshot::Sender<()>>>,
     requests: Arc<Semaphore>,
     bucket: Mutex<TokenBucket>,
+    memory_bytes: AtomicUsize,
+    shared_memory: Arc<Semaphore>,
+}
+
+/// The memory of one message of a bank. It is returned on drop.
+pub(crate) struct MemoryCharge {
+    bank: Arc<BankUsage>,
+    byte_count: usize,
+    _shared: Option<OwnedSemaphorePermit>,
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.bank.memory_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 struct TokenBucket {
@@ -59,8 +106,11 @@ struct TokenBucket {
 
 impl BankTable {
     pub fn new(limits: BankLimits) -> Self {
-        let banks = Mutex::default();
-        Self { limits, banks }
+        Self {
+            limits,
+            banks: Mutex::default(),
+            shared_memory: Arc::new(Semaphore::new(SHARED_MEMORY_BYTES)),
+        }
     }
 
     pub fn get_usage(&self, bank: Peer) -> Arc<BankUsage> {
@@ -72,6 +122,8 @@ impl BankTable {
                 token_count: f64::INFINITY,
                 updated_at: Instant::now(),
             }),
+            memory_bytes: AtomicUsize::new(0),
+            shared_memory: self.shared_memory.clone(),
         };
         let mut banks = self.banks.lock();
         let usage = banks.entry(bank).or_insert_with(|| create_usage().into());
@@ -97,8 +149,28 @@ impl BankUsage {
         receiver
     }
 
+    /// Admits `byte_count` bytes of a request or a response into memory.
+    pub fn charge_memory(self: &Arc<Self>, byte_count: usize) -> Result<MemoryCharge, Status> {
+        let held_bytes = self.memory_bytes.fetch_add(byte_count, Relaxed);
+        let mut charge = MemoryCharge {
+            bank: self.clone(),
+            byte_count,
+            _shared: None,
+        };
+        if held_bytes >= BANK_MEMORY_BYTES {
+            let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
+            let shared = (self.shared_memory.clone()).try_acquire_many_owned(permit_count);
+            charge._shared = Some(shared.map_err(|_| {
+                Status::resource_exhausted(format!(
+                    "the other calls of the bank hold {held_bytes} bytes of this node's memory"
+                ))
+            })?);
+        }
+        Ok(charge)
+    }
+
     /// Admits a request, which is in progress until the permit is dropped.
-    pub fn admit_request(&self) -> Result<OwnedSemaphorePermit, Status> {
+    pub fn admit_request(&self) -> Result<RequestPermit, Status> {
         let refuse = |name, limit| {
             Status::resource_exhausted(format!("the bank exceeds the limit {name} = {limit}"))
         };
@@ -115,6 +187,8 @@ impl BankUsage {
             return Err(refuse("requests_per_second", limits.requests_per_second));
         }
         bucket.token_count -= 1.0;
-        Ok(permit)
+        Ok(RequestPermit {
+            _permit: Some(permit.into()),
+        })
     }
 }

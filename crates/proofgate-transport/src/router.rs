@@ -2,39 +2,49 @@
 
 use std::{
     collections::HashMap,
-    future::poll_fn,
     panic::AssertUnwindSafe,
     pin::pin,
     sync::{Arc, OnceLock},
 };
 
-use bytes::{Buf, Bytes};
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use h2::{SendStream, server::SendResponse};
-use http::{HeaderMap, HeaderValue, Response, header};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use parking_lot::Mutex;
 use proofgate_core::Role;
 use tonic::Status;
 
 use crate::{
-    ChunkReader, Peer, Rpc,
-    pacing::{PACING_QUANTUM_BYTES, Pacer},
+    ChunkReader, DownloadChunks, Peer, Rpc,
+    inbox::{Inbox, InboxWriter},
+    limits::MemoryCharge,
     profile::get_profile,
-    upload::get_chunk_limit,
+    responder::{Caller, DOWNLOAD_BATCH_BYTES, Responder},
     wire::{self, Message, MessageLimit, MessageReader},
 };
 
-/// Percent-encoding can triple this, and the result must fit `wire::MAX_HEADER_BYTES`.
-const MAX_STATUS_MESSAGE_BYTES: usize = 4096;
-/// A larger response counts against the limits of its caller until it is sent.
-const MAX_UNTRACKED_RESPONSE_BYTES: usize = 16 * 1024;
+type Handler = dyn Fn(Caller, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;
 
-/// A download queues this much at a time, so that concurrent downloads are interleaved on a thread.
-const DOWNLOAD_BATCH_BYTES: usize = 256 * 1024;
-
-type Handler = dyn Fn(Peer, MessageReader, Responder) -> BoxFuture<'static, ()> + Send + Sync;
+type Guard =
+    Box<dyn Fn(Peer, &'static str) -> BoxFuture<'static, Result<(), Status>> + Send + Sync>;
 
 type Observer = Box<dyn Fn(&Peer, &Status) + Send + Sync>;
+
+/// What all routes share.
+#[derive(Default)]
+struct Hooks {
+    guard: OnceLock<Guard>,
+    decode_error_observer: OnceLock<Observer>,
+}
+
+/// The direction in which a procedure has chunks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallKind {
+    Unary,
+    Upload,
+    Download,
+}
 
 pub(crate) struct Route {
     pub path: &'static str,
@@ -45,13 +55,13 @@ pub(crate) struct Route {
 /// The procedures of a server.
 ///
 /// The future of a handler is dropped when its caller cancels, times out or disconnects. Work
-/// that must complete belongs in a spawned task.
+/// that must complete belongs in a spawned task, which holds the [`RequestPermit`](crate::RequestPermit).
 #[derive(Default)]
 pub struct Router {
     pub(crate) routes: HashMap<&'static str, Route>,
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
-    decode_error_observer: Arc<OnceLock<Observer>>,
+    hooks: Arc<Hooks>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
@@ -73,8 +83,26 @@ impl Router {
         self,
         observer: impl Fn(&Peer, &Status) + Send + Sync + 'static,
     ) -> Self {
-        let is_first = self.decode_error_observer.set(Box::new(observer)).is_ok();
+        let is_first = self
+            .hooks
+            .decode_error_observer
+            .set(Box::new(observer))
+            .is_ok();
         assert!(is_first, "the router has two observers");
+        self
+    }
+
+    /// Runs `guard` with the caller and the path before each request is decoded. Unlike an
+    /// [`Authorizer`](crate::Authorizer) it may wait, for example for a more recent list of members.
+    pub fn set_guard<Fut: Future<Output = Result<(), Status>> + Send + 'static>(
+        self,
+        guard: impl Fn(Peer, &'static str) -> Fut + Send + Sync + 'static,
+    ) -> Self {
+        let guard = Box::new(move |peer, path| guard(peer, path).boxed());
+        assert!(
+            self.hooks.guard.set(guard).is_ok(),
+            "the router has two guards"
+        );
         self
     }
 
@@ -96,8 +124,8 @@ impl Router {
         F: Fn(Arc<S>, Peer, R) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = Result<R::Response, Status>> + Send + 'static,
     {
-        self.route_upload(state, move |state, peer, request, _| {
-            handler(state, peer, request)
+        self.add_route(CallKind::Unary, state, move |state, peer, request, _| {
+            handler(state, peer, request).map_ok(|response| (response, std::iter::empty()))
         })
     }
 
@@ -111,9 +139,14 @@ impl Router {
         F: Fn(Arc<S>, Peer, R, ChunkReader) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = Result<R::Response, Status>> + Send + 'static,
     {
-        self.add_route(state, move |state, peer, request, chunks| {
-            handler(state, peer, request, chunks).map_ok(|response| (response, std::iter::empty()))
-        })
+        self.add_route(
+            CallKind::Upload,
+            state,
+            move |state, peer, request, chunks| {
+                handler(state, peer, request, chunks)
+                    .map_ok(|response| (response, std::iter::empty()))
+            },
+        )
     }
 
     /// Adds the `handler` of a procedure that [`Client::download`](crate::Client::download) invokes.
@@ -126,39 +159,46 @@ impl Router {
     where
         F: Fn(Arc<S>, Peer, R) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = Result<(R::Response, C), Status>> + Send + 'static,
-        C: Iterator<Item = Bytes> + Send + 'static,
+        C: Into<DownloadChunks>,
     {
-        self.add_route(state, move |state, peer, request, _| {
+        self.add_route(CallKind::Download, state, move |state, peer, request, _| {
             handler(state, peer, request)
         })
     }
 
     fn add_route<R: Rpc, S: Send + Sync + 'static, F, Fut, C>(
         mut self,
+        kind: CallKind,
         state: &Arc<S>,
         handler: F,
     ) -> Self
     where
         F: Fn(Arc<S>, Peer, R, ChunkReader) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = Result<(R::Response, C), Status>> + Send + 'static,
-        C: Iterator<Item = Bytes> + Send + 'static,
+        C: Into<DownloadChunks>,
     {
         let (state, handler) = (state.clone(), Arc::new(handler));
-        let observer = self.decode_error_observer.clone();
+        let hooks = self.hooks.clone();
         let route = Route {
             path: R::PATH,
             roles: R::ROLES,
-            handler: Box::new(move |peer, reader, mut responder| {
-                let (state, handler, observer) = (state.clone(), handler.clone(), observer.clone());
+            handler: Box::new(move |caller, reader, mut responder| {
+                let (state, handler, hooks) = (state.clone(), handler.clone(), hooks.clone());
                 Box::pin(async move {
-                    let handler = |request, chunks| handler(state, peer, request, chunks);
-                    let call = run_handler(handler, peer, reader, &mut responder, observer.get());
-                    match AssertUnwindSafe(call).catch_unwind().await {
-                        Ok(Ok((message, chunks))) => {
-                            _ = responder.send_response(R::PATH, message, chunks).await
-                        }
-                        Ok(Err(status)) => responder.send_error(status),
-                        Err(_) => responder.send_error(Status::internal("the handler panicked")),
+                    let handler = |request, chunks| {
+                        handler(state, caller.peer, request, chunks)
+                            .map_ok(|(response, chunks)| (response, chunks.into()))
+                    };
+                    let call =
+                        run_handler(handler, (kind, &hooks), &caller, reader, &mut responder);
+                    let result = AssertUnwindSafe(call).catch_unwind().await;
+                    let result =
+                        result.unwrap_or_else(|_| Err(Status::internal("the handler panicked")));
+                    let buffer_bytes =
+                        2 * DOWNLOAD_BATCH_BYTES * usize::from(kind == CallKind::Download);
+                    match caller.charge_memory(buffer_bytes) {
+                        Ok(_charge) => responder.send_result(&caller, result).await,
+                        Err(status) => responder.send_error(status),
                     }
                 })
             }),
@@ -169,25 +209,52 @@ impl Router {
     }
 }
 
-async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), Status>>>(
-    handler: impl FnOnce(R, ChunkReader) -> Fut,
-    peer: Peer,
-    mut reader: MessageReader,
-    responder: &mut Responder,
-    observer: Option<&Observer>,
-) -> Result<(Message, C), Status> {
-    let limit = MessageLimit::for_request::<R>();
+/// Checks the caller, and returns its request.
+async fn read_request<R: Rpc>(
+    hooks: &Hooks,
+    caller: &Caller,
+    reader: &mut MessageReader,
+) -> Result<(R, Option<MemoryCharge>), Status> {
+    let (peer, limit) = (caller.peer, MessageLimit::for_request::<R>());
+    if let Some(guard) = hooks.guard.get() {
+        // No frame of a bank stays in the queue of HTTP/2.
+        let max_bytes = 2 * limit.max_bytes + get_profile(peer.principal.role).prefetch_bytes;
+        tokio::select! {
+            biased;
+            result = guard(peer, R::PATH) => result?,
+            Err(status) = reader.prefetch(max_bytes), if caller.bank.is_some() => return Err(status),
+        }
+    }
+    let charge = caller.charge_memory(reader.read_length(limit).await?.unwrap_or(0))?;
     let payload = reader.read_payload(limit).await?;
-    let observer = observer.filter(|_| payload.is_some());
+    let observer = (hooks.decode_error_observer.get()).filter(|_| payload.is_some());
     let request = wire::decode_request(payload).inspect_err(|status| {
         observer
             .into_iter()
             .for_each(|observe| observe(&peer, status))
     })?;
+    Ok((request, charge))
+}
+
+async fn run_handler<
+    R: Rpc,
+    Fut: Future<Output = Result<(R::Response, DownloadChunks), Status>>,
+>(
+    handler: impl FnOnce(R, ChunkReader) -> Fut,
+    (kind, hooks): (CallKind, &Hooks),
+    caller: &Caller,
+    mut reader: MessageReader,
+    responder: &mut Responder,
+) -> Result<(Message, DownloadChunks), Status> {
+    let (request, _request_charge) = read_request(hooks, caller, &mut reader).await?;
+    let prefetch_bytes = match kind {
+        CallKind::Upload => get_profile(caller.peer.principal.role).prefetch_bytes,
+        CallKind::Unary | CallKind::Download => 0,
+    };
+    let _prefetch_charge = caller.charge_memory(prefetch_bytes)?;
     let (chunks, mut upload) = ChunkReader::new(R::PATH);
     let mut response = pin!(handler(request, chunks));
     let encode = |(response, chunks)| Ok((wire::encode_response::<R>(&response)?, chunks));
-    let prefetch_bytes = get_profile(peer.principal.role).prefetch_bytes;
     tokio::select! {
         biased;
         response = &mut response => return encode(response?),
@@ -201,101 +268,27 @@ async fn run_handler<R: Rpc, C, Fut: Future<Output = Result<(R::Response, C), St
         Some(result) => result?,
         None => _ = responder.open_body().map_err(wire::convert_stream_error)?,
     }
+    let mut writer = caller.bank.is_some().then(|| {
+        let inbox = Arc::<Inbox>::default();
+        InboxWriter {
+            stream: reader.attach_inbox(inbox.clone()),
+            inbox,
+            prefetch_bytes,
+            limit: upload.unread_limit,
+        }
+    });
     let _ = upload.reader_sender.send(reader);
     loop {
         tokio::select! {
             biased;
             response = &mut response => return encode(response?),
             status = responder.wait_for_reset() => return Err(status),
-            Ok(()) = upload.interim_receiver.changed() => {}
-        }
-        let payload = upload.interim_receiver.borrow_and_update().clone();
-        let message = wire::frame_payload(payload, MessageLimit::for_response::<R>())?;
-        let body = responder.open_body().map_err(wire::convert_stream_error)?;
-        let _ = body.send_data(message, false);
-    }
-}
-
-/// The response side of a stream. A send fails only if the caller is gone, so errors are ignored.
-pub(crate) struct Responder {
-    headers: SendResponse<Message>,
-    body: Option<SendStream<Message>>,
-    pacer: Option<Arc<Pacer>>,
-}
-
-impl Responder {
-    pub fn new(headers: SendResponse<Message>, pacer: Option<Arc<Pacer>>) -> Self {
-        Self {
-            headers,
-            body: None,
-            pacer,
-        }
-    }
-
-    fn open_body(&mut self) -> Result<&mut SendStream<Message>, h2::Error> {
-        let body = match self.body.take() {
-            Some(body) => body,
-            None => {
-                let mut response = Response::new(());
-                let headers = response.headers_mut();
-                headers.insert(header::CONTENT_TYPE, wire::CONTENT_TYPE);
-                self.headers.send_response(response, false)?
+            Ok(()) = upload.interim_receiver.changed() => {
+                caller.check_access()?;
+                let payload = upload.interim_receiver.borrow_and_update().clone();
+                responder.send_interim(wire::frame_payload(payload, MessageLimit::for_response::<R>())?)?;
             }
-        };
-        Ok(self.body.insert(body))
-    }
-
-    async fn wait_for_reset(&mut self) -> Status {
-        let _ = poll_fn(|context| match &mut self.body {
-            Some(body) => body.poll_reset(context),
-            None => self.headers.poll_reset(context),
-        })
-        .await;
-        Status::cancelled("the caller cancelled the call")
-    }
-
-    async fn send_response(
-        mut self,
-        path: &'static str,
-        message: Message,
-        chunks: impl Iterator<Item = Bytes>,
-    ) -> Result<(), h2::Error> {
-        let (pacer, mut unpaced_bytes) = (self.pacer.take(), 0);
-        let body = self.open_body()?;
-        let mut queued_bytes = message.remaining();
-        body.send_data(message, false)?;
-        for chunk in chunks {
-            if queued_bytes >= DOWNLOAD_BATCH_BYTES {
-                wire::wait_for_capacity(body).await?;
-                queued_bytes = 0;
-            }
-            if let Some(pacer) = &pacer
-                && unpaced_bytes >= PACING_QUANTUM_BYTES
-            {
-                pacer.pace_bytes(std::mem::take(&mut unpaced_bytes)).await;
-            }
-            queued_bytes += chunk.len();
-            unpaced_bytes += chunk.len();
-            let message = wire::frame_payload(chunk, get_chunk_limit(path));
-            body.send_data(message.map_err(|_| h2::Reason::INTERNAL_ERROR)?, false)?;
+            Some(result) = OptionFuture::from(writer.as_mut().map(InboxWriter::copy_frame)) => result?,
         }
-        if queued_bytes > MAX_UNTRACKED_RESPONSE_BYTES {
-            wire::wait_for_capacity(body).await?;
-        }
-        let mut trailers = HeaderMap::new();
-        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        body.send_trailers(trailers)
-    }
-
-    pub fn send_error(mut self, status: Status) {
-        let message = status.message();
-        let message = &message[..message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES)];
-        let (details, metadata) = (status.details().to_vec().into(), status.metadata().clone());
-        let status = Status::with_details_and_metadata(status.code(), message, details, metadata);
-        let response = status.into_http::<()>();
-        let _ = match &mut self.body {
-            Some(body) => body.send_trailers(response.into_parts().0.headers),
-            None => self.headers.send_response(response, true).map(drop),
-        };
     }
 }

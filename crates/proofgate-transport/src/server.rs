@@ -6,28 +6,32 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::future::OptionFuture;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use proofgate_core::Role;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::Status;
 
 use crate::{
-    BankLimits, Identity, Peer, Router,
-    capacity::ConnectionTable,
+    BankLimits, Identity, Peer, RequestPermit, Router,
+    capacity::{ConnectionTable, HandshakeCounts},
     dial::BoxError,
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
     pacing::{Pacer, TrafficReporter},
     pki::parse_certificate,
     profile::get_profile,
-    router::{Responder, Route},
+    responder::{Caller, Responder},
+    router::Route,
     runtimes::{RuntimeGuard, Runtimes},
     socket::configure_socket,
     wire::{MAX_HEADER_BYTES, Message, MessageReader},
@@ -36,12 +40,14 @@ use crate::{
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout that applies while `ConnectionTable::max_handshakes` are pending.
 const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for an address that has more than its share of them.
+const FLOOD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause of a bank's connection after a refusal, which bounds the cost of a resend loop.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(5);
 const MAX_NODE_STREAMS: u32 = 65_536;
 
-/// Decides whether a peer may call the procedure at a path. It runs for every request.
+/// Decides whether a peer may call the procedure at a path. It runs for every request, and again for its responses.
 pub type Authorizer = Arc<dyn Fn(&Peer, &'static str) -> Result<(), Status> + Send + Sync>;
 
 struct Server {
@@ -51,6 +57,7 @@ struct Server {
     connections: ConnectionTable,
     authorizer: Authorizer,
     handshakes_saturated: Notify,
+    handshake_counts: HandshakeCounts,
     runtimes: Runtimes,
     pacer: Arc<Pacer>,
 }
@@ -59,6 +66,8 @@ struct Session {
     connection: h2::server::Connection<TlsStream<MonitoredStream>, Message>,
     peer: Peer,
     certificate_expiry: SystemTime,
+    /// Completes when the authority of the peer's certificate is no longer trusted.
+    distrusted: Option<BoxFuture<'static, ()>>,
     bank: Option<Arc<BankUsage>>,
     activity: Arc<Activity>,
     pacer: Option<Arc<Pacer>>,
@@ -82,6 +91,7 @@ pub fn serve(
         connections: ConnectionTable::new(),
         authorizer,
         handshakes_saturated: Notify::new(),
+        handshake_counts: HandshakeCounts::default(),
         runtimes,
         pacer: Pacer::new(),
     });
@@ -129,9 +139,21 @@ impl Server {
         handshake_permit: OwnedSemaphorePermit,
     ) {
         let expired = async {
-            sleep(SATURATED_HANDSHAKE_TIMEOUT).await;
-            let remainder = HANDSHAKE_TIMEOUT - SATURATED_HANDSHAKE_TIMEOUT;
-            let _ = timeout(remainder, self.handshakes_saturated.notified()).await;
+            let (start, entry) = (
+                Instant::now(),
+                self.handshake_counts.add_handshake(address.ip()),
+            );
+            sleep(FLOOD_HANDSHAKE_TIMEOUT).await;
+            let saturated = || {
+                timeout_at(
+                    start + HANDSHAKE_TIMEOUT,
+                    self.handshakes_saturated.notified(),
+                )
+            };
+            while saturated().await.is_ok()
+                && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
+                && !entry.exceeds_share(self.connections.max_handshakes)
+            {}
         };
         // Boxed, so that an established connection does not retain the state of its handshake.
         let session = tokio::select! {
@@ -168,10 +190,13 @@ impl Server {
         let mut stream = configure_socket(socket, Arc::default())?;
         stream.move_to_runtime(&self.runtimes.handshakes)?;
         let activity = stream.activity.clone();
-        let acceptor = TlsAcceptor::from(self.identity.refresh_credentials().server_config);
+        let credentials = self.identity.refresh_credentials();
+        let acceptor = TlsAcceptor::from(credentials.server_config.clone());
         let mut stream = acceptor.accept(stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let (peer, certificate_expiry) = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        let (identity, chain) = (self.identity.clone(), chain.to_vec());
+        let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
         if matches!(peer.principal.role, Role::Bank | Role::Operator) {
             let expiring_peers = self.identity.get_expiring_peers();
             expiring_peers.record_connection(peer.principal, certificate_expiry);
@@ -202,6 +227,7 @@ impl Server {
             connection: builder.handshake(stream).await?,
             peer,
             certificate_expiry,
+            distrusted: Some(distrusted.boxed()),
             bank,
             activity,
             pacer,
@@ -216,6 +242,7 @@ impl Server {
         let evicted = OptionFuture::from(entry.as_mut().map(|entry| &mut entry.evicted));
         let validity = session.certificate_expiry.duration_since(SystemTime::now());
         let ping_pong = session.connection.ping_pong().expect("taken once");
+        let distrusted = session.distrusted.take().expect("taken once");
         let keepalive = &get_profile(session.peer.principal.role).server_keepalive;
         let activity = session.activity.clone();
         tokio::select! {
@@ -223,6 +250,7 @@ impl Server {
             Some(_) = displaced => "the bank exceeds max_connections".into(),
             Some(_) = evicted => "the connections of banks reach the open file limit".into(),
             () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
+            () = distrusted => "the authority of the certificate is no longer trusted".into(),
             () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
             reason = self.accept_requests(session) => reason,
         }
@@ -230,22 +258,29 @@ impl Server {
 
     async fn accept_requests(&self, session: &mut Session) -> BoxError {
         loop {
-            let (request, responder) = match session.connection.accept().await {
-                Some(Ok((request, headers))) => {
-                    (request, Responder::new(headers, session.pacer.clone()))
-                }
+            let (request, mut responder) = match session.connection.accept().await {
+                Some(Ok((request, headers))) => (
+                    request,
+                    Responder::new(headers, session.pacer.clone(), session.bank.is_some()),
+                ),
                 Some(Err(error)) => return error.into(),
                 None => return "closed by the peer".into(),
             };
             match self.admit_request(session, request.uri().path()) {
                 Ok((route, permit)) => {
                     let reader = MessageReader::new(request.into_body());
-                    let call = (route.handler)(session.peer, reader, responder);
-                    let guards = (permit, session.activity.start_call());
-                    tokio::spawn(async move {
+                    let caller = Caller {
+                        peer: session.peer,
+                        path: route.path,
+                        authorizer: self.authorizer.clone(),
+                        bank: session.bank.clone(),
+                    };
+                    let call = (route.handler)(caller, reader, responder);
+                    let active_call = session.activity.start_call();
+                    tokio::spawn(permit.attach_to(async move {
                         call.await;
-                        drop(guards);
-                    });
+                        drop(active_call);
+                    }));
                 }
                 Err(status) => {
                     responder.send_error(status);
@@ -262,7 +297,7 @@ impl Server {
         &self,
         session: &Session,
         path: &str,
-    ) -> Result<(&Route, Option<OwnedSemaphorePermit>), Status> {
+    ) -> Result<(&Route, RequestPermit), Status> {
         let Some(route) = self.router.routes.get(path) else {
             let server = self.identity.get_principal();
             return Err(match self.router.suspension {
@@ -279,6 +314,6 @@ impl Server {
         }
         (self.authorizer)(&session.peer, route.path)?;
         let permit = session.bank.as_ref().map(|bank| bank.admit_request());
-        Ok((route, permit.transpose()?))
+        Ok((route, permit.transpose()?.unwrap_or_default()))
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::{oneshot, watch};
 use tonic::Status;
 
 use crate::{
-    Rpc,
+    Rpc, UnreadLimit,
     wire::{Message, MessageLimit, MessageReader, frame_payload, wait_for_capacity},
 };
 
@@ -78,6 +78,7 @@ pub struct ChunkReader {
     reader_receiver: oneshot::Receiver<MessageReader>,
     reader: Option<Result<MessageReader, Status>>,
     interim_sender: watch::Sender<Bytes>,
+    unread_limit: UnreadLimit,
 }
 
 /// Sends responses ahead of the result of a handler. The caller must use [`Client::exchange`](crate::Client::exchange).
@@ -98,6 +99,7 @@ pub(crate) struct PendingUpload {
     pub reader_sender: oneshot::Sender<MessageReader>,
     /// The payload of the latest interim response.
     pub interim_receiver: watch::Receiver<Bytes>,
+    pub unread_limit: UnreadLimit,
 }
 
 impl ChunkReader {
@@ -111,11 +113,13 @@ impl ChunkReader {
             start_sender: Some(start_sender),
             reader_receiver,
             reader: None,
+            unread_limit: UnreadLimit::default(),
         };
         let pending_upload = PendingUpload {
             start_receiver,
             reader_sender,
             interim_receiver,
+            unread_limit: chunk_reader.get_unread_limit(),
         };
         (chunk_reader, pending_upload)
     }
@@ -124,6 +128,11 @@ impl ChunkReader {
     pub fn get_interim_sender<R: Rpc>(&self) -> InterimSender<R> {
         assert_eq!(self.limit.path, R::PATH);
         InterimSender(self.interim_sender.clone(), PhantomData)
+    }
+
+    /// Returns the limit on the bytes that a bank may send while the handler does not read.
+    pub fn get_unread_limit(&self) -> UnreadLimit {
+        self.unread_limit.clone()
     }
 
     /// Returns the next chunk, or `None` after the last one. Cancellation safe.

@@ -1,6 +1,6 @@
 //! gRPC messages on an HTTP/2 stream: a compression flag, a 32-bit length and the payload.
 
-use std::future::poll_fn;
+use std::{future::poll_fn, sync::Arc};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, buf::Chain};
 use h2::{RecvStream, SendStream};
@@ -8,7 +8,7 @@ use http::{HeaderMap, HeaderValue};
 use proofgate_core::protobuf::{self, Convert, Message as _};
 use tonic::Status;
 
-use crate::Rpc;
+use crate::{Rpc, inbox::Inbox};
 
 pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
 pub(crate) const MAX_HEADER_BYTES: u32 = 16 * 1024;
@@ -88,9 +88,24 @@ pub(crate) async fn wait_for_capacity(stream: &mut SendStream<Message>) -> Resul
     Ok(())
 }
 
+/// Returns the next frame of `stream`, and opens the window for as many bytes.
+pub(crate) async fn receive_frame(stream: &mut RecvStream) -> Result<Option<Bytes>, Status> {
+    let frame = stream.data().await;
+    let frame = frame.transpose().map_err(convert_stream_error)?;
+    let length = frame.as_ref().map_or(0, Bytes::len);
+    let released = stream.flow_control().release_capacity(length);
+    released.map_err(convert_stream_error)?;
+    Ok(frame)
+}
+
+enum FrameSource {
+    Stream(RecvStream),
+    Inbox(Arc<Inbox>),
+}
+
 /// Reads the messages of one stream. Every method is cancellation safe.
 pub(crate) struct MessageReader {
-    stream: RecvStream,
+    source: FrameSource,
     /// Received bytes that are not yet part of `partial`.
     unread: Bytes,
     /// The received part of the current prefix or payload.
@@ -102,20 +117,26 @@ pub(crate) struct MessageReader {
 impl MessageReader {
     pub fn new(stream: RecvStream) -> Self {
         Self {
-            stream,
+            source: FrameSource::Stream(stream),
             unread: Bytes::new(),
             partial: Vec::new(),
             payload_length: None,
         }
     }
 
+    /// Reads all further bytes from `inbox`, and returns the stream with which the caller fills that.
+    pub fn attach_inbox(&mut self, inbox: Arc<Inbox>) -> RecvStream {
+        match std::mem::replace(&mut self.source, FrameSource::Inbox(inbox)) {
+            FrameSource::Stream(stream) => stream,
+            FrameSource::Inbox(_) => panic!("the reader has two inboxes"),
+        }
+    }
+
     async fn receive_frame(&mut self) -> Result<Option<Bytes>, Status> {
-        let frame = self.stream.data().await;
-        let frame = frame.transpose().map_err(convert_stream_error)?;
-        let length = frame.as_ref().map_or(0, Bytes::len);
-        let released = self.stream.flow_control().release_capacity(length);
-        released.map_err(convert_stream_error)?;
-        Ok(frame)
+        match &mut self.source {
+            FrameSource::Stream(stream) => receive_frame(stream).await,
+            FrameSource::Inbox(inbox) => inbox.take_segment().await,
+        }
     }
 
     /// Returns the next `length` bytes, or `None` if the stream ends first.
@@ -140,7 +161,7 @@ impl MessageReader {
     }
 
     /// Returns the length of the current payload, or `None` if the sender ended the stream between two messages.
-    async fn read_length(&mut self, limit: MessageLimit) -> Result<Option<usize>, Status> {
+    pub async fn read_length(&mut self, limit: MessageLimit) -> Result<Option<usize>, Status> {
         if self.payload_length.is_none() {
             match self.read_exact(PREFIX_BYTES).await? {
                 Some(mut prefix) if prefix[0] == 0 => {
@@ -187,7 +208,10 @@ impl MessageReader {
     }
 
     pub async fn read_trailers(&mut self) -> Result<Option<HeaderMap>, Status> {
-        self.stream.trailers().await.map_err(convert_stream_error)
+        match &mut self.source {
+            FrameSource::Stream(stream) => stream.trailers().await.map_err(convert_stream_error),
+            FrameSource::Inbox(_) => Ok(None),
+        }
     }
 
     /// Buffers incoming bytes until the stream ends. More than `max_bytes` are an error.

@@ -43,8 +43,9 @@ pub struct CreateOptions {
 
 #[derive(Args)]
 pub struct FloorOption {
-    /// The lowest min_participants that any round may have. No operator can change it later
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    /// The lowest min_participants that any round may have. No operator can change it later. In a round of two, each
+    /// bank learns the other's update
+    #[arg(long, value_name = "COUNT")]
     pub participant_floor: u32,
 }
 

@@ -125,6 +125,8 @@ pub fn find_opening_stall(state: &ClusterState) -> Option<RoundAlarm> {
         "the change of the committee"
     } else if state.roster.banks.is_empty() {
         "an enrolled bank"
+    } else if state.has_weight_overflow() {
+        "sizes whose total weight fits the modulus; run `operator set-sizes` or `operator remove-sizes`, or lower training.bits"
     } else {
         "the subset keys"
     };

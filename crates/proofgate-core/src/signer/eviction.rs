@@ -254,6 +254,11 @@ impl Signer {
     /// Seals no round after `last_round` until the next call or a crash; `None` ends the limit.
     pub fn limit_seals(&mut self, last_round: Option<u64>) -> SealProgress {
         self.seal_limit = last_round;
+        self.get_seal_progress()
+    }
+
+    /// Returns how far the rounds of this signer are.
+    pub fn get_seal_progress(&self) -> SealProgress {
         let signed_state = &self.record.signed_state;
         let certified_round = signed_state.round.saturating_sub(1);
         SealProgress {

@@ -48,6 +48,19 @@ pub enum Command {
     Batch(SubmissionBatch),
     /// This newcomer no longer answers the leader. It joins only after another [`Self::ReportReady`].
     WithdrawReadiness(CoordinatorId),
+    /// An order that revokes a bank's key. Unlike [`Self::Operate`], it takes effect even if the sizes then
+    /// allow no round, and a rotation refuses the undecided submissions of the old key.
+    RevokeKey(Arc<Signed<Order>>),
+}
+
+impl Command {
+    /// Returns the command that logs `order`.
+    pub fn from_order(order: Arc<Signed<Order>>) -> Self {
+        match order.statement.operation.find_revoked_bank() {
+            Some(_) => Self::RevokeKey(order),
+            None => Self::Operate(order),
+        }
+    }
 }
 
 /// An input of one round.

@@ -222,29 +222,51 @@ impl ClusterState {
         }
         if principal.role == Role::Bank {
             self.check_capacity_without(BankId(principal.id))?;
+            return self.revoke_bank(BankId(principal.id), changes);
         }
-        let roster = Arc::make_mut(&mut self.roster);
-        if principal.role == Role::Bank {
-            let bank = BankId(principal.id);
-            let enrollment = roster
-                .banks
-                .remove(&bank)
-                .ok_or(OperationError::NotEnrolled(bank))?;
-            roster.exclusions.revoked_keys.insert(enrollment.key);
-            if let Some(round) = &mut self.round {
-                round
-                    .ledger
-                    .refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
-            }
-        } else {
-            roster.exclusions.revoked_principals.insert(principal);
-            if let Some(round) = &mut self.round {
-                for submission in round.ledger.get_stored().to_vec() {
-                    round.ledger.remove_holder(submission, principal, changes);
-                }
+        self.get_exclusions_mut()
+            .revoked_principals
+            .insert(principal);
+        if let Some(round) = &mut self.round {
+            for submission in round.ledger.get_stored().to_vec() {
+                round.ledger.remove_holder(submission, principal, changes);
             }
         }
         Ok(())
+    }
+
+    /// Does the same as [`Self::operate`], by the rules of [`Command::RevokeKey`](super::Command::RevokeKey).
+    pub(super) fn revoke_key(
+        &mut self,
+        operator: Principal,
+        operation: Operation,
+        changes: &mut Changes,
+    ) -> Result<(), OperationError> {
+        match operation.find_revoked_bank() {
+            Some(bank) if !self.roster.is_revoked(operator) => match operation {
+                Operation::RotateKey(_, key) => {
+                    self.rotate_key(bank, key)?;
+                    self.refuse_revoked_bank(bank, changes);
+                    Ok(())
+                }
+                _ => self.revoke_bank(bank, changes),
+            },
+            _ => self.operate(operator, operation, changes),
+        }
+    }
+
+    fn revoke_bank(&mut self, bank: BankId, changes: &mut Changes) -> Result<(), OperationError> {
+        let roster = Arc::make_mut(&mut self.roster);
+        let enrollment = (roster.banks.remove(&bank)).ok_or(OperationError::NotEnrolled(bank))?;
+        roster.exclusions.revoked_keys.insert(enrollment.key);
+        self.refuse_revoked_bank(bank, changes);
+        Ok(())
+    }
+
+    fn refuse_revoked_bank(&mut self, bank: BankId, changes: &mut Changes) {
+        if let Some(round) = &mut self.round {
+            (round.ledger).refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
+        }
     }
 
     /// Returns whether the latest committee and any pending one keep a majority without `leaver`.
@@ -258,6 +280,17 @@ impl ClusterState {
             member.id.0 != leaver.id && !self.roster.is_revoked(member.id.into())
         };
         committees.all(|members| members.iter().filter(is_remaining).count() > members.len() / 2)
+    }
+}
+
+impl Operation {
+    /// Returns the bank whose key this operation revokes.
+    pub(super) fn find_revoked_bank(&self) -> Option<BankId> {
+        match *self {
+            Self::Revoke(principal) if principal.role == Role::Bank => Some(BankId(principal.id)),
+            Self::RotateKey(bank, _) => Some(bank),
+            _ => None,
+        }
     }
 }
 
@@ -277,6 +310,20 @@ impl ClusterState {
         records.rfind(|record| record.id == id)
     }
 
+    /// Returns whether the weights that a revocation has left can overflow the modulus, so that no round opens.
+    pub fn has_weight_overflow(&self) -> bool {
+        let feasibility = self.check_feasible(&self.settings, self.model, &self.roster);
+        matches!(feasibility, Err(OperationError::TotalWeightOverflow(_)))
+    }
+
+    /// Returns a number that grows whenever the exclusions or the keys of banks and operators change. An eviction
+    /// drops the records of refused orders, and starts an epoch.
+    pub fn get_exclusions_version(&self) -> u64 {
+        let change_count =
+            self.operations.len() as u64 + u64::from(self.committees.get_latest().version);
+        (u64::from(self.get_epoch()) << 32) + change_count + 1
+    }
+
     /// Returns the least `min_participants` that `round` may have.
     pub fn get_participant_floor(&self, round: u64) -> u32 {
         let charter = self.operator_chain.get_charter();
@@ -284,13 +331,22 @@ impl ClusterState {
     }
 
     pub(super) fn apply_order(&mut self, order: Arc<Signed<Order>>, changes: &mut Changes) {
+        self.apply_order_with(order, Self::operate, changes);
+    }
+
+    pub(super) fn apply_order_with(
+        &mut self,
+        order: Arc<Signed<Order>>,
+        operate: fn(&mut Self, Principal, Operation, &mut Changes) -> Result<(), OperationError>,
+        changes: &mut Changes,
+    ) {
         let (operator, statement) = (order.signer, &order.statement);
         if statement.previous != self.operator_chain.head
             || self.find_operation(statement.id).is_some()
         {
             return;
         }
-        let result = self.operate(operator, statement.operation.clone(), changes);
+        let result = operate(self, operator, statement.operation.clone(), changes);
         let error = result.as_ref().err().map(ToString::to_string);
         (self.operations).push(OperationRecord::new(&order, error).into());
         if result.is_ok() {

@@ -96,10 +96,19 @@ impl OperatorChain {
         self.charter.as_ref()?.find_key(operator).or_else(added_key)
     }
 
+    /// Lists all operators with their pinned keys.
+    pub fn list_operators(&self) -> impl Iterator<Item = (Principal, PublicKey)> {
+        let founders = self.charter.iter().flat_map(|charter| &charter.operators);
+        (founders.map(|operator| (operator.get_principal(), operator.key))).chain(
+            self.added_keys
+                .iter()
+                .map(|(&operator, &key)| (operator, key)),
+        )
+    }
+
     /// Lists the pinned keys of all operators.
     pub(super) fn list_keys(&self) -> impl Iterator<Item = PublicKey> {
-        let founders = self.charter.iter().flat_map(|charter| &charter.operators);
-        (founders.map(|operator| operator.key)).chain(self.added_keys.values().copied())
+        self.list_operators().map(|(_, key)| key)
     }
 
     /// Checks that an operator signed `signed`. The caller checks that it is not revoked.

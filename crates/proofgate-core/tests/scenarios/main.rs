@@ -19,6 +19,7 @@ mod protobuf;
 mod refusal_evidence;
 mod replacement;
 mod retention;
+mod revocations;
 mod round_orders;
 mod rounds;
 mod signatures;

@@ -5,7 +5,9 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use proofgate_core::{BlobRef, Principal};
 
-use super::chunks::{ChainingValue, ChunkedBlob, count_chunks, get_byte_range, verify_chunk};
+use super::chunks::{
+    ChainingValue, ChunkIndex, ChunkedBlob, count_chunks, get_byte_range, verify_chunk,
+};
 
 /// A probe reads half of what is missing at most, within these numbers of chunks. It cannot be verified
 /// at once, so this is the most that a lying source can waste.
@@ -174,10 +176,11 @@ impl Assembly {
     pub fn into_blob(mut self) -> ChunkedBlob {
         assert!(self.unverified.is_empty());
         self.chaining_values.pop();
-        ChunkedBlob {
+        let index = ChunkIndex {
             reference: self.blob,
-            bytes: self.bytes.into(),
             chaining_values: Bytes::from(self.chaining_values.into_flattened()),
-        }
+        };
+        let bytes = self.bytes.into();
+        ChunkedBlob { index, bytes }
     }
 }

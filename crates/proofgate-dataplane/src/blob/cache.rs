@@ -4,8 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Certificate};
-use proofgate_transport::Status;
-use tokio::sync::OnceCell;
+use proofgate_proto::blob::ReadBlob;
+use proofgate_transport::{DownloadChunks, Status};
+use tokio::sync::{OnceCell, watch};
 
 use super::ChunkedBlob;
 
@@ -18,7 +19,14 @@ const MIN_LARGE_BYTES: u64 = 32 << 20;
 
 /// Concurrent readers of one blob share one load.
 #[derive(Default)]
-pub struct BlobCache(Mutex<VecDeque<(BlobRef, Arc<OnceCell<ChunkedBlob>>)>>);
+pub struct BlobCache(Mutex<VecDeque<(BlobRef, Entry)>>);
+
+#[derive(Default)]
+struct Entry {
+    cell: Arc<OnceCell<ChunkedBlob>>,
+    /// The channel closes when the entry is evicted.
+    eviction: watch::Sender<()>,
+}
 
 impl BlobCache {
     /// Returns `blob`, and runs `load` unless it is loaded or being loaded.
@@ -36,14 +44,24 @@ impl BlobCache {
             .lock()
             .iter()
             .find(|(cached, _)| *cached == blob)
-            .and_then(|(_, cell)| cell.get().cloned())
+            .and_then(|(_, entry)| entry.cell.get().cloned())
+    }
+
+    /// Returns the stream that `request` asks for, if its blob is loaded. A bank's stream ends when the blob is
+    /// evicted, so that it retains no memory outside the cache.
+    pub fn answer_read(&self, request: &ReadBlob) -> Option<DownloadChunks> {
+        let entries = self.0.lock();
+        let (_, entry) = entries.iter().find(|(it, _)| *it == request.get_blob())?;
+        let chunks = DownloadChunks::from(entry.cell.get()?.clone().answer_read(request.clone()));
+        let mut eviction = entry.eviction.subscribe();
+        Some(chunks.with_expiry(async move { _ = eviction.changed().await }))
     }
 
     /// Returns the most recently used blob of `length` bytes that is loaded.
     pub fn find_by_length(&self, length: u64) -> Option<ChunkedBlob> {
         let entries = self.0.lock();
         let mut matches = entries.iter().filter(|(cached, _)| cached.length == length);
-        matches.find_map(|(_, cell)| cell.get().cloned())
+        matches.find_map(|(_, entry)| entry.cell.get().cloned())
     }
 
     /// Stores `blob`, and evicts the least recently used one if the cache is full.
@@ -71,11 +89,12 @@ impl BlobCache {
     fn get_cell(&self, blob: BlobRef) -> Arc<OnceCell<ChunkedBlob>> {
         let mut entries = self.0.lock();
         let index = entries.iter().position(|(cached, _)| *cached == blob);
-        let cell = index
+        let entry = index
             .and_then(|index| entries.remove(index))
-            .map(|(_, cell)| cell)
+            .map(|(_, entry)| entry)
             .unwrap_or_default();
-        entries.push_front((blob, cell.clone()));
+        let cell = entry.cell.clone();
+        entries.push_front((blob, entry));
         entries.truncate(CAPACITY);
         while entries.len() > MIN_CAPACITY
             && entries

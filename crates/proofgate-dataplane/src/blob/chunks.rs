@@ -12,8 +12,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use proofgate_core::{BlobRef, Digest};
 use proofgate_proto::blob::ReadBlob;
+use proofgate_transport::Status;
 use sha2::block_api::compress256;
 
 /// The length of every chunk of a blob but the last.
@@ -33,8 +35,14 @@ const INITIAL_STATE: [u32; 8] = [
 /// A blob that is ready to be served. Clones share its bytes.
 #[derive(Clone)]
 pub struct ChunkedBlob {
-    pub(super) reference: BlobRef,
+    pub(super) index: ChunkIndex,
     pub(super) bytes: Bytes,
+}
+
+/// What a server needs to know of a blob besides its bytes.
+#[derive(Clone)]
+pub struct ChunkIndex {
+    pub(super) reference: BlobRef,
     /// The chaining value before each chunk.
     pub(super) chaining_values: Bytes,
 }
@@ -49,16 +57,16 @@ impl ChunkedBlob {
             value = hash_chunk(&value, &bytes[get_byte_range(length, index)], length, index);
         }
         let hash = Digest(value);
-        Self {
+        let index = ChunkIndex {
             reference: BlobRef { hash, length },
-            bytes,
             chaining_values: chaining_values.into(),
-        }
+        };
+        Self { index, bytes }
     }
 
     /// Returns the hash and the length.
     pub fn get_reference(&self) -> BlobRef {
-        self.reference
+        self.index.reference
     }
 
     /// Returns the contents.
@@ -68,17 +76,14 @@ impl ChunkedBlob {
 
     /// Returns the stream that `request` asks for.
     pub fn answer_read(self, request: ReadBlob) -> impl Iterator<Item = Bytes> + Send + use<> {
-        let is_ascending = matches!(request, ReadBlob::Probe { .. });
-        let (chaining_values, indices) = match request {
-            ReadBlob::Chunks(_, chunks) | ReadBlob::Probe { chunks, .. } => (None, chunks),
-            ReadBlob::ChainingValues(_) => (Some(self.chaining_values.clone()), 0..0),
-        };
+        let (chaining_values, indices, is_ascending) = self.index.plan_read(request);
         (chaining_values.into_iter()).chain(self.stream_chunks(indices, is_ascending))
     }
 
     /// Returns the stream of the chunks in `indices` that exist, last first, without a copy.
     pub fn list_chunks(self, indices: Range<usize>) -> impl Iterator<Item = Bytes> + Send + use<> {
-        self.stream_chunks(indices, false)
+        let request = ReadBlob::Chunks(self.index.reference, indices);
+        self.answer_read(request)
     }
 
     fn stream_chunks(
@@ -86,38 +91,99 @@ impl ChunkedBlob {
         indices: Range<usize>,
         is_ascending: bool,
     ) -> impl Iterator<Item = Bytes> + Send + use<> {
-        let (length, value_bytes) = (self.reference.length, size_of::<ChainingValue>());
-        let indices = indices.start..indices.end.min(count_chunks(length));
-        order_chunks(indices, is_ascending)
-            .enumerate()
-            .flat_map(move |(position, index)| {
-                let value = self
-                    .chaining_values
-                    .slice(index * value_bytes..(index + 1) * value_bytes);
-                let mut chunk = self.bytes.slice(get_byte_range(length, index));
-                let piece_bytes = if position == 0 {
-                    FIRST_PIECE_BYTES
-                } else {
-                    BLOB_CHUNK_BYTES
-                };
-                let split_piece = move || {
-                    (!chunk.is_empty()).then(|| chunk.split_to(chunk.len().min(piece_bytes)))
-                };
-                std::iter::once(value).chain(std::iter::from_fn(split_piece))
-            })
+        let chunks = order_chunks(indices, is_ascending).enumerate();
+        chunks.flat_map(move |(position, index)| {
+            let chunk = (self.bytes).slice(get_byte_range(self.index.reference.length, index));
+            self.index.frame_chunk(index, chunk, position == 0)
+        })
     }
 }
 
-/// Returns the reference of the first `length` bytes of `reader`, holding one chunk at a time.
-pub fn hash_stream(mut reader: impl Read, length: u64) -> io::Result<BlobRef> {
-    let (mut value, mut buffer) = (encode_state(INITIAL_STATE), vec![0; BLOB_CHUNK_BYTES]);
-    for index in 0..count_chunks(length) {
-        let chunk = &mut buffer[..get_byte_range(length, index).len()];
-        reader.read_exact(chunk)?;
-        value = hash_chunk(&value, chunk, length, index);
+impl ChunkIndex {
+    /// Hashes the first `length` bytes of `reader`, holding one chunk at a time.
+    pub fn compute(mut reader: impl Read, length: u64) -> io::Result<Self> {
+        let (mut value, mut chaining_values) = (encode_state(INITIAL_STATE), Vec::new());
+        let mut buffer = vec![0; BLOB_CHUNK_BYTES];
+        for index in 0..count_chunks(length) {
+            let chunk = &mut buffer[..get_byte_range(length, index).len()];
+            reader.read_exact(chunk)?;
+            chaining_values.extend(value);
+            value = hash_chunk(&value, chunk, length, index);
+        }
+        let hash = Digest(value);
+        Ok(Self {
+            reference: BlobRef { hash, length },
+            chaining_values: chaining_values.into(),
+        })
     }
-    let hash = Digest(value);
-    Ok(BlobRef { hash, length })
+
+    /// Returns the hash and the length.
+    pub fn get_reference(&self) -> BlobRef {
+        self.reference
+    }
+
+    /// Returns the stream that `request` asks for. `read_range` reads some bytes of the blob, which are verified.
+    pub fn answer_read<Fut: Future<Output = Result<Bytes, Status>> + Send>(
+        self,
+        request: ReadBlob,
+        read_range: impl Fn(Range<usize>) -> Fut + Send + 'static,
+    ) -> impl Stream<Item = Result<Bytes, Status>> + Send {
+        let (chaining_values, indices, is_ascending) = self.plan_read(request);
+        let positions = order_chunks(indices, is_ascending).enumerate();
+        let read_chunk = move |(position, index)| {
+            let blob = self.clone();
+            let read = read_range(get_byte_range(blob.reference.length, index));
+            async move {
+                let chunk = read.await?;
+                if !blob.contains_chunk(index, &chunk) {
+                    let message =
+                        format!("chunk {index} of blob {} has changed", blob.reference.hash);
+                    return Err(Status::data_loss(message));
+                }
+                Ok(stream::iter(
+                    blob.frame_chunk(index, chunk, position == 0).map(Ok),
+                ))
+            }
+        };
+        stream::iter(chaining_values.map(Ok))
+            .chain(stream::iter(positions).then(read_chunk).try_flatten())
+    }
+
+    /// Returns the chaining values if `request` asks for them, the chunks that it asks for, and whether they ascend.
+    fn plan_read(&self, request: ReadBlob) -> (Option<Bytes>, Range<usize>, bool) {
+        let is_ascending = matches!(request, ReadBlob::Probe { .. });
+        let (chaining_values, indices) = match request {
+            ReadBlob::Chunks(_, chunks) | ReadBlob::Probe { chunks, .. } => (None, chunks),
+            ReadBlob::ChainingValues(_) => (Some(self.chaining_values.clone()), 0..0),
+        };
+        let end = indices.end.min(count_chunks(self.reference.length));
+        (chaining_values, indices.start..end, is_ascending)
+    }
+
+    fn contains_chunk(&self, index: usize, chunk: &[u8]) -> bool {
+        let (values, _) = self.chaining_values.as_chunks();
+        let after = values.get(index + 1).unwrap_or(&self.reference.hash.0);
+        verify_chunk(self.reference.length, index, &values[index], chunk, after)
+    }
+
+    /// Returns the chaining value before the chunk at `index`, and the pieces of `chunk`.
+    fn frame_chunk(
+        &self,
+        index: usize,
+        mut chunk: Bytes,
+        is_first: bool,
+    ) -> impl Iterator<Item = Bytes> + Send + use<> {
+        let value_bytes = size_of::<ChainingValue>();
+        let value = (self.chaining_values).slice(index * value_bytes..(index + 1) * value_bytes);
+        let piece_bytes = if is_first {
+            FIRST_PIECE_BYTES
+        } else {
+            BLOB_CHUNK_BYTES
+        };
+        let split_piece =
+            move || (!chunk.is_empty()).then(|| chunk.split_to(chunk.len().min(piece_bytes)));
+        std::iter::once(value).chain(std::iter::from_fn(split_piece))
+    }
 }
 
 /// Returns `indices` in the order of a stream.
@@ -188,7 +254,7 @@ mod tests {
             for length in boundary.saturating_sub(65)..=boundary + 130 {
                 let prefix = bytes.slice(..length);
                 assert_eq!(
-                    ChunkedBlob::compute(prefix.clone()).reference,
+                    ChunkedBlob::compute(prefix.clone()).get_reference(),
                     BlobRef::compute(&prefix)
                 );
             }

@@ -5,10 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_proto::blob::ReadBlob;
-use proofgate_transport::Status;
+use proofgate_transport::{DownloadChunks, Status};
 use tokio::time::Instant;
 
 const WINDOW: Duration = Duration::from_millis(250);
@@ -28,10 +27,8 @@ struct Usage {
     peak_rate: Option<f64>,
 }
 
-struct TrackedStream<I> {
-    pieces: I,
-    load: StreamLoad,
-}
+/// Counts as a stream until it is dropped.
+struct TrackedStream(StreamLoad);
 
 impl StreamLoad {
     /// Declines a probe if an equal share of this node's rate is below the probe's minimum.
@@ -54,24 +51,22 @@ impl StreamLoad {
     }
 
     /// Counts `pieces` as a stream until the result is dropped.
-    pub fn track_stream<I: Iterator<Item = Bytes>>(
-        &self,
-        pieces: I,
-    ) -> impl Iterator<Item = Bytes> + use<I> {
+    pub fn track_stream(&self, pieces: DownloadChunks) -> DownloadChunks {
+        let stream = self.start_stream();
+        pieces.observe_chunks(move |piece| stream.record_piece(piece.len()))
+    }
+
+    fn start_stream(&self) -> TrackedStream {
         self.0.lock().stream_count += 1;
-        let load = self.clone();
-        TrackedStream { pieces, load }
+        TrackedStream(self.clone())
     }
 }
 
-impl<I: Iterator<Item = Bytes>> Iterator for TrackedStream<I> {
-    type Item = Bytes;
-
-    fn next(&mut self) -> Option<Bytes> {
-        let (piece, now) = (self.pieces.next()?, Instant::now());
-        let usage = &mut *self.load.0.lock();
+impl TrackedStream {
+    fn record_piece(&self, length: usize) {
+        let (usage, now) = (&mut *self.0.0.lock(), Instant::now());
         let (start, byte_count) = usage.window.get_or_insert((now, 0));
-        *byte_count += piece.len();
+        *byte_count += length;
         if now >= *start + WINDOW {
             let rate = *byte_count as f64 / (now - *start).as_secs_f64();
             (usage.window, usage.peak_rate) = (
@@ -79,13 +74,12 @@ impl<I: Iterator<Item = Bytes>> Iterator for TrackedStream<I> {
                 Some(rate.max(usage.peak_rate.unwrap_or(0.0))),
             );
         }
-        Some(piece)
     }
 }
 
-impl<I> Drop for TrackedStream<I> {
+impl Drop for TrackedStream {
     fn drop(&mut self) {
-        let mut usage = self.load.0.lock();
+        let mut usage = self.0.0.lock();
         usage.stream_count -= 1;
         if usage.stream_count == 0 {
             *usage = Usage::default();
@@ -111,11 +105,10 @@ mod tests {
             })
             .is_ok()
         };
-        let start_stream = |_| load.track_stream(std::iter::repeat(Bytes::from(vec![0; 10_000])));
-        let mut streams: Vec<_> = (0..20).map(start_stream).collect();
-        streams[0].next();
+        let mut streams: Vec<_> = (0..20).map(|_| load.start_stream()).collect();
+        streams[0].record_piece(10_000);
         tokio::time::advance(Duration::from_secs(1)).await;
-        streams[1].next();
+        streams[1].record_piece(10_000);
         assert!(is_admitted(900) && !is_admitted(1_100));
         streams.truncate(MIN_STREAM_COUNT - 1);
         assert!(is_admitted(u64::MAX));

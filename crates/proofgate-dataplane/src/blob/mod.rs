@@ -19,6 +19,6 @@ mod pace;
 mod schedule;
 
 pub use cache::BlobCache;
-pub use chunks::{BLOB_CHUNK_BYTES, ChunkedBlob, count_chunks, hash_stream};
+pub use chunks::{BLOB_CHUNK_BYTES, ChunkIndex, ChunkedBlob, count_chunks};
 pub use download::{BlobDownload, OpeningStream, download_blob};
 pub use load::StreamLoad;

@@ -1,95 +1,296 @@
 //! The memory of all transfers into one node.
 //!
-//! A transfer reserves a working set and the smallest windows, in order of arrival. The remainder is
-//! shared equally as larger windows: one bounds the bytes that the sender may have in flight, and one
-//! the blocks that wait to be forwarded. No transfer waits for another node while it holds a reservation.
+//! A transfer reserves a working set and the smallest windows. Spare memory is shared equally as larger windows:
+//! one bounds the bytes that the sender may have in flight, and one the blocks that wait to be forwarded. No
+//! transfer waits for another node while it holds a reservation.
+//!
+//! Transfers wait in order of arrival, except that a bank falls behind by its *penalty*: the time for which it has
+//! kept others waiting in this round, less [`BLOCK_TIMEOUT`] for each block that it has delivered.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
 };
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use proofgate_core::BankId;
+use tokio::{sync::oneshot, time::Instant};
 
-use super::BLOCK_BYTES;
+use super::{BLOCK_BYTES, Origin};
 
-const KIB: usize = 1_024;
 const MIN_WINDOW_BYTES: usize = BLOCK_BYTES;
 /// This fills 1 Gbit/s at a round trip of 250 ms.
 pub(super) const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// While transfers wait for memory, a sender gets this long for each block. That is 0.42 Mbit/s.
+pub(super) const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait of a bank with this penalty is no backlog of the service. One outage of its link costs less.
+const MAX_EXCUSED_PENALTY: Duration = BLOCK_TIMEOUT.saturating_mul(2);
+/// Larger windows leave this fraction of the memory free for new transfers.
+const HEADROOM_DIVISOR: usize = 4;
+
+/// A bank, as the sender or through the copies of its body. No node can add to the penalty of its own uploads.
+pub(super) type Sender = (BankId, Origin);
 
 pub(super) struct Budget {
     capacity_bytes: usize,
-    kibibytes: Arc<Semaphore>,
-    active_count: AtomicUsize,
-    waiting_count: AtomicUsize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    used_bytes: usize,
+    active_count: usize,
+    /// The key is the penalty and the number of the arrival.
+    waiters: BTreeMap<(Duration, u64), Waiter>,
+    arrival_count: u64,
+    /// The total time in which transfers have waited, and when it was last updated.
+    contended_time: (Duration, Option<Instant>),
+    /// The latest round of any transfer. The penalties are of that round.
+    round: u64,
+    senders: HashMap<Sender, SenderUsage>,
+}
+
+#[derive(Default)]
+struct SenderUsage {
+    reservation_count: usize,
+    /// The time for which its ended transfers have held memory while others waited.
+    contended_time: Duration,
+    /// The most blocks that any of its transfers has reached.
+    block_count: usize,
+}
+
+struct Waiter {
+    request: MemoryRequest,
+    responder: oneshot::Sender<Reservation>,
+}
+
+/// What a transfer needs memory for.
+#[derive(Clone, Copy)]
+pub(super) struct MemoryRequest {
+    pub sender: Sender,
+    pub round: u64,
+    /// The end of the commitment and the proof.
+    pub proof_end: usize,
+    pub body_length: usize,
 }
 
 /// The memory of one transfer. It is returned on drop.
 pub(super) struct Reservation {
     budget: Arc<Budget>,
-    working_bytes: usize,
-    _permit: OwnedSemaphorePermit,
+    request: MemoryRequest,
+    /// The size of each of the two windows that the reservation covers.
+    window_bytes: usize,
+    initial_contended_time: Duration,
 }
 
-/// Counts one waiting transfer for as long as it lives.
-struct WaitingGuard<'a>(&'a Budget);
+/// Withdraws a waiter on drop.
+struct WaitingGuard<'a>(&'a Arc<Budget>, (Duration, u64));
+
+impl MemoryRequest {
+    /// The projector is smaller than the proof that it replaces.
+    fn get_working_bytes(&self) -> usize {
+        self.proof_end + self.body_length.min(BLOCK_BYTES)
+    }
+
+    fn count_bytes(&self, window_bytes: usize) -> usize {
+        self.get_working_bytes() + self.body_length.min(2 * window_bytes)
+    }
+}
+
+impl State {
+    /// Returns the total time in which transfers have waited. Call it before every change of the waiters.
+    fn update_contended_time(&mut self) -> Duration {
+        let ((total, updated_at), now) = (&mut self.contended_time, Instant::now());
+        if let Some(start) = updated_at.replace(now).filter(|_| !self.waiters.is_empty()) {
+            *total += now - start;
+        }
+        *total
+    }
+}
 
 impl Budget {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             capacity_bytes,
-            kibibytes: Arc::new(Semaphore::new(capacity_bytes / KIB)),
-            active_count: AtomicUsize::new(0),
-            waiting_count: AtomicUsize::new(0),
+            state: Mutex::default(),
         })
     }
 
     /// Returns whether transfers wait for memory.
-    pub fn is_exhausted(&self) -> bool {
-        self.waiting_count.load(Relaxed) > 0
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().waiters.is_empty()
     }
 
-    /// Waits for the memory to receive a body of `body_length` bytes, whose commitment and proof end at `proof_end`.
-    pub async fn reserve(self: &Arc<Self>, proof_end: usize, body_length: usize) -> Reservation {
-        // The projector is smaller than the proof that it replaces.
-        let working_bytes = proof_end + body_length.min(BLOCK_BYTES);
-        let needed_bytes = working_bytes + body_length.min(2 * MIN_WINDOW_BYTES);
-        let needed_kib = (needed_bytes.min(self.capacity_bytes) / KIB) as u32;
-        let permit = match self.kibibytes.clone().try_acquire_many_owned(needed_kib) {
-            Ok(permit) => permit,
-            Err(_) => {
-                self.waiting_count.fetch_add(1, Relaxed);
-                let _waiting = WaitingGuard(self);
-                let permit = self.kibibytes.clone().acquire_many_owned(needed_kib).await;
-                permit.expect("the semaphore is never closed")
+    /// Returns whether a transfer waits for memory through no fault of its bank.
+    pub fn is_exhausted(&self) -> bool {
+        let state = self.state.lock();
+        let has_memory =
+            |sender| (state.senders.get(&sender)).is_some_and(|it| it.reservation_count > 0);
+        let mut excused = state.waiters.range(..(MAX_EXCUSED_PENALTY, 0));
+        excused.any(|(_, waiter)| {
+            let (bank, _) = waiter.request.sender;
+            !has_memory((bank, Origin::Bank)) && !has_memory((bank, Origin::Node))
+        })
+    }
+
+    /// Waits for the memory of `request`.
+    pub async fn reserve(self: &Arc<Self>, request: MemoryRequest) -> Reservation {
+        let (responder, reservation) = oneshot::channel();
+        let key = self.update_state(|state| {
+            if request.round > state.round {
+                state.round = request.round;
+                for usage in state.senders.values_mut() {
+                    (usage.contended_time, usage.block_count) = Default::default();
+                }
             }
-        };
-        self.active_count.fetch_add(1, Relaxed);
-        Reservation {
-            budget: self.clone(),
-            working_bytes,
-            _permit: permit,
+            let usage = state.senders.entry(request.sender).or_default();
+            let allowance = BLOCK_TIMEOUT * usage.block_count as u32;
+            state.arrival_count += 1;
+            let key = (
+                usage.contended_time.saturating_sub(allowance),
+                state.arrival_count,
+            );
+            state.waiters.insert(key, Waiter { request, responder });
+            key
+        });
+        let _waiting = WaitingGuard(self, key);
+        reservation.await.expect("only its guard drops a waiter")
+    }
+
+    /// Runs `update`, and then serves the waiters for which there is memory.
+    fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut State) -> T) -> T {
+        let (mut guard, mut grants) = (self.state.lock(), Vec::new());
+        let state = &mut *guard;
+        let initial_contended_time = state.update_contended_time();
+        let output = update(state);
+        while let Some(first) = state.waiters.first_entry() {
+            let needed_bytes = first.get().request.count_bytes(MIN_WINDOW_BYTES);
+            // A transfer that needs more than the capacity runs alone.
+            if state.active_count > 0 && state.used_bytes + needed_bytes > self.capacity_bytes {
+                break;
+            }
+            let Waiter { request, responder } = first.remove();
+            state.used_bytes += needed_bytes;
+            state.active_count += 1;
+            state
+                .senders
+                .entry(request.sender)
+                .or_default()
+                .reservation_count += 1;
+            let reservation = Reservation {
+                budget: self.clone(),
+                request,
+                window_bytes: MIN_WINDOW_BYTES,
+                initial_contended_time,
+            };
+            grants.push((responder, reservation));
         }
+        // A reservation whose receiver is gone is dropped, which takes the lock.
+        drop(guard);
+        for (responder, reservation) in grants {
+            _ = responder.send(reservation);
+        }
+        output
     }
 }
 
 impl Reservation {
-    /// Returns the current size of each of the two windows.
-    pub fn get_window(&self) -> usize {
-        let share = self.budget.capacity_bytes / self.budget.active_count.load(Relaxed);
-        (share.saturating_sub(self.working_bytes) / 2).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    /// Notes that `block_count` blocks are written, and returns the new size of each of the two windows. The memory
+    /// for `credited_bytes`, which the sender may already send beyond the next block, stays reserved.
+    pub fn resize_window(&mut self, block_count: usize, credited_bytes: usize) -> usize {
+        let (request, capacity_bytes) = (self.request, self.budget.capacity_bytes);
+        self.budget.update_state(|state| {
+            let usage = state.senders.entry(request.sender).or_default();
+            usage.block_count = usage.block_count.max(block_count);
+            let share =
+                (capacity_bytes / state.active_count).saturating_sub(request.get_working_bytes());
+            let free_bytes = (capacity_bytes - capacity_bytes / HEADROOM_DIVISOR)
+                .saturating_sub(state.used_bytes);
+            let max_bytes = match state.waiters.is_empty() {
+                true => self.window_bytes + free_bytes / 2,
+                false => 0,
+            };
+            let window = (share / 2)
+                .min(max_bytes)
+                .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            state.used_bytes -= request.count_bytes(self.window_bytes);
+            self.window_bytes = window.max(credited_bytes);
+            state.used_bytes += request.count_bytes(self.window_bytes);
+            window
+        })
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.active_count.fetch_sub(1, Relaxed);
+        self.budget.update_state(|state| {
+            state.used_bytes -= self.request.count_bytes(self.window_bytes);
+            state.active_count -= 1;
+            let usage = state.senders.entry(self.request.sender).or_default();
+            usage.reservation_count -= 1;
+            usage.contended_time += state.contended_time.0 - self.initial_contended_time;
+        });
     }
 }
 
 impl Drop for WaitingGuard<'_> {
     fn drop(&mut self) {
-        self.0.waiting_count.fetch_sub(1, Relaxed);
+        self.0.update_state(|state| state.waiters.remove(&self.1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const MIN_BYTES: usize = 4 * BLOCK_BYTES;
+
+    fn create_request(bank: u32) -> MemoryRequest {
+        MemoryRequest {
+            sender: (BankId(bank), Origin::Bank),
+            round: 1,
+            proof_end: BLOCK_BYTES,
+            body_length: 1 << 30,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bank_that_kept_others_waiting_goes_last_and_shows_no_backlog() {
+        let budget = Budget::new(MIN_BYTES);
+        let reserve = |bank| {
+            let mut waiter = budget.reserve(create_request(bank)).boxed();
+            assert!((&mut waiter).now_or_never().is_none());
+            waiter
+        };
+        let slow = budget.reserve(create_request(1)).await;
+        let own = reserve(1);
+        assert!(budget.has_waiters() && !budget.is_exhausted());
+        drop(own);
+        let second = reserve(2);
+        assert!(budget.is_exhausted());
+        tokio::time::advance(MAX_EXCUSED_PENALTY).await;
+        drop(slow);
+        let (second, mut slow) = (second.await, reserve(1));
+        assert!(!budget.is_exhausted());
+        let third = reserve(3);
+        drop(second);
+        assert!((&mut slow).now_or_never().is_none());
+        drop(third.await);
+        slow.await;
+    }
+
+    #[tokio::test]
+    async fn windows_that_were_granted_stay_within_the_capacity() {
+        const CAPACITY_BYTES: usize = 100 * MIN_BYTES;
+        let (budget, mut reservations, mut total_bytes) =
+            (Budget::new(CAPACITY_BYTES), Vec::new(), 0);
+        while let Some(mut reservation) = budget.reserve(create_request(1)).now_or_never() {
+            total_bytes += create_request(1).count_bytes(reservation.resize_window(0, 0));
+            reservations.push(reservation);
+        }
+        assert!(reservations.len() > 25 && total_bytes <= CAPACITY_BYTES);
     }
 }

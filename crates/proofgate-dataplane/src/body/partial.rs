@@ -49,7 +49,7 @@ const UNPACED_RESUMPTION_COUNT: u32 = 4;
 const MAX_REHASH_BYTES_PER_SECOND: f64 = 20e6;
 
 /// Who sends a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Origin {
     /// Its bank.
     Bank,

@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer,
     blocks::{Block, BlockAssembler},
-    budget::Reservation,
+    budget::{BLOCK_TIMEOUT, MemoryRequest, Reservation},
     layout::PREFIX_BYTES,
     partial::{Entry, Origin, Partial},
     round::CheckedBody,
@@ -54,6 +54,8 @@ pub struct Receiver {
     record: Arc<Record>,
     origin: Origin,
     claim_number: u64,
+    /// The time for which it has waited for the sender since the latest whole block.
+    block_wait: Duration,
     entry: Arc<Entry>,
     claims: watch::Receiver<(u64, Option<Origin>)>,
     /// `None` if the body is durable already.
@@ -105,6 +107,7 @@ impl Receiver {
             record,
             origin,
             claim_number,
+            block_wait: Duration::ZERO,
             claims,
             writer,
         };
@@ -119,12 +122,13 @@ impl Receiver {
             sleep_until(time).await;
         }
         let (parameters, segment) = (&bodies.context.parameters, &bodies.segment);
-        let reservation = (bodies.resources.budget)
-            .reserve(
-                Body::get_proof_end(parameters),
-                Body::get_length(parameters),
-            )
-            .await;
+        let request = MemoryRequest {
+            sender: (id.bank, origin),
+            round: bodies.context.round,
+            proof_end: Body::get_proof_end(parameters),
+            body_length: Body::get_length(parameters),
+        };
+        let reservation = bodies.resources.budget.reserve(request).await;
         let mut resumed = None;
         if let Some(record) = partial.record.clone().filter(|_| !is_restart) {
             let owner = bodies.clone();
@@ -157,6 +161,11 @@ impl Receiver {
         &self.record
     }
 
+    /// Returns whether the body is durable already.
+    pub fn is_durable(&self) -> bool {
+        self.writer.is_none()
+    }
+
     /// Reads the remainder of the body from `chunks`, and grants the sender credit through `transfer`.
     pub async fn receive(
         mut self,
@@ -186,8 +195,13 @@ impl Receiver {
         let mut assembler =
             BlockAssembler::new(bodies.segment.clone(), self.record.count_written_blocks());
         while !assembler.is_complete() {
-            let range = layout.get_payload_range(self.record.count_written_blocks());
-            let window = writer.reservation.get_window();
+            let block_count = self.record.count_written_blocks();
+            let range = layout.get_payload_range(block_count);
+            let credited_bytes = (credit.limit as usize).saturating_sub(range.end);
+            let window = writer
+                .reservation
+                .resize_window(block_count, credited_bytes);
+            self.block_wait = Duration::ZERO;
             let limit = length.min(range.end + window) as u64;
             let is_due = credit.limit < length.min(range.end + window / 2) as u64;
             credit.written_bytes = range.start as u64;
@@ -235,17 +249,24 @@ impl Receiver {
         writer.finish().map_err(map_error)
     }
 
-    /// Waits for the sender's next bytes, unless a newer transfer takes over or the bank stays silent.
+    /// Waits for the sender's next bytes, unless a newer transfer takes over the bank stays silent, or other
+    /// transfers wait for the memory of a sender that is too slow.
     async fn read_piece(
         &mut self,
         bodies: &RoundBodies,
         chunks: &mut ChunkReader,
     ) -> Result<Bytes, Status> {
-        let start = Instant::now();
+        let (start, budget) = (Instant::now(), &bodies.resources.budget);
         loop {
+            if self.block_wait + start.elapsed() >= BLOCK_TIMEOUT && budget.has_waiters() {
+                return Err(Status::deadline_exceeded(format!(
+                    "a block of {BLOCK_BYTES} bytes took over {BLOCK_TIMEOUT:?} while other uploads wait for memory"
+                )));
+            }
             tokio::select! {
                 biased;
                 piece = chunks.read_piece() => {
+                    self.block_wait += start.elapsed();
                     return piece?.ok_or_else(|| Status::out_of_range("the body is shorter than announced"));
                 }
                 Ok(()) = self.claims.changed() => {}
@@ -259,7 +280,7 @@ impl Receiver {
             if newest_number != self.claim_number && !has_precedence {
                 return Err(Status::aborted("a newer upload of this body took over"));
             }
-            let idle_timeout = match bodies.resources.budget.is_exhausted() {
+            let idle_timeout = match budget.has_waiters() {
                 true => CONTENDED_IDLE_TIMEOUT,
                 false => IDLE_TIMEOUT,
             };

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::{Arc, Weak},
 };
 
@@ -82,11 +82,16 @@ impl RoundBodies {
 
     /// Returns the number of different bodies of `bank` that this process has begun to receive.
     pub fn count_entries(&self, bank: BankId) -> usize {
-        let [first, last] = [0, 0xff].map(|byte| SubmissionId {
-            bank,
-            digest: Digest([byte; 32]),
-        });
-        self.entries.lock().range(first..=last).count()
+        self.entries.lock().range(get_id_range(bank)).count()
+    }
+
+    /// Counts the body `id` as begun, unless its bank has `limit` others. Returns whether it counts.
+    pub fn try_add_entry(&self, id: SubmissionId, limit: usize) -> bool {
+        let mut entries = self.entries.lock();
+        if entries.range(get_id_range(id.bank)).count() < limit {
+            entries.entry(id).or_default();
+        }
+        entries.contains_key(&id)
     }
 
     /// Returns the record of the durable body `id`.
@@ -216,6 +221,14 @@ impl RoundBodies {
             );
         }
     }
+}
+
+fn get_id_range(bank: BankId) -> RangeInclusive<SubmissionId> {
+    let [first, last] = [0, 0xff].map(|byte| SubmissionId {
+        bank,
+        digest: Digest([byte; 32]),
+    });
+    first..=last
 }
 
 /// Group commit: the bodies that arrive during one sync share the next.

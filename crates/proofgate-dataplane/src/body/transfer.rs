@@ -9,14 +9,18 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::Principal;
 use proofgate_proto::upload::{Credit, Upload, UploadStatus};
-use proofgate_transport::{ChunkReader, Endpoint, InterimSender};
+use proofgate_transport::{ChunkReader, Endpoint, InterimSender, UnreadLimit};
 use tokio::time::Instant;
 
 use super::partial::Entry;
 
+/// The prefixes of a sender's chunks may add one byte to this many of the body.
+const FRAMING_RATIO: usize = 16;
+
 /// The progress of one [`Upload`] call. Whenever it does not wait for the sender's bytes, it is blocked.
 pub struct Transfer {
     statuses: InterimSender<Upload>,
+    unread_limit: UnreadLimit,
     state: Mutex<State>,
 }
 
@@ -73,6 +77,7 @@ impl Transfer {
     pub fn new(chunks: &ChunkReader) -> Self {
         Self {
             statuses: chunks.get_interim_sender(),
+            unread_limit: chunks.get_unread_limit(),
             state: Mutex::new(State {
                 credit: None,
                 partners: Vec::new(),
@@ -163,6 +168,8 @@ impl Transfer {
     }
 
     pub(super) fn set_credit(&self, credit: Credit) {
+        let credited_bytes = credit.limit.saturating_sub(credit.written_bytes) as usize;
+        (self.unread_limit).set_limit(credited_bytes + credited_bytes / FRAMING_RATIO);
         let mut state = self.state.lock();
         state.received_bytes = state.received_bytes.max(credit.written_bytes);
         state.credit = Some(credit);

@@ -2,5 +2,6 @@
 
 mod fixture;
 mod reserve;
+mod slow_senders;
 mod store;
 mod transfers;

@@ -20,7 +20,7 @@ use tokio::time::timeout_at;
 use super::{
     blobs::BlobStore,
     distributor::ResultDistributor,
-    enrollment::{RosterIndex, check_enrolled},
+    enrollment::RosterIndex,
     intake::{Intake, get_wait_end},
     round_reads::RoundReads,
 };
@@ -56,7 +56,6 @@ impl BankApi {
 
 async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<RoundInfo, Status> {
     let received_at = std::time::Instant::now();
-    check_enrolled(&api.replica, &peer).await?;
     let announced = api
         .applied
         .wait_for_round_numbers(|round_numbers| round_numbers.announced >= request.min_round);
@@ -113,10 +112,9 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
 
 async fn get_round_requirements(
     api: Arc<BankApi>,
-    peer: Peer,
+    _: Peer,
     _: GetRoundRequirements,
 ) -> Result<RoundRequirements, Status> {
-    check_enrolled(&api.replica, &peer).await?;
     let state = api.applied.read();
     let subset_count = state.committees.get_latest().count_subsets();
     let total_weight = (state.roster).compute_max_total_weight(state.resolve_next_sizes().as_ref());
@@ -152,10 +150,9 @@ async fn get_outcomes(
 
 async fn get_announcement(
     api: Arc<BankApi>,
-    peer: Peer,
+    _: Peer,
     request: GetAnnouncement,
 ) -> Result<Result<Arc<Endorsed<Announcement>>, Refusal>, Status> {
-    check_enrolled(&api.replica, &peer).await?;
     api.replica.catch_up().await?;
     let state = api.applied.read();
     match state.get_round(request.round) {
@@ -168,10 +165,9 @@ async fn get_announcement(
 
 async fn list_certificates(
     api: Arc<BankApi>,
-    peer: Peer,
+    _: Peer,
     request: ListCertificates,
 ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
-    check_enrolled(&api.replica, &peer).await?;
     api.round_reads.catch_up().await?;
     let skipped_count = request.first_round.saturating_sub(1) as usize;
     Ok(api
@@ -202,7 +198,6 @@ async fn wait_for_round_end(
     let wait_end = get_wait_end(request.wait_ms);
     let applied = &api.applied;
     let bank = BankId(peer.principal.id);
-    check_enrolled(&api.replica, &peer).await?;
     api.replica.wait_for_barrier(request.min_log_index).await?;
     let list_own_sources = || {
         list_live_sources(
@@ -246,7 +241,8 @@ async fn wait_for_round_end(
     let model = certificate.statement.state.model;
     let is_inline = !is_streamed(model) && api.distributor.is_public(model);
     let model = if is_inline {
-        api.blobs.get_blob(model).await.ok()
+        _ = api.distributor.load_current_blob(model).await;
+        api.blobs.read_small_blob(model).await
     } else {
         None
     };

@@ -1,31 +1,47 @@
 //! Files named by their hash. Every read checks the hash, so a corrupt file counts as missing.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io::{self, ErrorKind, Read},
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::Context;
+use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use proofgate_core::{BlobRef, Digest};
-use proofgate_dataplane::blob::{ChunkedBlob, hash_stream};
+use proofgate_dataplane::blob::{ChunkIndex, ChunkedBlob};
+use proofgate_proto::blob::ReadBlob;
+use proofgate_transport::{DownloadChunks, Status};
+use tokio::sync::Semaphore;
 
 use super::model_parts::{FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile};
 use crate::{
     failpoint,
     files::{prepare_directory, write_durably},
-    node::run_blocking,
+    node::{run_blocking, to_retry},
 };
 
 const DIRECTORY_NAME: &str = "blobs";
+/// The threads that hash a file for its readers, and those that read chunks for them.
+const MAX_HASHERS: usize = 2;
+const MAX_READERS: usize = 8;
+
+/// Readers of one file share one pass over it.
+type SharedIndex = Arc<tokio::sync::Mutex<Option<ChunkIndex>>>;
 
 pub(super) struct BlobFiles {
     pub directory: PathBuf,
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<PathBuf>>,
+    indexes: Mutex<HashMap<BlobRef, SharedIndex>>,
+    hashers: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
     report_corruption: Box<dyn Fn(String) + Send + Sync>,
 }
 
@@ -40,6 +56,9 @@ impl BlobFiles {
         Ok(Arc::new(Self {
             directory,
             garbage: Mutex::default(),
+            indexes: Mutex::default(),
+            hashers: Semaphore::new(MAX_HASHERS).into(),
+            readers: Semaphore::new(MAX_READERS).into(),
             report_corruption: Box::new(report_corruption),
         }))
     }
@@ -84,8 +103,70 @@ impl BlobFiles {
 
     /// Returns whether the files of `blob` are intact, without holding it in memory.
     pub async fn verify_file(self: Arc<Self>, blob: BlobRef) -> bool {
-        let hash = |reader: &mut dyn Read, length| Ok((hash_stream(reader, length)?, ()));
-        run_blocking(move || self.read_checked(blob, hash).is_some()).await
+        run_blocking(move || self.compute_index(blob).is_some()).await
+    }
+
+    /// Returns the stream that `request` asks for, if its blob is intact. It holds one chunk in memory at a
+    /// time, and no open file.
+    pub async fn answer_read(self: Arc<Self>, request: ReadBlob) -> Option<DownloadChunks> {
+        let blob = request.get_blob();
+        let index = self.clone().find_index(blob).await?;
+        let files = self.clone();
+        let chunks = index.answer_read(request, move |range| {
+            files.clone().read_range(blob.hash, range)
+        });
+        // The next reader checks the whole file, and sets it aside if it is corrupt.
+        let forget_index = move |_: &Status| _ = self.indexes.lock().remove(&blob);
+        Some(DownloadChunks::from_stream(
+            chunks.inspect_err(forget_index),
+        ))
+    }
+
+    /// The blocking thread owns the lock and the permit, so a cancelled call starts no second pass.
+    async fn find_index(self: Arc<Self>, blob: BlobRef) -> Option<ChunkIndex> {
+        let shared = self.indexes.lock().entry(blob).or_default().clone();
+        let mut index = shared.lock_owned().await;
+        let threads = if index.is_some() {
+            &self.readers
+        } else {
+            &self.hashers
+        };
+        let permit = threads.clone().acquire_owned().await;
+        run_blocking(move || {
+            let _permit = permit;
+            let known = index.take().filter(|_| self.has_blob(blob.hash));
+            *index = known.or_else(|| self.compute_index(blob));
+            index.clone()
+        })
+        .await
+    }
+
+    fn compute_index(&self, blob: BlobRef) -> Option<ChunkIndex> {
+        self.read_checked(blob, |reader, length| {
+            ChunkIndex::compute(reader, length).map(|index| (index.get_reference(), index))
+        })
+    }
+
+    async fn read_range(
+        self: Arc<Self>,
+        hash: Digest,
+        range: Range<usize>,
+    ) -> Result<Bytes, Status> {
+        let permit = self.readers.clone().acquire_owned().await;
+        let read = move || {
+            let (_permit, [path, trained_path]) = (permit, self.get_paths(hash));
+            let (offset, mut bytes) = (range.start as u64, vec![0; range.len()]);
+            if let Ok(file) = File::open(path) {
+                file.read_exact_at(&mut bytes, offset)?;
+            } else {
+                let (mut reader, _) = TrainedFile::open(&trained_path)?.open_model()?;
+                reader.skip_bytes(offset)?;
+                reader.read_exact(&mut bytes)?;
+            }
+            io::Result::Ok(bytes.into())
+        };
+        (run_blocking(read).await)
+            .map_err(|error| to_retry(format!("cannot read blob {hash}: {error}")))
     }
 
     /// Passes the stored bytes and their length to `read`, and returns its output if it has found `blob`.
@@ -143,6 +224,7 @@ impl BlobFiles {
         file_names: &[String],
         referenced: &HashSet<Digest>,
     ) -> io::Result<()> {
+        (self.indexes.lock()).retain(|blob, _| referenced.contains(&blob.hash));
         let (mut unreferenced, mut frozen_paths) = (HashSet::new(), Vec::new());
         let mut has_unreadable_model = false;
         for name in file_names {
@@ -191,7 +273,6 @@ pub(super) fn get_blob_path(data_directory: &Path, hash: Digest) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use proofgate_model::{Dtype, Model, TensorView};
     use tempfile::TempDir;
 
@@ -278,6 +359,18 @@ mod tests {
         wrong_length.length += 1;
         assert!(!fixture.files.clone().verify_file(wrong_length).await);
         assert!(fixture.alarms.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn every_range_of_a_stored_blob_can_be_read() {
+        let fixture = Fixture::create();
+        for bytes in [create_model(1.0, 0), create_model(1.0, 0).slice(..3_000)] {
+            let hash = fixture.write_model(&bytes).hash;
+            for start in (0..2_900).step_by(37).chain([bytes.len() - 100]) {
+                let read = fixture.files.clone().read_range(hash, start..start + 100);
+                assert_eq!(read.await.unwrap(), bytes[start..start + 100]);
+            }
+        }
     }
 
     #[tokio::test]

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use proofgate_core::{BlobRef, Principal, timeouts::compute_blob_store_timeout};
 use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
-use proofgate_transport::{Endpoint, Peer, Status, call_hedged};
+use proofgate_proto::blob::ReadBlob;
+use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
 use tokio::time::{sleep, timeout};
 
 use super::blob_files::BlobFiles;
@@ -81,14 +82,22 @@ impl BlobStore {
         self.applied.list_peers(self.node.principal)
     }
 
-    /// Returns `blob` from memory or from the disk.
-    pub async fn find_local_blob(&self, blob: BlobRef) -> Option<ChunkedBlob> {
-        if let Some(cached) = self.cache.get(blob) {
-            return Some(cached);
-        }
-        let stored = self.files.clone().read_file(blob).await?;
-        self.cache.insert(stored.clone());
-        Some(stored)
+    /// Returns the stream that `request` asks for, from memory or from the disk. No reader changes what is in memory.
+    pub async fn answer_read(&self, request: ReadBlob) -> Option<DownloadChunks> {
+        let chunks = match self.cache.answer_read(&request) {
+            Some(chunks) => chunks,
+            None => self.files.clone().answer_read(request).await?,
+        };
+        Some(self.load.track_stream(chunks))
+    }
+
+    /// Returns a `blob` that is small enough to copy for one caller, from memory or from the disk.
+    pub async fn read_small_blob(&self, blob: BlobRef) -> Option<Bytes> {
+        let stored = match self.cache.get(blob) {
+            Some(cached) => cached,
+            None => self.files.clone().read_file(blob).await?,
+        };
+        Some(stored.as_bytes().clone())
     }
 
     /// Deletes a blob that nothing refers to. If that fails, a later collection deletes it.
@@ -115,41 +124,40 @@ impl BlobStore {
 
     /// Returns `blob` from memory, from the disk or from another coordinator.
     pub async fn get_blob(&self, blob: BlobRef) -> Result<Bytes, Status> {
-        Ok(self.get_chunked_blob(blob).await?.as_bytes().clone())
+        let stored = match self.cache.get(blob) {
+            Some(cached) => cached,
+            None => self.get_blob_from(blob, self.list_holders()).await?,
+        };
+        Ok(stored.as_bytes().clone())
     }
 
-    pub async fn get_chunked_blob(&self, blob: BlobRef) -> Result<ChunkedBlob, Status> {
-        match self.cache.get(blob) {
-            Some(bytes) => Ok(bytes),
-            None => {
-                // A coordinator that is being replaced may be the last holder of the latest model.
-                let mut sources = self.list_peers();
-                sources.extend(
-                    self.applied
-                        .read()
-                        .list_leavers()
-                        .map(proofgate_proto::get_endpoint),
-                );
-                self.get_blob_from(blob, sources).await
-            }
-        }
+    fn list_holders(&self) -> Vec<Endpoint> {
+        // A coordinator that is being replaced may be the last holder of the latest model.
+        let mut sources = self.list_peers();
+        let state = self.applied.read();
+        sources.extend(state.list_leavers().map(proofgate_proto::get_endpoint));
+        sources
+    }
+
+    async fn download_blob(
+        &self,
+        blob: BlobRef,
+        mut sources: Vec<Endpoint>,
+    ) -> Result<ChunkedBlob, Status> {
+        (self.leader_connection.get_state().view).sort_live_first(&mut sources);
+        let download = download_blob(&self.node.client, &sources, blob).await;
+        download.map_err(|status| to_retry(status.message()))
     }
 
     pub async fn get_blob_from(
         &self,
         blob: BlobRef,
-        mut sources: Vec<Endpoint>,
+        sources: Vec<Endpoint>,
     ) -> Result<ChunkedBlob, Status> {
         let load = async {
-            self.leader_connection
-                .get_state()
-                .view
-                .sort_live_first(&mut sources);
             match self.files.clone().read_file(blob).await {
                 Some(bytes) => Ok(bytes),
-                None => download_blob(&self.node.client, &sources, blob)
-                    .await
-                    .map_err(|status| to_retry(status.message())),
+                None => self.download_blob(blob, sources).await,
             }
         };
         self.cache.get_or_load(blob, load).await
@@ -233,8 +241,13 @@ impl BlobStore {
             .into_iter()
             .filter(|blob| !self.files.has_blob(blob.hash))
         {
-            if let Ok(bytes) = self.get_blob(blob).await {
-                self.write_blob(blob, bytes).await?;
+            // Earlier models do not enter the cache, so only one is in memory at a time.
+            let stored = match self.cache.get(blob) {
+                Some(cached) => Ok(cached),
+                None => self.download_blob(blob, self.list_holders()).await,
+            };
+            if let Ok(stored) = stored {
+                self.write_blob(blob, stored.as_bytes().clone()).await?;
             }
         }
         Ok(())

@@ -2,24 +2,15 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use proofgate_core::{Certificate, Endorsed, Role};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
-use proofgate_transport::{Peer, Router, Status};
+use proofgate_transport::{DownloadChunks, Peer, Router, Status};
 
-use super::{
-    blobs::BlobStore, distributor::ResultDistributor, enrollment::check_enrolled,
-    round_reads::RoundReads,
-};
-use crate::{
-    delivery::stream_result,
-    node::{Node, check_not_revoked},
-    raft::Replica,
-};
+use super::{blobs::BlobStore, distributor::ResultDistributor, round_reads::RoundReads};
+use crate::node::Node;
 
 pub(super) struct BankDelivery {
     pub node: Arc<Node>,
-    pub replica: Arc<Replica>,
     pub round_reads: Arc<RoundReads>,
     pub distributor: Arc<ResultDistributor>,
     pub blobs: Arc<BlobStore>,
@@ -31,60 +22,59 @@ impl BankDelivery {
             .route_download(self, handle_read)
             .route_download(self, handle_subscription)
     }
+
+    async fn answer_public_read(
+        &self,
+        request: ReadBlob,
+    ) -> Result<Option<DownloadChunks>, Status> {
+        let blob = request.get_blob();
+        if !self.distributor.is_public(blob) {
+            return Ok(None);
+        }
+        if let Some(chunks) = self.blobs.answer_read(request.clone()).await {
+            return Ok(Some(chunks));
+        }
+        self.distributor.load_current_blob(blob).await?;
+        Ok(self.blobs.answer_read(request).await)
+    }
 }
 
 async fn handle_read(
     delivery: Arc<BankDelivery>,
     peer: Peer,
     request: ReadBlob,
-) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+) -> Result<((), DownloadChunks), Status> {
     delivery.blobs.load.admit_read(&request)?;
-    let blob = request.get_blob();
+    let (blob, role) = (request.get_blob(), peer.principal.role);
+    let is_supplied = role == Role::Ingest && delivery.distributor.is_supplied(blob);
+    let chunks = if role == Role::Coordinator || is_supplied {
+        // A peer gets only what is here, or two coordinators could wait for each other.
+        delivery.blobs.answer_read(request).await
+    } else {
+        if !delivery.distributor.is_public(blob) {
+            delivery.round_reads.catch_up().await?;
+        }
+        delivery.answer_public_read(request).await?
+    };
     let not_found = || {
         Status::not_found(format!(
             "coordinator {} does not serve blob {}",
             delivery.node.principal.id, blob.hash
         ))
     };
-    let (role, blobs) = (peer.principal.role, &delivery.blobs);
-    let is_supplied = role == Role::Ingest && delivery.distributor.is_supplied(blob);
-    let stored = if role == Role::Coordinator || is_supplied {
-        // A peer gets only what is here, or two coordinators could wait for each other.
-        blobs.find_local_blob(blob).await.ok_or_else(not_found)?
-    } else {
-        check_enrolled(&delivery.replica, &peer).await?;
-        if !delivery.distributor.is_public(blob) {
-            delivery.round_reads.catch_up().await?;
-        }
-        if delivery.distributor.is_public(blob) {
-            delivery.blobs.get_chunked_blob(blob).await?
-        } else {
-            return Err(not_found());
-        }
-    };
-    Ok(((), blobs.load.track_stream(stored.answer_read(request))))
+    Ok(((), chunks.ok_or_else(not_found)?))
 }
 
 async fn handle_subscription(
     delivery: Arc<BankDelivery>,
-    peer: Peer,
+    _: Peer,
     request: SubscribeToResult,
-) -> Result<
-    (
-        Arc<Endorsed<Certificate>>,
-        impl Iterator<Item = Bytes> + Send + use<>,
-    ),
-    Status,
-> {
-    let applied = &delivery.replica.applied;
-    check_enrolled(&delivery.replica, &peer).await?;
+) -> Result<(Arc<Endorsed<Certificate>>, DownloadChunks), Status> {
     delivery
         .distributor
         .wait_for_certificate(request.round)
         .await;
     delivery.distributor.wait_until_supplied().await;
-    // The caller may have been revoked while it waited.
-    check_not_revoked(&applied.read().roster.exclusions, &peer)?;
     let not_found = || {
         Status::not_found(format!(
             "the result of round {} is not retained",
@@ -95,13 +85,12 @@ async fn handle_subscription(
         .distributor
         .find_certificate(request.round)
         .ok_or_else(not_found)?;
-    let blob = match request.select_blob(&certificate.statement) {
-        Some(blob) if !delivery.distributor.is_public(blob) => return Err(not_found()),
-        Some(blob) => Some(delivery.blobs.get_chunked_blob(blob).await?),
-        None => None,
+    let chunks = match request.select_blob(&certificate.statement) {
+        Some(blob) => {
+            let read = delivery.answer_public_read(ReadBlob::Chunks(blob, 0..usize::MAX));
+            read.await?.ok_or_else(not_found)?
+        }
+        None => std::iter::empty().into(),
     };
-    Ok((
-        certificate,
-        delivery.blobs.load.track_stream(stream_result(blob)),
-    ))
+    Ok((certificate, chunks))
 }

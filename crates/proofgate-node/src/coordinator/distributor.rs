@@ -6,7 +6,8 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use proofgate_core::{
-    BlobRef, Certificate, Endorsed, Principal, Role, state::Round, timeouts::CALL_TIMEOUT,
+    BlobRef, Certificate, Endorsed, ModelState, Principal, Role, state::Round,
+    timeouts::CALL_TIMEOUT,
 };
 use proofgate_transport::{Endpoint, Peer, Status};
 use tokio::{sync::watch, task::JoinHandle, time::sleep};
@@ -68,6 +69,20 @@ impl ResultDistributor {
         self.blobs.is_public(blob)
             || (self.pushed.is_result(blob)
                 && self.pushed.get().is_some_and(|latest| is_ahead(&latest)))
+    }
+
+    /// Copies `blob` from another coordinator if it is among those that all banks need now. Maintenance copies the others.
+    pub async fn load_current_blob(&self, blob: BlobRef) -> Result<(), Status> {
+        let is_current = self.pushed.is_result(blob) || {
+            let state = self.applied.read();
+            let is_model =
+                |(model, _): (ModelState, _)| model.list_blobs().into_iter().any(|it| it == blob);
+            state.model.is_some_and(is_model)
+        };
+        if is_current {
+            self.blobs.get_blob(blob).await?;
+        }
+        Ok(())
     }
 
     /// Returns the certificate of `round` that banks may have, in the log or not.
@@ -209,7 +224,7 @@ impl ResultDistributor {
         push: &PushResult,
     ) -> Vec<(Principal, JoinHandle<()>)> {
         let view = &self.leader_connection.get_state().view;
-        let nodes = view.ingest.iter().map(|ingest| ingest.endpoint.clone());
+        let nodes = view.list_registered_ingest().cloned();
         let send = |node: Endpoint| {
             let (client, push) = (self.node.client.clone(), push.clone());
             let receiver = node.principal;

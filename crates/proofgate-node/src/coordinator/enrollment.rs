@@ -2,31 +2,31 @@
 
 use std::sync::{Arc, Weak};
 
-use proofgate_core::{BankId, Role, state::Roster};
-use proofgate_transport::{Peer, Status};
+use proofgate_core::{
+    BankId,
+    state::{ClusterState, Operation, Roster},
+};
+use proofgate_transport::Peer;
 
-use crate::raft::Replica;
+/// Returns whether `peer`, a bank, has the enrolled key of its id.
+pub(super) fn is_enrolled(state: &ClusterState, peer: &Peer) -> bool {
+    let bank = BankId(peer.principal.id);
+    state.roster.find_bank(bank, peer.public_key).is_some()
+}
 
-/// Denies a bank that has a certificate but is not enrolled.
-pub(super) async fn check_enrolled(replica: &Replica, peer: &Peer) -> Result<(), Status> {
-    let is_member = || {
-        peer.principal.role != Role::Bank
-            || replica
-                .applied
-                .read()
-                .roster
-                .find_bank(BankId(peer.principal.id), peer.public_key)
-                .is_some()
-    };
-    if !is_member() {
-        replica.catch_up().await?;
-    }
-    is_member().then_some(()).ok_or_else(|| {
-        Status::permission_denied(format!(
-            "{} with key {} is not enrolled",
-            peer.principal, peer.public_key
-        ))
-    })
+/// Returns whether `peer`, a bank, has a revoked key of its own id. No order names the owner of a key that
+/// version 1 revoked.
+pub(super) fn has_former_key(state: &ClusterState, peer: &Peer) -> bool {
+    let (bank, key) = (BankId(peer.principal.id), peer.public_key);
+    let is_foreign = |&(owner, issued): &(BankId, _)| issued == key && owner != bank;
+    let mut orders = state.operator_chain.get_orders().iter();
+    state.roster.exclusions.revoked_keys.contains(&key)
+        && !orders.any(|order| match &order.statement.operation {
+            Operation::Enroll(banks) => banks.iter().any(is_foreign),
+            Operation::Upgrade(upgrade) => upgrade.banks.iter().any(is_foreign),
+            &Operation::RotateKey(owner, issued) => is_foreign(&(owner, issued)),
+            _ => false,
+        })
 }
 
 /// The sorted ids of the latest roster. Counting them for each bank would take quadratic time per round.

@@ -40,6 +40,7 @@ use tokio::{
 };
 
 use super::{
+    access::{AccessGuard, is_pinned_operator},
     blob_files::get_blob_path,
     signing::{LocalSigner, StoredSigner},
 };
@@ -139,6 +140,12 @@ pub(super) async fn run_suspended(
     let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
     let router =
         (evictor.add_routes(Router::new())).suspend_other_routes("an eviction is in progress");
+    let guard = AccessGuard {
+        applied,
+        committees: node.consortium.to_chain()?,
+        sources: None,
+    };
+    let router = guard.add_to(router);
     let authorize = move |peer: &Peer| evictor.authorize_peer(peer);
     tasks.serve(&node, node.bind_listener()?, router, authorize);
     node.run_until_signal(&mut tasks).await
@@ -236,21 +243,41 @@ impl Evictor {
 
     async fn read_transcript(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         ReadTranscript { with_receipts }: ReadTranscript,
     ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
         let describe = move |responder: &Responder, node: &Node| {
-            responder.describe_state(with_receipts, |blob| read_participants(node, blob))
+            if is_pinned_operator(responder.state, &peer) {
+                return responder
+                    .describe_state(with_receipts, |blob| read_participants(node, blob));
+            }
+            // If an order has added that operator, the coordinators that hold it hold all of this log too.
+            let state = ClusterState::new(&node.consortium);
+            let without_log = Responder {
+                state: &state,
+                ..*responder
+            };
+            let transcript = match responder.is_suspended {
+                true => without_log.describe_state(false, |_| None).transcript,
+                false => state.to_transcript(false),
+            };
+            MemberState {
+                transcript,
+                ..responder.describe_state(false, |_| None)
+            }
         };
         Ok(self.run_responder(describe).await)
     }
 
     async fn limit_seals(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         LimitSeals(last_round): LimitSeals,
     ) -> Result<SealProgress, Status> {
+        if !is_pinned_operator(&self.applied.read(), &peer) {
+            return (self.signer).run_step(|signer, _| Ok(signer.get_seal_progress()));
+        }
         failpoint::trigger("seals_limited");
         self.seal_limit_renewed.notify_one();
         (self.signer).run_step(|signer, _| Ok(signer.limit_seals(Some(last_round))))

@@ -14,7 +14,10 @@ use proofgate_proto::{
 use proofgate_transport::{Endpoint, Peer, Router, Status};
 use tokio::time::{Instant, timeout_at};
 
-use super::header_queue::HeaderQueue;
+use super::{
+    enrollment::{has_former_key, is_enrolled},
+    header_queue::HeaderQueue,
+};
 use crate::{
     failpoint,
     history::History,
@@ -97,6 +100,9 @@ async fn answer_submit(intake: &Intake, peer: Peer, submit: Submit) -> Result<Pr
             Refusal::from_malformed("failpoint"),
         )));
     }
+    if let Some(refusal) = intake.refuse_unenrolled(&peer, &submit).await? {
+        return Ok(Progress::Decided(Outcome::Refused(refusal)));
+    }
     let find_header = || {
         Principal::from(id.bank) == peer.principal
             && find_attempt(&intake.applied.read(), round, id).is_some()
@@ -145,23 +151,35 @@ async fn handle_sign_refusal(
     let (round, id) = (header.statement.round, header.statement.compute_id());
     let checked = check_signers(&header, commitment.as_deref(), &peer);
     let state = intake.applied.read();
-    // A revoked key learns nothing about the headers of its successor, and changes no record of it.
-    let is_revoked = super::revocation::is_revoked(&state, &peer);
-    if is_revoked && checked.is_err() {
+    if peer.principal != id.bank.into() {
         return Ok(None);
     }
-    let refusal = match find_attempt(&state, round, id).filter(|_| peer.principal == id.bank.into())
-    {
-        Some((_, attempt)) => attempt.get_refusal().cloned(),
-        None => checked
-            .and_then(|()| state.check_submit(&header, commitment.is_some()))
-            .err()
-            // Two coordinators sign, so the record of the refusal survives the loss of one.
-            .inspect(|refusal| {
-                if !is_revoked {
-                    intake.history.record_refusal(round, &peer, refusal)
-                }
-            }),
+    let attempt = find_attempt(&state, round, id).map(|(_, attempt)| attempt);
+    let is_own = checked.is_ok() && attempt.is_none_or(|it| it.header.key == peer.public_key);
+    let find_refusal = || match attempt {
+        Some(attempt) => attempt.get_refusal().cloned(),
+        None => (checked
+            .clone()
+            .and_then(|()| check_unlogged(&state, &header, commitment.as_deref())))
+        .err(),
+    };
+    let refusal = if is_enrolled(&state, &peer) {
+        // Two coordinators sign, so the record of the refusal survives the loss of one.
+        let record = |refusal: &_| intake.history.record_refusal(round, &peer, refusal);
+        let refusal = find_refusal();
+        refusal
+            .iter()
+            .filter(|_| attempt.is_none())
+            .for_each(record);
+        refusal
+    } else if !is_own {
+        None
+    } else if has_former_key(&state, &peer) {
+        find_refusal()
+    } else {
+        // A notice names no key, so it would be taken for one about the enrolled bank.
+        let is_id_free = !state.roster.banks.contains_key(&id.bank);
+        find_refusal().filter(|it| is_id_free && matches!(it, Refusal::UnknownBank { .. }))
     };
     drop(state);
     Ok(refusal.map(|refusal| {
@@ -173,6 +191,21 @@ async fn handle_sign_refusal(
             refusal,
         })
     }))
+}
+
+/// Checks whether to log a header that the log lacks. A commitment that is longer than the round's is refused
+/// without an entry, since the state would keep all of it as evidence.
+fn check_unlogged(
+    state: &ClusterState,
+    header: &BankSigned<Header>,
+    commitment: Option<&BankSigned<Commitment>>,
+) -> Result<(), Refusal> {
+    let round = state.check_submit(header, commitment.is_some())?;
+    let max_length = round.to_context().parameters.get_commitment_len();
+    match commitment.filter(|it| it.statement.bytes.len() > max_length) {
+        Some(commitment) => state.check_commitment(commitment).map(drop),
+        None => Ok(()),
+    }
 }
 
 fn check_signers(
@@ -220,6 +253,25 @@ impl Intake {
             .route(self, handle_submit)
     }
 
+    /// Returns the refusal for a caller whose key is not enrolled. It learns nothing of the bank that has its id.
+    async fn refuse_unenrolled(
+        &self,
+        peer: &Peer,
+        submit: &Submit,
+    ) -> Result<Option<Refusal>, Status> {
+        if is_enrolled(&self.applied.read(), peer) {
+            return Ok(None);
+        }
+        self.replica.catch_up().await?;
+        let checked = check_signers(&submit.header, submit.commitment.as_deref(), peer);
+        let state = self.applied.read();
+        let refusal = checked
+            .and_then(|()| state.check_header(&submit.header))
+            .err();
+        let refusal = refusal.filter(|_| !is_enrolled(&state, peer));
+        Ok(refusal.inspect(|refusal| self.node.monitor.metrics.record_refusal(refusal)))
+    }
+
     async fn log_header(
         &self,
         peer: &Peer,
@@ -239,15 +291,14 @@ impl Intake {
         if let Err(refusal) = check_signers(&header, commitment.as_deref(), peer) {
             return Ok(Err(refusal));
         }
-        let has_commitment = commitment.is_some();
         let is_logged = |state: &ClusterState| match find_attempt(state, round, id) {
             Some(_) => Ok(true),
-            None => state.check_submit(&header, has_commitment).map(|_| false),
+            None => check_unlogged(state, &header, commitment.as_deref()).map(|()| false),
         };
         failpoint::trigger("header_received");
         let command = Command::Submit {
             header: header.clone(),
-            commitment,
+            commitment: commitment.clone(),
         };
         if is_uploading && is_logged(&self.applied.read()) == Ok(false) {
             self.ingest.offer_header(id, command.clone()).await;

@@ -1,6 +1,7 @@
 //! The coordinator. Each of its tasks reads the applied state, does what is missing and proposes a
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
+mod access;
 mod bank_api;
 mod blob_files;
 mod blobs;
@@ -37,6 +38,7 @@ use proofgate_transport::Router;
 use tokio::sync::watch;
 
 use self::{
+    access::AccessGuard,
     bank_api::BankApi,
     blobs::BlobStore,
     claim_checks::KeyHolder,
@@ -168,7 +170,12 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let router = leadership.add_routes(signer.add_routes(headers.add_routes(router)));
     let router = replica.add_routes(ingest.add_routes(router));
     let evictor = eviction::Evictor::start(&node, &applied, signer, false, &mut tasks)?;
-    let router = evictor.add_routes(router);
+    let guard = AccessGuard {
+        applied,
+        committees: node.consortium.to_chain()?,
+        sources: Some((replica.clone(), leader_connection.clone())),
+    };
+    let router = guard.add_to(evictor.add_routes(router));
     tasks.serve(&node, listener, router, move |peer| {
         evictor.authorize_peer(peer)
     });
@@ -239,7 +246,6 @@ fn add_client_routes(
     });
     let delivery = Arc::new(BankDelivery {
         node: node.clone(),
-        replica: replica.clone(),
         round_reads: round_reads.clone(),
         distributor: distributor.clone(),
         blobs: blobs.clone(),

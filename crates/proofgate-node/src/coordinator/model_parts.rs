@@ -133,6 +133,22 @@ pub(super) struct ModelReader {
     range_index: usize,
 }
 
+impl ModelReader {
+    /// Advances by `byte_count` bytes without reading them.
+    pub fn skip_bytes(&mut self, mut byte_count: u64) -> io::Result<()> {
+        let mut offsets = [0, 0];
+        for (index, length) in
+            (self.remaining_lengths.iter_mut().enumerate()).skip(self.range_index)
+        {
+            let skipped_count = byte_count.min(*length);
+            (*length, byte_count) = (*length - skipped_count, byte_count - skipped_count);
+            offsets[index % 2] += skipped_count as i64;
+        }
+        (self.files.iter_mut().zip(offsets))
+            .try_for_each(|(file, offset)| file.seek_relative(offset))
+    }
+}
+
 impl Read for ModelReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.remaining_lengths.get(self.range_index) == Some(&0) {

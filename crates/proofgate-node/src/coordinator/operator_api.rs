@@ -19,7 +19,7 @@ use proofgate_proto::{
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{blobs::BlobStore, status::StatusReporter};
 use crate::{
@@ -173,7 +173,24 @@ async fn operate(
         (OrderOutcome::Applied, &Operation::Abort { round, .. }) => {
             wait_for_abort(&api, round).await
         }
+        (OrderOutcome::Applied, Operation::Revoke(_) | Operation::RotateKey(..)) => {
+            // A node that does not confirm it in this time is cut off, and takes no uploads.
+            _ = timeout(NODE_LOST_TIMEOUT, wait_for_exclusions(&api)).await;
+            Ok(OrderOutcome::Applied)
+        }
         (outcome, _) => Ok(outcome),
+    }
+}
+
+/// Waits until every node that is up has the exclusions of the applied state.
+async fn wait_for_exclusions(api: &OperatorApi) {
+    let (connection, version) = (
+        &api.leader_connection,
+        api.applied.read().get_exclusions_version(),
+    );
+    while connection.get_state().view.exclusions_version < version {
+        connection.end_quiet_interval();
+        sleep(HEARTBEAT_INTERVAL / 2).await;
     }
 }
 
@@ -277,7 +294,7 @@ async fn receive_blob(chunks: &mut ChunkReader, blob: BlobRef) -> Result<Bytes, 
 
 async fn log_order(api: &OperatorApi, order: Arc<Signed<Order>>) -> Result<OrderOutcome, Status> {
     let (id, operator) = (order.statement.id, order.signer);
-    let command = Command::Operate(order);
+    let command = Command::from_order(order);
     let checked = api.applied.read().check_command(&command);
     match checked {
         Ok(()) => _ = api.replica.propose([command]).await?,

@@ -6,6 +6,7 @@ use proofgate_core::{BankId, Outcome, Refusal, RefusalNotice, Signed, state::Clu
 use proofgate_proto::bank::{GetRevocation, Revocation, SignRevocation};
 use proofgate_transport::{Peer, Router, Status};
 
+use super::enrollment::has_former_key;
 use crate::{node::Node, raft::Replica};
 
 pub(super) struct RevocationApi {
@@ -42,11 +43,11 @@ async fn sign_revocation(
     api.replica.catch_up().await?;
     let (node, bank) = (&api.node, BankId(peer.principal.id));
     let notice = RefusalNotice::from_revocation(node.consortium.cluster_id, bank, peer.public_key);
-    let is_revoked = is_revoked(&api.replica.applied.read(), &peer);
+    let is_revoked = has_former_key(&api.replica.applied.read(), &peer);
     Ok(is_revoked.then(|| node.sign(notice)))
 }
 
-pub(super) fn is_revoked(state: &ClusterState, peer: &Peer) -> bool {
+fn is_revoked(state: &ClusterState, peer: &Peer) -> bool {
     (state.roster.exclusions).is_revoked(peer.principal, peer.public_key)
 }
 

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 pub(crate) use certificate::LatestCertificate;
 use proofgate_core::BlobRef;
-use proofgate_dataplane::blob::ChunkedBlob;
 use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::{Client, Endpoint};
 pub(crate) use relay::Relay;
@@ -40,12 +39,4 @@ pub(crate) async fn wait_for_own_site(
 /// Returns whether `blob` is too large to come with a certificate.
 pub(crate) fn is_streamed(blob: BlobRef) -> bool {
     blob.length > MAX_INLINE_MODEL_BYTES as u64
-}
-
-/// Returns the stream of a subscription whose result is `blob`.
-pub(crate) fn stream_result(
-    blob: Option<ChunkedBlob>,
-) -> impl Iterator<Item = bytes::Bytes> + Send {
-    blob.into_iter()
-        .flat_map(|blob| blob.list_chunks(0..usize::MAX))
 }

@@ -2,14 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use proofgate_core::{BlobRef, Certificate, Endorsed, Principal};
-use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad};
+use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
-use proofgate_transport::{Peer, Router, Status};
-use tokio::{sync::watch, time::sleep};
+use proofgate_transport::{DownloadChunks, Peer, RequestPermit, Router, Status};
+use tokio::{
+    sync::{Mutex, watch},
+    time::sleep,
+};
 
-use super::{LatestCertificate, sources::list_suppliers, stream_result, wait_for_own_site};
+use super::{LatestCertificate, sources::list_suppliers, wait_for_own_site};
 use crate::{
     leader_connection::{LeaderConnection, ReceivedView},
     node::{Node, relay_status, run_blocking, to_retry},
@@ -22,10 +24,17 @@ const MODEL_FETCH_DELAY: Duration = Duration::from_secs(5);
 /// A trained coordinate has 32 bits, and at least about 8 in an aggregate.
 const MAX_TRAINED_RATIO: u64 = 4;
 
+/// A longer blob of an earlier round is served only by the coordinators, which read it from their disks.
+const MAX_EARLIER_BLOB_BYTES: u64 = 16 << 20;
+
 pub(crate) struct Relay {
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     blobs: BlobCache,
+    /// The blobs of earlier rounds have their own cache, so that no bank can evict those that all need.
+    earlier_blobs: BlobCache,
+    /// Held while one of those is downloaded.
+    earlier_download: Mutex<()>,
     load: StreamLoad,
     certificate: LatestCertificate,
     /// The latest aggregate that the first of this node's suppliers has audited.
@@ -42,6 +51,8 @@ impl Relay {
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             blobs: BlobCache::default(),
+            earlier_blobs: BlobCache::default(),
+            earlier_download: Mutex::default(),
             load: StreamLoad::default(),
             certificate: LatestCertificate::new(node),
             own_site_aggregate: watch::Sender::default(),
@@ -111,15 +122,9 @@ impl Relay {
 
     async fn handle_subscription(
         self: Arc<Self>,
-        peer: Peer,
+        _: Peer,
         request: SubscribeToResult,
-    ) -> Result<
-        (
-            Arc<Endorsed<Certificate>>,
-            impl Iterator<Item = Bytes> + Send + use<>,
-        ),
-        Status,
-    > {
+    ) -> Result<(Arc<Endorsed<Certificate>>, DownloadChunks), Status> {
         let certificate = self.certificate.wait_for_round(request.round).await;
         if certificate.statement.round != request.round {
             return Err(Status::not_found(format!(
@@ -132,23 +137,22 @@ impl Relay {
                 "the caller does not know the announcement of the round",
             ));
         }
-        // The caller may have been revoked while it waited.
-        self.leader_connection.authorize(&peer)?;
-        let blob = match request.select_blob(&certificate.statement) {
+        let chunks = match request.select_blob(&certificate.statement) {
             Some(blob) => {
                 let signers: Vec<_> = certificate.signatures.keys().map(|&id| id.into()).collect();
-                Some(self.clone().fetch_blob(blob, &signers).await?)
+                self.clone().fetch_blob(blob, &signers).await?;
+                self.answer_read(&ReadBlob::Chunks(blob, 0..usize::MAX))?
             }
-            None => None,
+            None => std::iter::empty().into(),
         };
-        Ok((certificate, self.load.track_stream(stream_result(blob))))
+        Ok((certificate, chunks))
     }
 
     async fn handle_read(
         self: Arc<Self>,
         _: Peer,
         request: ReadBlob,
-    ) -> Result<((), impl Iterator<Item = Bytes> + Send + use<>), Status> {
+    ) -> Result<((), DownloadChunks), Status> {
         self.load.admit_read(&request)?;
         let blob = request.get_blob();
         let is_in_view = |state: &ReceivedView| state.view.public_blobs.contains(&blob);
@@ -167,8 +171,50 @@ impl Relay {
                 blob.hash
             )));
         }
-        let stored = self.clone().fetch_blob(blob, &[]).await?;
-        Ok(((), self.load.track_stream(stored.answer_read(request))))
+        if self.is_current(blob) {
+            self.clone().fetch_blob(blob, &[]).await?;
+        } else if blob.length <= MAX_EARLIER_BLOB_BYTES && self.blobs.get(blob).is_none() {
+            self.fetch_earlier_blob(blob).await?;
+        }
+        Ok(((), self.answer_read(&request)?))
+    }
+
+    fn answer_read(&self, request: &ReadBlob) -> Result<DownloadChunks, Status> {
+        let chunks =
+            (self.blobs.answer_read(request)).or_else(|| self.earlier_blobs.answer_read(request));
+        let hash = request.get_blob().hash;
+        let chunks = chunks
+            .ok_or_else(|| to_retry(format!("blob {hash} is served by the coordinators only")))?;
+        Ok(self.load.track_stream(chunks))
+    }
+
+    /// Returns whether `blob` is the latest result, or what the round in progress starts from.
+    fn is_current(&self, blob: BlobRef) -> bool {
+        let base = (self
+            .leader_connection
+            .get_state()
+            .view
+            .announcement
+            .as_ref())
+        .map(|it| it.statement.base);
+        let states = base
+            .into_iter()
+            .chain(self.certificate.get().map(|it| it.statement.state));
+        self.certificate.is_result(blob)
+            || states.flat_map(|it| it.list_blobs()).any(|it| it == blob)
+    }
+
+    async fn fetch_earlier_blob(&self, blob: BlobRef) -> Result<(), Status> {
+        let download = async {
+            let _exclusive = self.earlier_download.lock().await;
+            let suppliers = list_suppliers(
+                &self.leader_connection.get_state().view,
+                self.node.principal,
+            );
+            download_blob(&self.node.client, &suppliers, blob).await
+        };
+        let loaded = self.earlier_blobs.get_or_load(blob, download).await;
+        loaded.map(drop).map_err(relay_status)
     }
 
     /// Returns a cached model whose frozen tensors `blob` shares, if it is the model of the latest
@@ -196,7 +242,7 @@ impl Relay {
             self.node.principal,
         );
         suppliers.sort_by_key(|supplier| !holders.contains(&supplier.principal));
-        let load = tokio::spawn(async move {
+        let load = tokio::spawn(RequestPermit::get_current().attach_to(async move {
             let download = async {
                 let mut download = BlobDownload::new(&self.node.client, blob)?;
                 if let Some(previous) = self.find_previous_model(blob) {
@@ -207,7 +253,7 @@ impl Relay {
                 Ok(download.into_blob())
             };
             self.blobs.get_or_load(blob, download).await
-        });
+        }));
         load.await.map_err(to_retry)?.map_err(relay_status)
     }
 }

@@ -26,7 +26,7 @@ pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
             .iter()
             .any(|target| target.endpoint == *endpoint),
     };
-    let live = view.ingest.iter().map(|ingest| &ingest.endpoint);
+    let live = view.list_registered_ingest();
     let live = live.filter(|endpoint| view.find_live_ingest(endpoint.principal).is_some());
     let (mut sources, spares): (Vec<_>, Vec<_>) = live.cloned().partition(is_healthy);
     if let Some(index) = rank.checked_rem(sources.len()) {
@@ -44,12 +44,7 @@ pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
 /// Lists [`list_live_sources`], and then the nodes that seem to be down.
 pub(crate) fn list_sources(view: &View, rank: usize) -> Vec<Endpoint> {
     let mut sources = list_live_sources(view, rank);
-    for endpoint in view
-        .ingest
-        .iter()
-        .map(|ingest| &ingest.endpoint)
-        .chain(&view.coordinators)
-    {
+    for endpoint in view.list_registered_ingest().chain(&view.coordinators) {
         if !sources.contains(endpoint) {
             sources.push(endpoint.clone());
         }

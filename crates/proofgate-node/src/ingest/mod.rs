@@ -72,6 +72,8 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
             .clone()
             .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
     );
+    let connection = leader_connection.clone();
+    let router = router.set_guard(move |peer, path| connection.clone().check_call(peer, path));
     tasks.serve(&node, listener, router, move |peer| {
         leader_connection.authorize(peer)
     });

@@ -1,6 +1,7 @@
 //! The transfers into this node, as its heartbeats report them.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, HashSet},
     sync::{
         Arc,
@@ -9,9 +10,12 @@ use std::{
     time::Duration,
 };
 
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use proofgate_core::{BankId, SubmissionId, closing::UploadProgress};
+use proofgate_core::{BankId, SubmissionId, closing::UploadProgress, state::MAX_ATTEMPTS};
 use proofgate_dataplane::body::{Origin, Transfer};
+use proofgate_proto::upload::UploadStatus;
+use proofgate_transport::Status;
 
 use crate::recent_event::RecentEvent;
 
@@ -20,8 +24,13 @@ use crate::recent_event::RecentEvent;
 const BACKLOG_DELAY: Duration = Duration::from_millis(500);
 const MIN_SERVICE_RATE: f64 = 50e6;
 
+/// The result of the task that stores, copies and logs a whole body.
+pub(super) type Completion = Shared<BoxFuture<'static, Result<UploadStatus, Status>>>;
+
 #[derive(Default)]
 pub(super) struct Transfers {
+    /// The bodies from banks that are whole, each with the key of the transfer that completes it.
+    completions: Mutex<HashMap<SubmissionId, (u64, Completion)>>,
     next_key: AtomicU64,
     completed_count: AtomicU64,
     /// The latest round in which each bank has sent a whole body.
@@ -46,7 +55,22 @@ impl Transfers {
     }
 
     pub fn remove_transfer(&self, key: u64) {
-        self.open.lock().remove(&key);
+        let listed = self.open.lock().remove(&key);
+        let mut completions = self.completions.lock();
+        if let Some(id) = listed.map(|it| it.submission)
+            && completions.get(&id).is_some_and(|it| it.0 == key)
+        {
+            completions.remove(&id);
+        }
+    }
+
+    /// Lets later uploads of `id` wait for `completion`, while the transfer with `key` is listed.
+    pub fn add_completion(&self, id: SubmissionId, key: u64, completion: Completion) {
+        self.completions.lock().insert(id, (key, completion));
+    }
+
+    pub fn find_completion(&self, id: SubmissionId) -> Option<Completion> {
+        Some(self.completions.lock().get(&id)?.1.clone())
     }
 
     /// Returns the number of bodies in transit. One transfer of each has memory.
@@ -82,13 +106,49 @@ impl Transfers {
                 idle_ms: sample.idle_ms,
             });
         }
-        (uploads, has_backlog)
+        drop(open);
+        (select_uploads(uploads), has_backlog)
     }
+}
+
+/// Keeps the furthest upload of each body, and as many bodies as a bank may have, so that banks cannot make a
+/// heartbeat exceed its limit.
+fn select_uploads(mut uploads: Vec<UploadProgress>) -> Vec<UploadProgress> {
+    uploads.sort_unstable_by_key(|it| (it.submission.bank, Reverse(it.received_bytes), it.idle_ms));
+    let mut ids = HashSet::new();
+    uploads.retain(|it| ids.insert(it.submission));
+    let by_bank = uploads.chunk_by(|first, second| first.submission.bank == second.submission.bank);
+    (by_bank.flat_map(|it| it.iter().take(MAX_ATTEMPTS as usize).copied())).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use proofgate_core::Digest;
+
     use super::*;
+
+    #[test]
+    fn heartbeat_lists_the_furthest_upload_of_three_bodies_per_bank() {
+        let create_upload = |(bank, byte, received_bytes)| UploadProgress {
+            submission: SubmissionId {
+                bank: BankId(bank),
+                digest: Digest([byte; 32]),
+            },
+            received_bytes,
+            is_blocked: false,
+            idle_ms: 0,
+        };
+        let uploads = [
+            (1, 1, 8),
+            (2, 1, 0),
+            (1, 1, 9),
+            (1, 2, 5),
+            (1, 3, 6),
+            (1, 4, 7),
+        ];
+        let expected = [(1, 1, 9), (1, 4, 7), (1, 3, 6), (2, 1, 0)].map(create_upload);
+        assert_eq!(select_uploads(uploads.map(create_upload).into()), expected);
+    }
 
     #[test]
     fn repeated_upload_counts_once_per_bank_and_round() {

@@ -12,7 +12,7 @@ use proofgate_core::{
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
 use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
-use proofgate_transport::{ChunkReader, Peer, Status};
+use proofgate_transport::{ChunkReader, Peer, RequestPermit, Status};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -151,7 +151,6 @@ impl OpenUpload {
         let is_small = bodies.get_body_length() <= EAGER_BYTES;
         let may_precede_header = (!is_small || ingest.replica.get().is_some())
             && self.bank_key.is_none_or(|key| key == header.key)
-            && bodies.count_entries(self.id.bank) < MAX_ATTEMPTS as usize
             && header.verify().is_ok();
         let is_logged = self.admit_body(may_precede_header).await?;
         let upload = self.clone();
@@ -160,6 +159,9 @@ impl OpenUpload {
             .shared();
         if self.origin == Origin::Bank && !self.is_taken_here(&bodies) {
             return Err(to_retry("this node takes no new bodies"));
+        }
+        if !is_logged && !bodies.try_add_entry(self.id, MAX_ATTEMPTS as usize) {
+            header_logged.clone().await?;
         }
         if let Err(refusal) = length_check {
             return Err(self.report_mismatch(&bodies, refusal).await);
@@ -172,6 +174,13 @@ impl OpenUpload {
             self.upload.is_restart,
         )
         .await;
+        let completion = (ingest.transfers.find_completion(self.id))
+            .filter(|_| self.origin == Origin::Bank && receiver.is_durable());
+        if let Some(completion) = completion {
+            // This reads nothing, and tells the bank to send nothing.
+            _ = receiver.receive(chunks, &self.transfer).await;
+            return completion.await;
+        }
         *self.waiting_since.lock() = None;
         let plan = CopyPlan {
             ingest: ingest.clone(),
@@ -210,6 +219,7 @@ impl OpenUpload {
             (ingest.unreachable_nodes).record_upload(&self.upload, view, &ingest.node.monitor);
         }
         // A whole body is stored even if its sender disconnects.
+        let upload = self.clone();
         let finish = async move {
             let ingest = &self.ingest;
             let _timer = ingest
@@ -233,7 +243,15 @@ impl OpenUpload {
                 Origin::Bank => self.log_body(bodies, copies, header_logged.clone()).await,
             }
         };
-        tokio::spawn(finish).map_err(to_retry).await?
+        let task = tokio::spawn(RequestPermit::get_current().attach_to(finish));
+        let completion = task
+            .unwrap_or_else(|error| Err(to_retry(error)))
+            .boxed()
+            .shared();
+        if upload.origin == Origin::Bank {
+            (upload.ingest.transfers).add_completion(upload.id, upload.key, completion.clone());
+        }
+        completion.await
     }
 
     /// Whatever the placement says, a node that is not drained takes the body of a bank that cannot

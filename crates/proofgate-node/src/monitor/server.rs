@@ -1,23 +1,37 @@
 //! The read-only HTTP server of the page, the metrics and the health checks.
 
 use std::{
+    collections::VecDeque,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Context;
 use axum::{
-    Json, Router,
-    extract::{Request, State},
+    Extension, Json, Router,
+    extract::{ConnectInfo, Request, State},
     http::{StatusCode, header, uri::Authority},
     middleware,
     middleware::Next,
     response::{IntoResponse, Response},
     routing::get,
+    serve::Listener,
 };
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Monitor, MonitorState, history_routes};
 use crate::config::MonitorAudience;
+
+/// A further connection closes the oldest, so clients can neither use up the node's files nor lock a monitor out.
+const MAX_CONNECTIONS: usize = 32;
+/// A connection without a request for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -58,7 +72,7 @@ pub(crate) async fn serve(
     bank_audience: MonitorAudience,
     monitor: Arc<Monitor>,
 ) -> anyhow::Result<()> {
-    let listener = proofgate_transport::bind(address)
+    let mut listener = proofgate_transport::bind(address)
         .with_context(|| format!("cannot listen on monitor_address {address}"))?;
     let router = (PAGE_FILES.into_iter())
         .fold(Router::new(), |router, (path, content_type, text)| {
@@ -82,8 +96,21 @@ pub(crate) async fn serve(
         .route("/readyz", get(check_readiness))
         .layer(middleware::from_fn(check_host))
         .with_state(monitor);
-    let service = router.into_make_service_with_connect_info::<SocketAddr>();
-    Ok(axum::serve(listener, service).await?)
+    let (mut connections, mut by_age) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    loop {
+        let (socket, client_address) = Listener::accept(&mut listener).await;
+        while connections.try_join_next().is_some() {}
+        by_age.retain(|connection| !connection.is_finished());
+        if by_age.len() >= MAX_CONNECTIONS {
+            by_age.pop_front().inspect(AbortHandle::abort);
+            connections.join_next().await;
+        }
+        let service = router.clone().layer(Extension(ConnectInfo(client_address)));
+        let connection = (http1::Builder::new().timer(TokioTimer::new()))
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(service));
+        by_age.push_back(connections.spawn(connection));
+    }
 }
 
 async fn check_readiness(State(monitor): MonitorState) -> (StatusCode, &'static str) {

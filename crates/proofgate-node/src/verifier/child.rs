@@ -34,12 +34,79 @@ fn create_codec(max_frame_bytes: usize) -> LengthDelimitedCodec {
         .new_codec()
 }
 
+/// Leaves this process its pipes, its memory and its threads. It has the user of the coordinator, so it could
+/// otherwise trace that process, kill it, or delete its files.
+#[cfg(target_os = "linux")]
+fn restrict_system_calls() -> anyhow::Result<()> {
+    use libc::*;
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    let input_output = [
+        SYS_read,
+        SYS_write,
+        SYS_writev,
+        SYS_close,
+        SYS_epoll_pwait,
+        SYS_epoll_ctl,
+    ];
+    let memory = [
+        SYS_brk,
+        SYS_mmap,
+        SYS_munmap,
+        SYS_mremap,
+        SYS_mprotect,
+        SYS_madvise,
+    ];
+    let threads = [
+        SYS_clone,
+        SYS_clone3,
+        SYS_exit,
+        SYS_exit_group,
+        SYS_futex,
+        SYS_set_robust_list,
+        SYS_rseq,
+        SYS_gettid,
+        SYS_getpid,
+        SYS_sched_getaffinity,
+        SYS_sched_yield,
+        SYS_setpriority,
+    ];
+    let signals = [
+        SYS_rt_sigaction,
+        SYS_rt_sigprocmask,
+        SYS_rt_sigreturn,
+        SYS_sigaltstack,
+        SYS_restart_syscall,
+    ];
+    let others = [
+        SYS_getrandom,
+        SYS_clock_gettime,
+        SYS_clock_nanosleep,
+        #[cfg(target_arch = "x86_64")]
+        SYS_epoll_wait,
+    ];
+    let allowed = [&input_output[..], &memory, &threads, &signals, &others].concat();
+    let filter = SeccompFilter::new(
+        allowed.into_iter().map(|call| (call, Vec::new())).collect(),
+        SeccompAction::Errno(EPERM as u32),
+        SeccompAction::Allow,
+        std::env::consts::ARCH.try_into()?,
+    )?;
+    Ok(seccompiler::apply_filter_all_threads(
+        &BpfProgram::try_from(filter)?,
+    )?)
+}
+
 /// Runs as the child of a coordinator, until standard input is closed.
 pub async fn run_fallback_verifier() -> anyhow::Result<()> {
     // Failpoints are files.
     if !crate::failpoint::is_enabled() {
         let (current, maximum) = (Some(0), Some(0));
         setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = restrict_system_calls() {
+            tracing::warn!(%error, "the kernel does not restrict the system calls of the fallback verifier");
+        }
     }
     let (sender, mut results) = mpsc::unbounded_channel();
     let mut input = FramedRead::new(tokio::io::stdin(), create_codec(MAX_BATCH_BYTES));

@@ -105,3 +105,16 @@ async fn a_running_process_stops_trusting_an_authority_when_it_expires() {
         assert_eq!(call_server().await.unwrap_err().code(), Code::Unavailable);
     }
 }
+
+#[tokio::test]
+async fn open_connection_closes_once_the_authority_of_its_peer_is_removed() {
+    for principal in [SERVER, NODE] {
+        let (consortium, server) = start_default_server();
+        server.state.is_gate_closed.send_replace(true);
+        let upload = server.spawn_upload(&consortium.create_client(NODE), &generate_bytes(1));
+        server.state.wait_for_running_handlers(1).await;
+        let authority = Authority::create(&consortium.directory.path().join("new")).unwrap();
+        issue_identity(&authority, &consortium.get_directory(principal), principal).unwrap();
+        assert_eq!(upload.await.unwrap().unwrap_err().code(), Code::Unavailable);
+    }
+}

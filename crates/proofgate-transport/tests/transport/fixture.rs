@@ -76,6 +76,7 @@ async fn store_chunks(
     request: Store,
     mut chunks: ChunkReader,
 ) -> Result<Digest, Status> {
+    chunks.get_unread_limit().set_limit(usize::MAX);
     let mut gate = state.is_gate_closed.subscribe();
     gate.wait_for(|is_closed| !is_closed).await.unwrap();
     // The task outlives a cancelled handler, and records what the reader reports.

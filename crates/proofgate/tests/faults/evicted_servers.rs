@@ -58,7 +58,11 @@ fn create_false_leader(senders: &Calls<Principal>, coordinators: Vec<Endpoint>) 
     let answer_heartbeat = move |senders: Calls<Principal>, peer: Peer, _: Heartbeat| {
         senders.lock().push(peer.principal);
         let (view, exclusions) = (view.clone(), None);
-        ready(Ok(HeartbeatResponse { view, exclusions }))
+        ready(Ok(HeartbeatResponse {
+            view,
+            exclusions,
+            client_keys: Vec::new(),
+        }))
     };
     let answer_poll = |_: Calls<Principal>, _, _: GetCommitteeChanges| {
         ready(Ok(CommitteeNews {

@@ -267,7 +267,7 @@ async fn evict_without_a_member(is_frozen: bool) {
     cluster.run_round().await;
 }
 
-/// A site has the certificate of its coordinator before that joins, and can then keep every order out of the log.
+/// Once the key of a coordinator is pinned, it can keep every order out of the log. Its certificate alone cannot.
 #[tokio::test]
 async fn coordinator_that_takes_over_raft_before_it_joins_is_evicted() {
     const MAX_SETUP_COUNT: usize = 5;
@@ -288,7 +288,23 @@ async fn evict_after_takeover() -> bool {
         cluster.wait_until_caught_up(target).await;
     }
     let (principal, member) = cluster.add_coordinator();
+    let registration = Operation::Register(vec![(principal, (&member).into())]);
     let (id, adversary) = (member.id, Adversary::new(&cluster, member, targets));
+    cluster.operate(registration).await;
+    let client = cluster.open_node_client(principal);
+    for &target in &adversary.targets {
+        let (endpoint, request) = (
+            cluster.get_endpoint(target),
+            proofgate_node::rpc::GetWriteClaim(0),
+        );
+        let is_admitted = async || {
+            (client
+                .call(&endpoint, request.clone(), Duration::from_secs(5))
+                .await)
+                .is_ok()
+        };
+        wait_until("the registration", is_admitted).await;
+    }
     if adversary.take_over_raft().await.is_err() {
         return false;
     }

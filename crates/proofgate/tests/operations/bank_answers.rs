@@ -141,7 +141,7 @@ async fn a_submission_that_was_saved_before_a_key_rotation_is_accepted_under_the
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
+async fn a_submission_that_is_undecided_at_a_key_rotation_is_refused() {
     let cluster = TestCluster::start_minimal(create_long_settings()).await;
     cluster.open_round().await;
     let bank = cluster.open_bank(BankId(1)).unwrap();
@@ -155,17 +155,21 @@ async fn a_submission_that_is_undecided_at_a_key_rotation_is_not_refused() {
         .unwrap();
     let rotated_bank = rotate_key(&cluster, &bank).await;
 
-    let error = bank.send(&prepared).await.unwrap_err();
-    assert!(
-        matches!(error, Error::OutcomeUnknown { round: 1, .. }),
-        "{error}"
-    );
-    let accepted = rotated_bank
-        .submit(&round, vec![STEP; DIMENSION])
-        .await
+    let new_key_result = rotated_bank.submit(&round, vec![STEP; DIMENSION]).await;
+    for result in [new_key_result, bank.send(&prepared).await] {
+        let error = result.unwrap_err();
+        assert!(
+            matches!(error, Error::Refused(Refusal::RevokedBank { .. })),
+            "{error}"
+        );
+    }
+    cluster.run_operator("abort 1 --reason test");
+    cluster.open_round().await;
+    let round = rotated_bank.await_round(2).await.unwrap();
+    (rotated_bank
+        .submit(&round, vec![2.0 * STEP; DIMENSION])
+        .await)
         .unwrap();
-    let resent = bank.send_with_options(&prepared, SendOptions::default());
-    assert_eq!(resent.await.unwrap(), accepted);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -100,16 +100,20 @@ impl Deployment {
                 "does not describe",
             ),
         ] {
-            let issue = "proofgate setup issue wrong --output unused";
+            let issue = "proofgate setup issue wrong --output unused --participant-floor 2";
             authority.expect_error(
                 &format!("rm -rf wrong; cp -r requests wrong; ({damage}); {issue}"),
                 expected,
             );
         }
+        authority.expect_exit("proofgate setup issue requests", 2, "--participant-floor");
         let issued = run_guide_block(&authority, "setup-issue");
         let hash = authority.run_script("sha256sum certificates/consortium.toml");
         assert_contains(&issued, &hash[..64]);
-        authority.expect_error("proofgate setup issue requests", "another cluster");
+        authority.expect_error(
+            "proofgate setup issue requests --participant-floor 2",
+            "another cluster",
+        );
         for machine in names().map(|name| self.get_machine(name)) {
             machine.run_script("cp -r ../authority/certificates .");
             assert_contains(&run_guide_block(&machine, "setup-install"), &hash[..64]);

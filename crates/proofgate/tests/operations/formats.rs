@@ -138,7 +138,10 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
         "but 2 banks are enrolled",
     );
     run_guide_block(&operator, "upgrade");
-    operator.expect_error("proofgate operator upgrade", "pinned already");
+    operator.expect_error(
+        "proofgate operator upgrade --participant-floor 2",
+        "pinned already",
+    );
     assert_contains(
         &operator.run_script("proofgate operator registry"),
         "verifier-1 at site 2",

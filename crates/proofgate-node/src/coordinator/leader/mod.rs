@@ -4,6 +4,7 @@
 mod claims;
 mod endorsements;
 mod handover;
+mod heartbeats;
 mod lease_state;
 mod newcomer;
 mod pool;
@@ -22,17 +23,12 @@ use tokio::time::sleep;
 
 pub use self::state::{Leadership, LocalCoordinator};
 use self::{lease_state::Verification, pool::Pool, state::Leader};
-use crate::{
-    failpoint,
-    ingest::log_batches,
-    node::Tasks,
-    rpc::{Heartbeat, HeartbeatResponse, ProposeBatches},
-};
+use crate::{ingest::log_batches, node::Tasks, rpc::ProposeBatches};
 
 impl Leadership {
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
-            .route(self, handle_heartbeat)
+            .route(self, heartbeats::handle_heartbeat)
             .route(self, handle_batches)
             .route(self, verification::handle_lease)
             .route(self, verification::handle_verdicts)
@@ -85,39 +81,6 @@ impl Leadership {
         *self.leader.write() = Some(leader);
         tasks.wait_for_failure().await
     }
-}
-
-async fn handle_heartbeat(
-    leadership: Arc<Leadership>,
-    peer: Peer,
-    heartbeat: Heartbeat,
-) -> Result<HeartbeatResponse, Status> {
-    let leader = leadership.get_leader()?;
-    let known_version = heartbeat.exclusions_version;
-    leader
-        .pool
-        .lock()
-        .record_heartbeat(peer.principal, heartbeat);
-    let mut view = leader.build_view();
-    if view.is_quiet {
-        leader.pool.lock().expect_quiet_interval(peer.principal);
-    } else if peer.principal != leader.coordinator.node.principal {
-        leader.coordinator.leader_connection.end_quiet_interval();
-    }
-    if failpoint::trigger("false_view") {
-        view.certified_count = u64::MAX;
-        if let Some(announcement) = &mut view.announcement {
-            Arc::make_mut(announcement).statement.bank_count += 1;
-        }
-    }
-    let state = leader.coordinator.applied.read();
-    // Only operator actions and committee changes alter the exclusions.
-    let version =
-        1 + state.operations.len() as u64 + u64::from(state.committees.get_latest().version);
-    Ok(HeartbeatResponse {
-        view,
-        exclusions: (version > known_version).then(|| (version, state.roster.exclusions.clone())),
-    })
 }
 
 async fn handle_batches(

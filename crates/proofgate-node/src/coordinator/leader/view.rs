@@ -37,6 +37,7 @@ impl Leader {
             leader: Some(self.coordinator.node.principal),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
             waits,
+            exclusions_version: state.get_exclusions_version(),
             ..View::default()
         };
         let live = (pool.nodes.iter())
@@ -55,6 +56,9 @@ impl Leader {
                 view.round_trip_ms = view.round_trip_ms.max(heartbeat.round_trip_ms);
             }
             let is_registered = state.registry.get_site(node).is_some();
+            if is_registered && is_up(silent_ms) {
+                view.exclusions_version = view.exclusions_version.min(heartbeat.exclusions_version);
+            }
             match (kind, &heartbeat.ingest) {
                 (Kind::Ingest, Some(load)) => {
                     let member = view

@@ -1,0 +1,164 @@
+//! What one client can make a node hold.
+#![cfg(target_os = "linux")]
+
+use std::{fs, io::Read, net::TcpStream, time::Duration};
+
+use bytes::Bytes;
+use futures::{future::join_all, stream};
+use proofgate_client::SendOptions;
+use proofgate_core::{BankId, BankSigned, BlobRef, Outcome, Principal, Role};
+use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
+use proofgate_proto::{bank::GetOutcomes, blob::ReadBlob, upload::Upload};
+use proofgate_transport::{Client, Code};
+
+use crate::{
+    support::{
+        DIMENSION, TIMEOUT,
+        cluster::{TestCluster, create_long_settings},
+        fetch_path, wait_until,
+    },
+    unknown_keys::get_endpoint,
+};
+
+const COORDINATOR: Principal = Principal::new(Role::Coordinator, 1);
+const FROZEN_BYTES: usize = 40 << 20;
+
+/// Returns the most memory that `node` has had resident.
+fn read_peak_bytes(cluster: &TestCluster, node: Principal) -> usize {
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(node).unwrap())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    line.unwrap()
+        .trim_end_matches("kB")
+        .trim()
+        .parse::<usize>()
+        .unwrap()
+        << 10
+}
+
+fn create_model(weight: u8) -> Model {
+    let (trained, frozen) = ([weight, 0, 0, 0].repeat(DIMENSION), vec![7; FROZEN_BYTES]);
+    let tensors = [
+        TensorView::new("adapter", Dtype::F32, vec![DIMENSION], &trained),
+        TensorView::new("base", Dtype::U8, vec![FROZEN_BYTES], &frozen),
+    ];
+    Model::from_tensors(&tensors, &[]).unwrap()
+}
+
+/// After a restart, the model is on the disk only, like every earlier one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_of_a_stored_model_load_no_copy_of_it_whether_cancelled_or_not() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    let model = create_model(1);
+    (cluster
+        .operator
+        .load_model(&model, &OptimizerState::default())
+        .await)
+        .unwrap();
+    let (blob, endpoint) = (
+        BlobRef::compute(model.as_bytes()),
+        get_endpoint(&cluster, COORDINATOR),
+    );
+    let path = cluster
+        .get_directory()
+        .get_node(COORDINATOR)
+        .get_data_path();
+    let path = path.join(format!("blobs/{}.trained", blob.hash));
+    wait_until("the model is stored", async || path.exists()).await;
+    cluster.restart_node(COORDINATOR).unwrap();
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let client = bank.get_session().get_client();
+    let is_serving = async || {
+        client
+            .call(&endpoint, GetOutcomes { round: 1 }, TIMEOUT)
+            .await
+            .is_ok()
+    };
+    wait_until("the coordinator has restarted", is_serving).await;
+    let initial_bytes = read_peak_bytes(&cluster, COORDINATOR);
+    for _ in 0..40 {
+        let request = ReadBlob::Chunks(blob, 0..1);
+        _ = client
+            .download(&endpoint, request, Duration::from_millis(10))
+            .await;
+    }
+    let downloaded = bank.get_session().download(&[endpoint], blob).await;
+    assert!(downloaded.unwrap() == model.as_bytes());
+    let added_bytes = read_peak_bytes(&cluster, COORDINATOR) - initial_bytes;
+    assert!(added_bytes < FROZEN_BYTES * 3 / 4, "{added_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upload_without_credit_is_ended_while_its_node_waits_for_the_header() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let (bank, endpoint) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        get_endpoint(&cluster, COORDINATOR),
+    );
+    let round = bank.await_round(1).await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    let submission = prepared.load_submission().await.unwrap();
+    // The log would never take a header with another header's signature.
+    let mut header = BankSigned::clone(&submission.header);
+    header.statement.proof.0[0] ^= 1;
+    let request = Upload::new(header.into(), submission.body.len() as u64);
+    let upload = async |_| {
+        let client = Client::new(bank.get_session().get_identity(), None);
+        let chunks = stream::repeat(Bytes::from(vec![0; 10_000]));
+        let result = client
+            .upload(&endpoint, request.clone(), chunks, TIMEOUT)
+            .await;
+        result.unwrap_err().code()
+    };
+    wait_until("the node ends the uploads", async || {
+        join_all((0..4).map(upload)).await == [Code::ResourceExhausted; 4]
+    })
+    .await;
+    bank.send(&prepared).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commitment_that_is_too_long_is_refused_without_a_log_entry() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let (bank, endpoint) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        get_endpoint(&cluster, COORDINATOR),
+    );
+    let (session, round) = (bank.get_session(), bank.await_round(1).await.unwrap());
+    let prepared = bank.prepare(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    let mut submission = prepared.load_submission().await.unwrap();
+    let mut commitment = submission.commitment.statement.clone();
+    commitment.bytes = vec![0; 130_000].into();
+    submission.commitment =
+        BankSigned::sign(commitment, session.get_identity().get_signing_key()).into();
+    let outcome = session.send(&submission, SendOptions::default()).await;
+    assert!(
+        matches!(&outcome, Ok(Outcome::Refused(it)) if it.get_reason() == "too_large"),
+        "{outcome:?}"
+    );
+    let outcomes = session
+        .get_client()
+        .call(&endpoint, GetOutcomes { round: 1 }, TIMEOUT);
+    assert_eq!(outcomes.await.unwrap().unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_connections_to_the_monitor_make_way_for_newer_ones() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    let address = cluster.get_monitor_address(COORDINATOR);
+    let count_files = || {
+        fs::read_dir(format!(
+            "/proc/{}/fd",
+            cluster.get_pid(COORDINATOR).unwrap()
+        ))
+        .unwrap()
+        .count()
+    };
+    let initial_count = count_files();
+    let mut sockets = Vec::from_iter((0..200).map(|_| TcpStream::connect(address).unwrap()));
+    assert!(fetch_path(address, "/healthz").contains("alive"));
+    assert!(count_files() < initial_count + 100);
+    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+}
