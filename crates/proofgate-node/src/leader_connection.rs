@@ -236,7 +236,7 @@ impl LeaderConnection {
         self.is_left_out.subscribe()
     }
 
-    /// Runs a bank's `poll`. On a slow coordinator, whose log lags, it soon fails and sends the bank to another.
+    /// Runs a bank's `poll`. On a coordinator that is slow or cut off, whose log lags, it soon fails and sends the bank to another.
     pub async fn run_unless_slow<T>(
         &self,
         poll: impl Future<Output = Result<T, Status>>,
@@ -245,9 +245,15 @@ impl LeaderConnection {
             _ = self.is_slow.subscribe().wait_for(|&is_slow| is_slow).await;
             sleep(SLOW_COORDINATOR_DELAY).await;
         };
+        // What needs no leader is answered even by a coordinator that has long been cut off.
+        let wait_until_cut_off = async {
+            sleep(STATE_LAG_TIMEOUT).await;
+            self.wait_until_cut_off().await;
+        };
         tokio::select! {
             biased;
             result = poll => result,
+            () = wait_until_cut_off => Err(Status::unavailable(format!("{} does not reach the leader", self.node.principal))),
             () = wait_until_slow => Err(Status::unavailable(format!("{} is slower than the other coordinators", self.node.principal))),
         }
     }
@@ -421,13 +427,16 @@ impl LeaderConnection {
         Timeouts::from_round_trip_ms(self.round_trip.lock().get_minimum_ms()).leader_search
     }
 
-    /// Raises an alarm if a round is in progress and no leader has answered for a while.
+    /// Raises an alarm if a round is due, and no leader has answered for a while or since this node's start.
     fn detect_leader_outage(&self) {
-        let state = self.get_state();
-        if let Some((context, received_at)) = state.context.as_ref().zip(state.received_at)
-            && received_at.elapsed() >= STALL_ALARM_TIMEOUT
-        {
-            let (round, silence_s) = (context.round, received_at.elapsed().as_secs());
+        let (state, monitor) = (self.get_state(), &self.node.monitor);
+        let silence = (state.received_at.map_or(monitor.started_at, Into::into)).elapsed();
+        let round = match monitor.get_cluster() {
+            Some(cluster) => cluster.find_due_round(),
+            None => state.context.as_ref().map(|context| context.round),
+        };
+        if let Some(round) = round.filter(|_| silence >= STALL_ALARM_TIMEOUT) {
+            let silence_s = silence.as_secs();
             let message = format!("round {round}: no leader has answered for {silence_s} s");
             self.node.monitor.raise_alarm("no_leader", message);
         }
@@ -452,7 +461,9 @@ impl LeaderConnection {
 
     async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
         let result = self.find_leader(&heartbeat).await;
-        self.node.monitor.set_connected(result.is_ok());
+        let has_majority =
+            (result.as_ref()).is_ok_and(|(_, response, _)| response.view.has_majority());
+        self.node.monitor.set_connected(has_majority);
         let (leader, response, duration) = result?;
         if self.node.revoked_coordinators.contains(leader.principal) {
             return Err(Status::unavailable(format!(

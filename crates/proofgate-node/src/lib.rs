@@ -31,6 +31,7 @@ pub use coordinator::{
     create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
 };
 pub use ingest::run_ingest;
+pub use raft::has_had_log;
 pub use verifier::{run_fallback_verifier, run_verifier};
 
 /// The messages of `proto/`.

@@ -109,6 +109,12 @@ impl View {
         })
     }
 
+    /// Returns whether enough members are up to sign. After an eviction, Raft has a quorum with fewer.
+    pub(crate) fn has_majority(&self) -> bool {
+        let live = (self.coordinators.iter()).filter_map(|it| self.find_live_ingest(it.principal));
+        live.count() >= Committee::compute_majority(self.coordinators.len())
+    }
+
     /// Returns whether `nodes` can hold the copies of a body, which must be at two sites.
     pub(crate) fn can_store_body_on(&self, nodes: &[Principal]) -> bool {
         nodes.len() >= self.get_copy_count()

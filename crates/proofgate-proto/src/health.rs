@@ -15,7 +15,7 @@ pub enum HealthLevel {
     Degraded,
     /// An alarm is raised.
     Alarm,
-    /// No leader with a majority answers.
+    /// No leader with a majority of the committee answers.
     Stalled,
 }
 
@@ -47,7 +47,7 @@ impl Health {
         if !names.is_empty() {
             problems.push(format!("Down: {}.", names.join(", ")));
         }
-        if !status.is_ready && status.leader_silence_ms.is_none() {
+        if !status.is_ready && status.leader_silence_ms.is_none() && !status.lacks_majority {
             let coordinator = Principal::from(status.coordinator);
             problems.push(format!("{coordinator} is catching up, and does not vote."));
         }
@@ -65,6 +65,9 @@ impl Health {
             problems.push(format!("Round {} was aborted: {reason}.", round.round));
         }
         let stall = (status.leader_silence_ms).map(|silence_ms| describe_stall(status, silence_ms));
+        let stall = stall.or(status.lacks_majority.then(|| {
+            "Fewer than a majority of the committee are up, so nothing can be signed.".into()
+        }));
         Self::from_conditions(stall, &status.alarms, problems)
     }
 

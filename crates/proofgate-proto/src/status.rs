@@ -28,6 +28,9 @@ pub struct ClusterStatus {
     pub applied_index: u64,
     /// Whether it votes and is in contact with a leader that has a majority.
     pub is_ready: bool,
+    /// Whether a leader answers it, but too few members are up to sign anything.
+    #[serde(default)]
+    pub lacks_majority: bool,
     /// The coordinators that vote.
     pub voters: Vec<CoordinatorId>,
     /// The coordinator that the operator has ordered to join the committee, until it has.

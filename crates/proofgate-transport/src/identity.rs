@@ -29,7 +29,8 @@ use crate::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
         decode_certificates,
         files::{encode_key, read_key, replace_text},
-        get_expiry, inspect_certificate, parse_certificate, parse_x509, read_pem,
+        get_expiry, inspect_certificate, parse_certificate, parse_x509, read_certificates,
+        read_pem,
     },
 };
 
@@ -117,11 +118,8 @@ impl Identity {
         }
         let installed_ca_path = directory.join(CA_CERTIFICATE_FILE);
         let files = CertificateFiles {
-            certificate: read_pem(certificate, PemKind::Certificate)?,
-            ca_certificates: read_pem(
-                ca_certificate.unwrap_or(&installed_ca_path),
-                PemKind::Certificate,
-            )?,
+            certificate: read_certificates(certificate)?,
+            ca_certificates: read_certificates(ca_certificate.unwrap_or(&installed_ca_path))?,
         };
         let installed = read_pem(&directory.join(CERTIFICATE_FILE), PemKind::Certificate);
         if let Ok(installed) = installed.and_then(|pem| inspect_certificate(&pem)) {
@@ -137,6 +135,23 @@ impl Identity {
         replace_text(directory, CA_CERTIFICATE_FILE, &files.ca_certificates)?;
         replace_text(directory, CERTIFICATE_FILE, &files.certificate)?;
         Self::load(directory)
+    }
+
+    /// Checks that this identity would accept a connection with each certificate in `pem`, except those of authorities.
+    pub fn verify_certificates(&self, pem: &str) -> Result<(), PkiError> {
+        let credentials = self.refresh_credentials();
+        let expired = PkiError::ExpiredAuthority(credentials.expiry.authority);
+        let (verifier, certificates) = (
+            credentials.verifier.ok_or(expired)?,
+            decode_certificates(pem)?,
+        );
+        let is_authority = |der: &CertificateDer| parse_x509(der).is_ok_and(|it| it.is_ca());
+        let (authorities, others): (Vec<_>, Vec<_>) =
+            certificates.into_iter().partition(is_authority);
+        others.iter().try_for_each(|der| {
+            verifier.verify_client_cert(der, &authorities, UnixTime::now())?;
+            Ok(())
+        })
     }
 
     /// Returns the principal, the public key and the expiry in one line.

@@ -70,7 +70,7 @@ impl AuthorityCommand {
                     authority.join(CA_CERTIFICATE_FILE).display()
                 ))
             }
-            Self::Sign(options) => options.sign_requests(),
+            Self::Sign(options) => options.write_certificates(&options.sign_requests()?),
         }
     }
 }
@@ -87,7 +87,8 @@ impl SignOptions {
         }
     }
 
-    pub fn sign_requests(&self) -> anyhow::Result<()> {
+    /// Returns the certificate of each request.
+    pub fn sign_requests(&self) -> anyhow::Result<BTreeMap<Principal, String>> {
         let authority = Authority::load(&self.authority)?;
         let mut certificates = BTreeMap::new();
         let paths = self
@@ -113,7 +114,14 @@ impl SignOptions {
                 humantime::format_rfc3339_seconds(authority.get_expiry())
             );
         }
-        for (principal, certificate) in &certificates {
+        Ok(certificates)
+    }
+
+    pub fn write_certificates(
+        &self,
+        certificates: &BTreeMap<Principal, String>,
+    ) -> anyhow::Result<()> {
+        for (principal, certificate) in certificates {
             write_file(&self.output.join(format!("{principal}.crt")), certificate)?;
         }
         print_line(format_args!(

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use proofgate_client::Session;
 use proofgate_core::{Consortium, Digest, Member, OperatorKey, Role};
 use proofgate_proto::{get_endpoint, load_consortium, read_toml};
-use proofgate_transport::{Peer, pki::CERTIFICATE_FILE};
+use proofgate_transport::{Identity, Peer, pki::CERTIFICATE_FILE};
 
 use crate::{
     client_options::ClientOptions,
@@ -66,7 +66,10 @@ impl CreateOptions {
             self.operators
                 .push(self.identity.identity_directory.join(CERTIFICATE_FILE));
         }
-        let operators = self.operators.iter().map(|path| read_operator_key(path));
+        let operators = self
+            .operators
+            .iter()
+            .map(|path| read_operator_key(path, None));
         let operators = (operators.collect::<Result<_, _>>())
             .context("--operator must name the certificate of an operator")?;
         let floor = self.floor.participant_floor;
@@ -93,8 +96,8 @@ pub fn create_consortium(
 }
 
 /// Returns the id and the key in the operator's certificate at `path`.
-pub fn read_operator_key(path: &Path) -> anyhow::Result<OperatorKey> {
-    to_operator_key(path, read_subject(path)?)
+pub fn read_operator_key(path: &Path, verifier: Option<&Identity>) -> anyhow::Result<OperatorKey> {
+    to_operator_key(path, read_subject(path, verifier)?)
 }
 
 /// Returns the id and the key of `subject`, whose certificate is at `path`.

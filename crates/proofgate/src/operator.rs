@@ -224,7 +224,7 @@ impl OperatorOptions {
             OperatorCommand::Upgrade { floor, sites } => {
                 let mut nodes = Vec::new();
                 for (site, path) in sites {
-                    nodes.extend(read_registrations(site, &[path])?);
+                    nodes.extend(read_registrations(&operator, site, &[path])?);
                 }
                 let floor = floor.participant_floor;
                 let administration = operator.get_administration().await?;
@@ -297,7 +297,7 @@ impl StartOptions {
     async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let (model, banks) = (
             self.model.read_model()?,
-            read_bank_keys(&self.certificates)?,
+            read_bank_keys(operator, &self.certificates)?,
         );
         ensure!(
             !models::have_rounds_begun(operator).await?,
@@ -326,24 +326,27 @@ impl Action {
         client: &ClientOptions,
     ) -> anyhow::Result<Operation> {
         Ok(match self {
-            Self::Enroll { certificates } => Operation::Enroll(read_bank_keys(&certificates)?),
+            Self::Enroll { certificates } => {
+                Operation::Enroll(read_bank_keys(operator, &certificates)?)
+            }
             Self::SetSizes { file } => Operation::SetSizes(Some(BankSizes {
                 sizes: read_sizes(&file)?,
                 class_floor: load_consortium(&client.load_config()?.consortium)?.get_class_floor(),
             })),
             Self::RemoveSizes => Operation::SetSizes(None),
             Self::Register { site, certificates } => {
-                let nodes = read_registrations(SiteId(site), &certificates)?;
+                let nodes = read_registrations(operator, SiteId(site), &certificates)?;
                 check_sites(&operator.get_administration().await?.registry, &nodes)?;
                 Operation::Register(nodes)
             }
             Self::AddOperator { certificate } => {
-                Operation::AddOperator(read_operator_key(&certificate)?)
+                Operation::AddOperator(read_operator_key(&certificate, get_verifier(operator))?)
             }
-            Self::RotateKey { certificate } => {
-                get_bank_key(&certificate, read_subject(&certificate)?)
-                    .map(|(bank, key)| Operation::RotateKey(bank, key))?
-            }
+            Self::RotateKey { certificate } => get_bank_key(
+                &certificate,
+                read_subject(&certificate, get_verifier(operator))?,
+            )
+            .map(|(bank, key)| Operation::RotateKey(bank, key))?,
             Self::Revoke { principal } => Operation::Revoke(principal),
             Self::Drain { node } => Operation::Drain(node),
             Self::Undrain { node } => Operation::Undrain(node),
@@ -360,8 +363,16 @@ impl Action {
     }
 }
 
-fn read_bank_keys(certificates: &[PathBuf]) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
-    let subjects = read_subjects(certificates)?.into_iter();
+/// Returns the identity whose authorities must have issued a certificate that an order pins.
+fn get_verifier(operator: &Operator) -> Option<&proofgate_transport::Identity> {
+    Some(operator.get_session().get_identity())
+}
+
+fn read_bank_keys(
+    operator: &Operator,
+    certificates: &[PathBuf],
+) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
+    let subjects = read_subjects(certificates, get_verifier(operator))?.into_iter();
     subjects
         .map(|(path, subject)| get_bank_key(&path, subject))
         .collect()
@@ -392,6 +403,7 @@ fn parse_site_nodes(text: &str) -> anyhow::Result<(SiteId, PathBuf)> {
 }
 
 fn read_registrations(
+    operator: &Operator,
     site: SiteId,
     certificates: &[PathBuf],
 ) -> anyhow::Result<Vec<(Principal, Registration)>> {
@@ -399,7 +411,7 @@ fn read_registrations(
         let key = subject.public_key;
         (subject.principal, Registration { key, site })
     };
-    Ok(read_subjects(certificates)?
+    Ok(read_subjects(certificates, get_verifier(operator))?
         .into_iter()
         .map(register)
         .collect())

@@ -1,7 +1,7 @@
 //! Founds a cluster with two commands per machine. Each combines steps of `identity`, `ca` and `consortium`.
 
 use std::{
-    fs,
+    collections::BTreeSet,
     path::{Path, PathBuf},
 };
 
@@ -11,7 +11,7 @@ use proofgate_core::{BlobRef, Member, Principal, Role};
 use proofgate_node::NodeConfig;
 use proofgate_proto::{load_consortium, read_toml};
 use proofgate_transport::{
-    Identity,
+    Identity, Peer,
     pki::{self, Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE},
 };
 
@@ -19,7 +19,7 @@ use crate::{
     authority::SignOptions,
     consortium::{FloorOption, create_consortium, to_operator_key},
     files::{read_bytes, write_file},
-    identity::{describe_coordinator, parse_port, read_subjects},
+    identity::{describe_coordinator, list_visible_entries, parse_port},
     output::print_line,
 };
 
@@ -147,31 +147,32 @@ impl IssueOptions {
         if !self.authority.join(CA_KEY_FILE).exists() {
             Authority::create(&self.authority)?;
         }
-        let get_directories =
-            |role: Role| [&self.requests, &self.output].map(|path| path.join(role.as_str()));
+        let (mut issued, mut coordinators, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for role in roles {
-            let [requests, output] = get_directories(role);
-            SignOptions::new(self.authority.clone(), role, requests, output).sign_requests()?;
+            let [requests, output] =
+                [&self.requests, &self.output].map(|it| it.join(role.as_str()));
+            let options = SignOptions::new(self.authority.clone(), role, requests.clone(), output);
+            let certificates = options.sign_requests()?;
+            for certificate in certificates.values() {
+                let subject = pki::inspect_certificate(certificate)?;
+                match role {
+                    Role::Coordinator => coordinators.push(read_description(&requests, subject)?),
+                    Role::Operator => operators.push(to_operator_key(&requests, subject)?),
+                    _ => {}
+                }
+            }
+            issued.push((options, certificates));
         }
-        let [descriptions, certificates] = get_directories(Role::Coordinator);
-        let mut coordinators = Vec::new();
-        for (_, subject) in read_subjects(&[certificates])? {
-            let path = descriptions.join(format!("{}.toml", subject.principal));
-            let member: Member = read_toml(&path)?;
-            ensure!(
-                (member.id.into(), member.signing_key) == (subject.principal, subject.public_key),
-                "{} does not describe the id and the key in the request of {}",
-                path.display(),
-                subject.principal
-            );
-            coordinators.push(member);
-        }
-        let [_, certificates] = get_directories(Role::Operator);
-        let subjects = read_subjects(&[certificates])?.into_iter();
-        let operators = subjects.map(|(path, subject)| to_operator_key(&path, subject));
-        let operators = operators.collect::<Result<_, _>>()?;
+        self.check_output(
+            issued
+                .iter()
+                .flat_map(|(_, certificates)| certificates.keys()),
+        )?;
         let text = create_consortium(coordinators, operators, self.floor.participant_floor, None)?;
-        let authority = read_bytes(&self.authority.join(CA_CERTIFICATE_FILE))?;
+        let authority = pki::read_certificates(&self.authority.join(CA_CERTIFICATE_FILE))?;
+        for (options, certificates) in &issued {
+            options.write_certificates(certificates)?;
+        }
         write_file(&self.output.join(CA_CERTIFICATE_FILE), authority)?;
         write_file(&consortium_path, text)?;
         print_consortium(&consortium_path)?;
@@ -181,23 +182,36 @@ impl IssueOptions {
         ))
     }
 
+    /// Refuses an output directory with a file of anyone but `principals`, whom `operator start` might enroll.
+    fn check_output<'a>(
+        &self,
+        principals: impl Iterator<Item = &'a Principal>,
+    ) -> anyhow::Result<()> {
+        let get_path = |principal: &Principal| self.output.join(get_certificate_path(*principal));
+        let expected = BTreeSet::from_iter(principals.map(get_path));
+        let directories = Role::ALL.map(|role| self.output.join(role.as_str()));
+        for directory in directories.iter().filter(|directory| directory.is_dir()) {
+            for path in list_visible_entries(directory)? {
+                ensure!(
+                    expected.contains(&path),
+                    "{} has no request in {}; delete it, or choose another --output",
+                    path.display(),
+                    self.requests.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the roles that have a subdirectory. Any other entry would be skipped unnoticed.
     fn list_roles(&self) -> anyhow::Result<Vec<Role>> {
-        let entries = fs::read_dir(&self.requests).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        let entries =
-            entries.with_context(|| format!("cannot list {}", self.requests.display()))?;
         let mut roles = Vec::new();
-        for entry in entries
-            .iter()
-            .filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."))
-        {
-            let role = Role::ALL
-                .into_iter()
-                .find(|role| entry.file_name() == role.as_str());
+        for entry in list_visible_entries(&self.requests)? {
+            let role = (Role::ALL.into_iter()).find(|role| entry.ends_with(role.as_str()));
             roles.push(role.with_context(|| {
                 format!(
                     "{} is not the directory of a role; the request of bank-17 belongs in bank/bank-17.csr",
-                    entry.path().display()
+                    entry.display()
                 )
             })?);
         }
@@ -214,6 +228,23 @@ impl IssueOptions {
     }
 }
 
+fn get_certificate_path(principal: Principal) -> String {
+    format!("{}/{principal}.crt", principal.role.as_str())
+}
+
+/// Reads the description of the coordinator `subject` in `directory`.
+fn read_description(directory: &Path, subject: Peer) -> anyhow::Result<Member> {
+    let path = directory.join(format!("{}.toml", subject.principal));
+    let member: Member = read_toml(&path)?;
+    ensure!(
+        (member.id.into(), member.signing_key) == (subject.principal, subject.public_key),
+        "{} does not describe the id and the key in the request of {}",
+        path.display(),
+        subject.principal
+    );
+    Ok(member)
+}
+
 fn install_files(principal: Principal, directory: &Path) -> anyhow::Result<()> {
     let (source, target) = (directory.join(CONSORTIUM_FILE), Path::new(CONSORTIUM_FILE));
     let consortium = load_consortium(&source)?;
@@ -222,7 +253,7 @@ fn install_files(principal: Principal, directory: &Path) -> anyhow::Result<()> {
         !is_installed || load_consortium(target)?.cluster_id == consortium.cluster_id,
         "this machine's {CONSORTIUM_FILE} is that of another cluster; move it aside, since it verifies that cluster's receipts"
     );
-    let certificate = directory.join(format!("{}/{principal}.crt", principal.role.as_str()));
+    let certificate = directory.join(get_certificate_path(principal));
     let (identity_directory, authority) = (
         Path::new(IDENTITY_DIRECTORY),
         directory.join(CA_CERTIFICATE_FILE),
@@ -230,21 +261,22 @@ fn install_files(principal: Principal, directory: &Path) -> anyhow::Result<()> {
     let identity = Identity::install(identity_directory, &certificate, Some(&authority))
         .with_context(|| format!("cannot install {}", certificate.display()))?;
     print_line(identity.describe_certificate())?;
-    // A second run never formats: a coordinator that has lost its data must rejoin instead.
+    let founder = (consortium.coordinators.iter()).find(|member| principal == member.id.into());
+    // A coordinator that has had a log is never formatted: if it has lost its data, it must rejoin instead.
+    let needs_format = founder.is_some() && !proofgate_node::has_had_log(identity_directory)?;
+    if needs_format || (principal.role == Role::Coordinator && !is_installed) {
+        let own: Member = read_toml(Path::new(&format!("{principal}.toml")))?;
+        ensure!(
+            founder == Some(&own),
+            "{} lacks the description in {principal}.toml",
+            source.display()
+        );
+    }
     if !is_installed {
-        let founder = (consortium.coordinators.iter()).find(|member| principal == member.id.into());
-        if principal.role == Role::Coordinator {
-            let own: Member = read_toml(Path::new(&format!("{principal}.toml")))?;
-            ensure!(
-                founder == Some(&own),
-                "{} lacks the description in {principal}.toml",
-                source.display()
-            );
-        }
         write_file(target, read_bytes(&source)?)?;
-        if founder.is_some() {
-            format_coordinator().inspect_err(|_| _ = fs::remove_file(target))?;
-        }
+    }
+    if needs_format {
+        format_coordinator()?;
     }
     print_consortium(target)
 }

@@ -251,6 +251,7 @@ fn add_client_routes(
         blobs: blobs.clone(),
     });
     let revocation_api = Arc::new(RevocationApi {
+        history: status.history.clone(),
         node: node.clone(),
         replica: replica.clone(),
     });

@@ -7,11 +7,12 @@ use proofgate_proto::bank::{GetRevocation, Revocation, SignRevocation};
 use proofgate_transport::{Peer, Router, Status};
 
 use super::enrollment::has_former_key;
-use crate::{node::Node, raft::Replica};
+use crate::{history::History, node::Node, raft::Replica};
 
 pub(super) struct RevocationApi {
     pub node: Arc<Node>,
     pub replica: Arc<Replica>,
+    pub history: Arc<History>,
 }
 
 impl RevocationApi {
@@ -28,11 +29,7 @@ async fn get_revocation(
     request: GetRevocation,
 ) -> Result<Revocation, Status> {
     api.replica.catch_up().await?;
-    Ok(find_revocation(
-        &api.replica.applied.read(),
-        &peer,
-        &request,
-    ))
+    Ok(find_revocation(&api, &peer, &request))
 }
 
 async fn sign_revocation(
@@ -51,8 +48,8 @@ fn is_revoked(state: &ClusterState, peer: &Peer) -> bool {
     (state.roster.exclusions).is_revoked(peer.principal, peer.public_key)
 }
 
-fn find_revocation(state: &ClusterState, peer: &Peer, request: &GetRevocation) -> Revocation {
-    let bank = BankId(peer.principal.id);
+fn find_revocation(api: &RevocationApi, peer: &Peer, request: &GetRevocation) -> Revocation {
+    let (state, bank) = (&api.replica.applied.read(), BankId(peer.principal.id));
     if !is_revoked(state, peer) {
         return Revocation::NotRevoked;
     }
@@ -65,7 +62,11 @@ fn find_revocation(state: &ClusterState, peer: &Peer, request: &GetRevocation) -
         match ledger.find_attempt(header.statement.compute_id()) {
             Some(attempt) => ledger.get_outcome(attempt),
             // The log admits no header with a revoked key, so this one is absent for good.
-            None => Some(Outcome::Refused(Refusal::RevokedBank { bank })),
+            None => {
+                let refusal = Refusal::RevokedBank { bank };
+                (api.history).record_refusal(header.statement.round, peer, &refusal);
+                Some(Outcome::Refused(refusal))
+            }
         }
     });
     Revocation::Revoked(outcome)

@@ -51,7 +51,9 @@ impl ClusterSource for StatusReporter {
             leader: leader.filter(|_| has_leader),
             term,
             applied_index: self.applied.get_index(),
+            lacks_majority: has_leader && !view.has_majority(),
             is_ready: has_leader
+                && view.has_majority()
                 && view.voters.contains(&self.replica.get_raft_id())
                 && view.is_voting(self.node.principal),
             voters: voters.into_values().collect(),
@@ -91,6 +93,12 @@ impl ClusterSource for StatusReporter {
                 received_at.elapsed().as_millis() as u64
             }),
         }
+    }
+
+    fn find_due_round(&self) -> Option<u64> {
+        let state = self.applied.read();
+        let is_due = state.round.is_some() || state.round_limit != Some(0);
+        is_due.then(|| state.certificates.len() as u64 + 1)
     }
 
     fn list_rounds(&self) -> Vec<RoundStatus> {

@@ -1,14 +1,18 @@
 //! Raises an alarm for a node that the cluster reaches and that banks do not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Principal};
+use proofgate_core::{BankId, Principal, timeouts::NODE_LOST_TIMEOUT};
 use proofgate_proto::upload::Upload;
 
 use crate::{
-    monitor::Monitor,
-    view::{View, is_up},
+    leader_connection::{LeaderConnection, ReceivedView},
+    node::Node,
+    view::{IngestView, is_up},
 };
 
 /// Fewer banks may have faults of their own.
@@ -20,8 +24,8 @@ pub(super) struct UnreachableNodes(Mutex<(u64, BTreeMap<Principal, BTreeSet<Bank
 
 impl UnreachableNodes {
     /// Records the nodes that a bank's completed `upload` names.
-    pub fn record_upload(&self, upload: &Upload, view: &View, monitor: &Monitor) {
-        let header = &upload.header.statement;
+    pub fn record_upload(&self, upload: &Upload, node: &Arc<Node>, leader: &Arc<LeaderConnection>) {
+        let (header, view) = (&upload.header.statement, &leader.get_state().view);
         let (round, banks_by_node) = &mut *self.0.lock();
         if std::mem::replace(round, header.round) != header.round {
             banks_by_node.clear();
@@ -36,12 +40,42 @@ impl UnreachableNodes {
         if is_alarm_due {
             let nodes = banks_by_node.iter();
             let nodes = nodes.filter(|(_, banks)| banks.len() >= MIN_BANK_COUNT);
-            let names: Vec<_> = nodes.map(|(node, _)| node.to_string()).collect();
-            let message = format!(
-                "round {round}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
-                names.join(", ")
-            );
-            monitor.raise_alarm("unreachable_from_banks", message);
+            let suspects =
+                Vec::from_iter(nodes.filter_map(|(&node, _)| view.find_ingest(node).cloned()));
+            tokio::spawn(report_suspects(
+                *round,
+                suspects,
+                node.clone(),
+                leader.clone(),
+            ));
         }
+    }
+}
+
+/// The view still has a node as up just after it has died, so the alarm waits for a later one.
+async fn report_suspects(
+    round: u64,
+    suspects: Vec<IngestView>,
+    node: Arc<Node>,
+    leader: Arc<LeaderConnection>,
+) {
+    crate::failpoint::wait_while_armed("report_unreachable").await;
+    tokio::time::sleep(NODE_LOST_TIMEOUT).await;
+    let is_recent = |state: &ReceivedView| state.is_fresh();
+    let Some(state) = leader.wait_for_state(is_recent).await else {
+        return;
+    };
+    let is_running = |suspect: &&IngestView| {
+        let current = state.view.find_live_ingest(suspect.endpoint.principal);
+        current.is_some_and(|current| current.incarnation == suspect.incarnation)
+    };
+    let running = suspects.iter().filter(is_running);
+    let names = Vec::from_iter(running.map(|it| it.endpoint.principal.to_string()));
+    if !names.is_empty() {
+        let message = format!(
+            "round {round}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
+            names.join(", ")
+        );
+        node.monitor.raise_alarm("unreachable_from_banks", message);
     }
 }

@@ -215,8 +215,11 @@ impl OpenUpload {
         };
         if self.origin == Origin::Bank {
             (ingest.transfers).record_completion(self.id.bank, header.statement.round);
-            let view = &ingest.leader_connection.get_state().view;
-            (ingest.unreachable_nodes).record_upload(&self.upload, view, &ingest.node.monitor);
+            (ingest.unreachable_nodes).record_upload(
+                &self.upload,
+                &ingest.node,
+                &ingest.leader_connection,
+            );
         }
         // A whole body is stored even if its sender disconnects.
         let upload = self.clone();

@@ -29,13 +29,15 @@ use self::metrics::Metrics;
 pub(crate) use self::server::serve;
 
 /// An alarm stays raised for this long after its latest occurrence.
-const ALARM_DURATION: Duration = Duration::from_secs(900);
+pub(crate) const ALARM_DURATION: Duration = Duration::from_secs(900);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const EXPIRY_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What only a coordinator knows: the state of the cluster, and its past rounds.
 pub(crate) trait ClusterSource: Send + Sync {
     fn get_status(&self) -> ClusterStatus;
+    /// Returns the round that is in progress or should open, according to the applied state.
+    fn find_due_round(&self) -> Option<u64>;
     fn list_rounds(&self) -> Vec<RoundStatus>;
     fn get_round_detail(&self, round: u64) -> Option<RoundDetail>;
     fn list_bank_outcomes(&self, bank: BankId, round: Option<u64>) -> Vec<BankOutcome>;
@@ -141,7 +143,7 @@ impl Monitor {
         }
     }
 
-    fn get_cluster(&self) -> Option<Arc<dyn ClusterSource>> {
+    pub fn get_cluster(&self) -> Option<Arc<dyn ClusterSource>> {
         self.cluster.get()?.upgrade()
     }
 

@@ -54,19 +54,20 @@ struct IntactDisk {
     state_machine: StateMachine,
 }
 
+/// Returns whether the coordinator with `identity_directory` has been formatted or started.
+pub fn has_had_log(identity_directory: &Path) -> io::Result<bool> {
+    WriteCounter::any_exists(identity_directory)
+}
+
 /// Creates the storage of a founding voter. It refuses a coordinator that has had storage before.
 pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
     let principal = node.principal;
     ensure!(
-        node.consortium
-            .coordinators
-            .iter()
-            .any(|member| member.id.0 == principal.id),
+        is_founder(node),
         "{principal} is not a founding coordinator; start it without --format, and it joins the cluster"
     );
     ensure!(
-        !WriteCounter::any_exists(&node.config.identity_directory)?
-            && !get_directory(node).exists(),
+        !has_had_log(&node.config.identity_directory)? && !get_directory(node).exists(),
         "{principal} was formatted or started before; start it without --format, and it rejoins by itself if its data is lost"
     );
     create_storage(node, principal.id.into(), None)
@@ -188,6 +189,9 @@ fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
             tracing::info!(path = %spare.directory.display(), "using a log that was set aside");
         }
         (Ok(current), _) => return Ok(current),
+        // A coordinator that joins later starts without a log.
+        (Err(OpenError::Unusable(_)), None)
+            if !is_founder(node) && !has_had_log(&node.config.identity_directory)? => {}
         (Err(OpenError::Unusable(cause)), _) => {
             let source = spare.as_ref().map_or("an empty log".into(), |spare| {
                 format!("the log in {}", spare.directory.display())
@@ -202,6 +206,10 @@ fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
         None => create_storage(node, rand::random::<u64>() | REJOINED_BIT, None)?,
     }
     Ok(IntactDisk::read(node, &directory, epoch)?)
+}
+
+fn is_founder(node: &Node) -> bool {
+    (node.consortium.coordinators.iter()).any(|member| node.principal == member.id.into())
 }
 
 fn get_directory(node: &Node) -> PathBuf {

@@ -32,6 +32,7 @@ mod write_claims;
 mod write_counter;
 
 pub(crate) use applied::AppliedState;
+pub use disk::has_had_log;
 pub(crate) use disk::{format_disk, replay_stored_log};
 pub(crate) use progress::ReplicationTargets;
 pub(crate) use replica::Replica;

@@ -19,7 +19,7 @@ pub use authority::{Authority, issue_identity};
 pub(crate) use encoding::decode_certificates;
 pub use encoding::{PemKind, read_text};
 pub use expiry::{EXPIRY_WARNING_PERIOD, ExpiringPeers, Expiry};
-pub use files::{read_pem, sync_directory};
+pub use files::{read_certificates, read_pem, sync_directory};
 use proofgate_core::Principal;
 pub use subject::{create_request, inspect_certificate, inspect_certificates, inspect_request};
 pub(crate) use subject::{format_dns_name, get_expiry, parse_certificate, parse_x509};

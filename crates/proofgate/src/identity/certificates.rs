@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use proofgate_transport::{
-    Peer,
+    Identity, Peer,
     pki::{self, PemKind},
 };
 
@@ -15,14 +15,19 @@ use proofgate_transport::{
 const MAX_SEARCHED_FILE_BYTES: u64 = 16 << 20;
 
 /// Returns the subject of every certificate in `paths`, which are files or directories, with its
-/// file. It leaves out authorities, and checks no issuer.
-pub fn read_subjects(paths: &[PathBuf]) -> anyhow::Result<Vec<(PathBuf, Peer)>> {
+/// file. It leaves out authorities. Each must be valid, and issued by an authority that `verifier` trusts, if that is given.
+pub fn read_subjects(
+    paths: &[PathBuf],
+    verifier: Option<&Identity>,
+) -> anyhow::Result<Vec<(PathBuf, Peer)>> {
     let mut subjects = Vec::new();
     for path in paths {
         let previous_count = subjects.len();
         for file in expand_directory(path, PemKind::Certificate)? {
             let pem = pki::read_pem(&file, PemKind::Certificate)?;
             let peers = pki::inspect_certificates(&pem);
+            let verified = verifier.map_or(Ok(()), |identity| identity.verify_certificates(&pem));
+            let peers = peers.and_then(|peers| verified.map(|()| peers));
             let peers = peers.with_context(|| file.display().to_string())?;
             subjects.extend(peers.into_iter().map(|peer| (file.clone(), peer)));
         }
@@ -36,8 +41,8 @@ pub fn read_subjects(paths: &[PathBuf]) -> anyhow::Result<Vec<(PathBuf, Peer)>> 
 }
 
 /// Returns the subject of the only certificate at `path`, as [`read_subjects`] does.
-pub fn read_subject(path: &Path) -> anyhow::Result<Peer> {
-    match &read_subjects(&[path.to_owned()])?[..] {
+pub fn read_subject(path: &Path, verifier: Option<&Identity>) -> anyhow::Result<Peer> {
+    match &read_subjects(&[path.to_owned()], verifier)?[..] {
         [(_, subject)] => Ok(*subject),
         subjects => bail!(
             "{} has {} certificates; expected 1",
@@ -89,7 +94,7 @@ pub fn expand_directory(path: &Path, kind: PemKind) -> anyhow::Result<Vec<PathBu
 }
 
 /// Leaves out hidden files, such as the `._` companions that macOS writes.
-fn list_visible_entries(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+pub fn list_visible_entries(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let mut paths: Vec<_> = entries
         .with_context(|| format!("cannot list {}", directory.display()))?

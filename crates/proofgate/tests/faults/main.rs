@@ -39,6 +39,7 @@ mod lost_disks;
 mod recorded_outcomes;
 mod sizes;
 mod slow_nodes;
+mod stall_reports;
 mod support;
 mod unmasking;
 mod uploads;

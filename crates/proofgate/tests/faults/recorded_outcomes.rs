@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
-use proofgate_core::{BankId, CoordinatorId, Principal, history::BankGroup};
+use proofgate_core::{BankId, CoordinatorId, Principal, history::BankGroup, state::Operation};
 use proofgate_proto::operator::{GetRoundDetail, ListBankOutcomes, ListRevokedCoordinators};
 use proofgate_transport::Router;
 
@@ -123,4 +123,16 @@ async fn evicted_coordinator_answers_no_question_about_a_bank() {
     let outcomes = operator.list_bank_outcomes(BankId(1), None).await.unwrap();
     let outcomes = Vec::from_iter(outcomes.iter().map(|it| (it.round, it.outcome.as_str())));
     assert_eq!(outcomes, [(2, "absent"), (1, "void")]);
+}
+
+#[tokio::test]
+async fn refusal_of_a_revoked_bank_is_counted() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let proven = round.prove_update(8, 0);
+    cluster.operate(Operation::Revoke(BankId(8).into())).await;
+    let coordinator = cluster.wait_for_leader().await;
+    cluster.wait_until_caught_up(coordinator).await;
+    round.expect_refusal(&proven, "revoked_bank").await;
+    wait_for_outcomes(&cluster, coordinator, 1, &[(8, "revoked_bank")]).await;
 }

@@ -22,6 +22,7 @@ mod repeated_submit;
 mod replacement;
 mod retention;
 mod rounds;
+mod setup;
 mod sizes;
 mod support;
 mod unknown_keys;

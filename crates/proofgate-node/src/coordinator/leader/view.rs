@@ -6,14 +6,17 @@ use proofgate_core::{
     CoordinatorId, Role, closing::ClusterHealth, responsiveness::CoordinatorDelays,
     timeouts::QUIET_MARGIN,
 };
-use proofgate_proto::get_endpoint;
+use proofgate_proto::{get_endpoint, status::Alarm};
 use proofgate_transport::Endpoint;
 
 use super::{
     Leader,
     pool::{Kind, get_elapsed_ms},
 };
-use crate::view::{IngestView, View, is_up};
+use crate::{
+    monitor::ALARM_DURATION,
+    view::{IngestView, View, is_up},
+};
 
 impl Leader {
     pub(super) fn build_view(&self) -> View {
@@ -51,7 +54,12 @@ impl Leader {
             .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node))
         {
             let silent_ms = get_elapsed_ms(*silent_since);
-            view.alarms.extend(heartbeat.alarms.iter().cloned());
+            let alarms = heartbeat.alarms.iter().map(|alarm| Alarm {
+                age_s: alarm.age_s.saturating_add((silent_ms / 1_000) as u32),
+                ..alarm.clone()
+            });
+            (view.alarms)
+                .extend(alarms.filter(|it| u64::from(it.age_s) < ALARM_DURATION.as_secs()));
             if node.role == Role::Coordinator && is_up(silent_ms) {
                 view.round_trip_ms = view.round_trip_ms.max(heartbeat.round_trip_ms);
             }

@@ -54,7 +54,7 @@ function formatCountdown(ms) {
 export function renderCurrentRound(cluster, waits) {
   const round = cluster.rounds[0] ?? { round: 0, accepted_count: 0, pending_count: 0, refusals: {}, bank_count: cluster.bank_count };
   const [isOpen, isAborted, isIdle] = [round.phase === "open", round.phase === "aborted", !round.round || hasEnded(round)];
-  const isStalled = cluster.leader_silence_ms !== null;
+  const isStalled = cluster.leader_silence_ms !== null || cluster.lacks_majority;
   setChildren("round-title", round.round ? createLink({ round: round.round }, `Round ${round.round}`) : "No round yet");
   setChildren("phases", ...(isAborted ? ["aborted"] : PHASES).map((phase) =>
     createElement("li", {}, phase === round.phase ? createPhaseBadge(round) : phase)));

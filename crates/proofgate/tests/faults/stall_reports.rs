@@ -1,0 +1,189 @@
+//! What operators and banks are told while nodes are down.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use proofgate_client::Session;
+use proofgate_core::{BankId, Role, Submission, state::Operation};
+use proofgate_proto::{
+    bank::AwaitCertificate,
+    health::{Health, HealthLevel},
+    status::ClusterStatus,
+};
+use proofgate_transport::Endpoint;
+
+use crate::{
+    eviction::{evict, wait_for_voters},
+    support::{ANY_NODE, BankLink, Cluster, Setup, run_with_timeout, wait_for},
+};
+
+#[tokio::test]
+async fn coordinators_that_start_without_a_majority_raise_an_alarm() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.open_round().await.submit_all().await;
+    let members = cluster.list_coordinators();
+    cluster.wait_until_caught_up(members[0]).await;
+    cluster.kill_nodes(&members);
+    cluster.start_nodes(&members[..2]);
+    let has_alarm = |status: &ClusterStatus| status.alarms.iter().any(|it| it.kind == "no_leader");
+    (cluster.wait_for_status(members[0], "no_leader", has_alarm)).await;
+}
+
+#[tokio::test]
+async fn two_of_four_seats_are_a_stall_although_raft_has_a_leader() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_coordinators();
+    evict(&cluster, members[3]).await;
+    wait_for_voters(&cluster, &members[..3]).await;
+    cluster.kill_nodes(&members[2..]);
+    let is_stalled = |status: &ClusterStatus| {
+        let level = Health::from_cluster(status).level;
+        status.leader.is_some() && !status.is_ready && level == HealthLevel::Stalled
+    };
+    (cluster.wait_for_status(members[0], "a stall", is_stalled)).await;
+    cluster.start_nodes(&members[2..3]);
+    wait_for_voters(&cluster, &members[..3]).await;
+}
+
+#[tokio::test]
+async fn drained_coordinator_that_is_down_is_a_problem() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    cluster.operate(Operation::Drain(members[3])).await;
+    cluster.kill_nodes(&members[3..]);
+    let expected = format!("Down: {}.", members[3]);
+    let is_listed = |status: &ClusterStatus| {
+        status.nodes.iter().any(|node| node.is_drained)
+            && Health::from_cluster(status).problems.contains(&expected)
+    };
+    (cluster.wait_for_status(members[0], &expected, is_listed)).await;
+}
+
+#[tokio::test]
+async fn alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    let (newcomer, member) = cluster.add_coordinator();
+    cluster.start_nodes(&[newcomer]);
+    cluster.operate(Operation::AddCoordinator(member)).await;
+    cluster.wait_until_caught_up(newcomer).await;
+    let find_age = |status: &ClusterStatus, node| {
+        let mut alarms = status.alarms.iter().filter(|it| it.kind == "disk_replaced");
+        alarms.find(|it| it.node == node).map(|it| it.age_s)
+    };
+    let status = cluster.nodes.get_status(newcomer).await.unwrap();
+    assert_eq!(find_age(&status, newcomer), None);
+
+    let target = members[1];
+    cluster.kill_nodes(&[target]);
+    cluster.nodes.wipe_node(target).unwrap();
+    cluster.start_nodes(&[target]);
+    let has_alarm = |status: &ClusterStatus| find_age(status, target).is_some();
+    (cluster.wait_for_status(members[0], "the alarm", has_alarm)).await;
+    cluster.kill_nodes(&[target]);
+    let age_s = find_age(&cluster.nodes.get_status(members[0]).await.unwrap(), target);
+    let is_older = |status: &ClusterStatus| find_age(status, target) > age_s.map(|age_s| age_s + 2);
+    (cluster.wait_for_status(members[0], "a later age", is_older)).await;
+}
+
+#[tokio::test]
+async fn evicted_coordinator_ends_the_poll_of_a_bank() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let evicted = cluster.list_leader_first().await[1];
+    evict(&cluster, evicted).await;
+    let request = AwaitCertificate {
+        round: round.number,
+        wait_ms: 30_000,
+        committee_version: 0,
+        min_log_index: 0,
+    };
+    let (client, endpoint) = (
+        cluster.get_session(1).get_client(),
+        cluster.get_endpoint(evicted),
+    );
+    let poll = client.call(&endpoint, request, Duration::from_secs(100));
+    let status = run_with_timeout("the poll", poll).await.unwrap_err();
+    assert!(
+        status.message().contains("does not reach the leader"),
+        "{status:?}"
+    );
+}
+
+/// Three banks name two ingest nodes, of which one dies before the alarm.
+#[tokio::test]
+async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
+    let cluster = Cluster::start(Setup::new(4, 4)).await;
+    cluster.arm_failpoint(ANY_NODE, "report_unreachable", "fail");
+    let (round, nodes) = (
+        cluster.open_round().await,
+        cluster.nodes.list_nodes(Role::Ingest),
+    );
+    let leader = cluster.wait_for_leader().await;
+    let holder = cluster.get_endpoint(leader);
+    let blocked = join_all(nodes[..2].iter().map(async |&node| {
+        let status = cluster.nodes.get_status(leader).await.unwrap();
+        let address = status
+            .nodes
+            .into_iter()
+            .find(|it| it.node == node)
+            .unwrap()
+            .address
+            .unwrap();
+        Endpoint {
+            principal: node,
+            address,
+        }
+    }))
+    .await;
+    let link = BankLink::start().await;
+    (link.state.lock().blocked_addresses).extend(blocked.iter().map(|it| it.address.clone()));
+    let targets = [blocked, vec![holder]].concat();
+    for proven in round.prove_honest() {
+        round.send_header(&proven).await;
+        let path = cluster
+            .nodes
+            .get_directory()
+            .get_bank_config_path(BankId(proven.bank));
+        let session = Session::open(&link.load_config(&path)).unwrap();
+        let Submission { header, body, .. } = &proven.submission;
+        let upload = session.upload_body(header, body.clone(), &targets, Default::default());
+        run_with_timeout("an upload", upload).await.unwrap();
+    }
+    cluster.kill_nodes(&nodes[..1]);
+    cluster.disarm_failpoint(ANY_NODE, "report_unreachable");
+    cluster.wait_for_alarm("unreachable_from_banks", None).await;
+    let mut alarms = cluster.operator.get_status().await.unwrap().alarms;
+    alarms.retain(|alarm| alarm.kind == "unreachable_from_banks");
+    let expected = format!("no answer from {}, although", nodes[1]);
+    assert!(
+        alarms.iter().all(|it| it.message.contains(&expected)),
+        "{alarms:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the wait for a verdict names no verifier")]
+async fn known_issue_wait_for_a_verdict_names_the_paused_verifier() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let verifiers = cluster.nodes.list_nodes(Role::Verifier);
+    verifiers
+        .iter()
+        .for_each(|&node| cluster.nodes.pause_node(node));
+    let round = cluster.open_round().await;
+    round.store_bodies(&[round.prove_update(1, 0)]).await;
+    cluster.release_clock();
+    let waits = wait_for("a wait for verdicts", async || {
+        let status = cluster.operator.get_status().await.unwrap();
+        let waits = Vec::from_iter(status.waits.iter().map(ToString::to_string)).join("; ");
+        let is_down = |node| status.nodes.iter().any(|it| it.node == node && !it.is_up);
+        (waits.contains("verdict") && verifiers.iter().copied().all(is_down)).then_some(waits)
+    })
+    .await;
+    assert!(
+        waits.contains("verifier-"),
+        "known issue: the wait for a verdict names no verifier: {waits}"
+    );
+}

@@ -1,0 +1,8 @@
+# The age of an alarm froze when its node stopped
+
+- **Found by:** a model tester.
+- **How it showed:** 30 s after the stop, the alarm was still "3 s ago".
+- **Cause:** The leader repeated the alarms of the last heartbeat unchanged.
+- **Fix:** It adds the node's silence, and drops an alarm after 15 minutes.
+- **Test:** `stall_reports::alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none`.
+- **Cost:** None.
