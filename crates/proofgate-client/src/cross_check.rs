@@ -21,6 +21,12 @@ impl Session {
         Ok(())
     }
 
+    /// Starts a check at once, the first time that it is called. A new session may have begun at an evicted coordinator.
+    pub(crate) fn start_first_cross_check(&self) {
+        self.0.cross_check.lock().expedite_once();
+        self.cross_check_committee();
+    }
+
     /// Asks a coordinator other than the preferred one in the background, about once per `timeouts.request`.
     pub(crate) fn cross_check_committee(&self) {
         if let Some(index) = self.0.cross_check.lock().leading_index.take() {

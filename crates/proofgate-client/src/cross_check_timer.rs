@@ -11,6 +11,8 @@ pub(crate) struct CrossCheck {
     pub(crate) failure_count: usize,
     /// The coordinator that has shown a later round, which the next call prefers.
     pub(crate) leading_index: Option<usize>,
+    /// Whether [`Self::expedite_once`] has been called.
+    is_expedited: bool,
 }
 
 impl CrossCheck {
@@ -20,13 +22,24 @@ impl CrossCheck {
             interval_share: rand::random_range(0.5..1.0),
             failure_count,
             leading_index: None,
+            is_expedited: false,
+        }
+    }
+
+    /// Makes a check due now, unless an earlier call has.
+    pub(crate) fn expedite_once(&mut self) {
+        if !std::mem::replace(&mut self.is_expedited, true) {
+            self.interval_share = 0.0;
         }
     }
 
     /// Returns the failure count if a check is due, and starts the next `interval`.
     pub(crate) fn take_if_due(&mut self, interval: Duration) -> Option<usize> {
         (self.started_at.elapsed() >= interval.mul_f64(self.interval_share)).then(|| {
-            *self = Self::new(self.failure_count);
+            *self = Self {
+                is_expedited: self.is_expedited,
+                ..Self::new(self.failure_count)
+            };
             self.failure_count
         })
     }

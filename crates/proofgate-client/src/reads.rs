@@ -6,7 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use proofgate_core::{Announcement, BlobRef, Certificate, Endorsed, ModelState, Submission};
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission,
+};
 use proofgate_proto::bank::{
     AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd, RoundInfo,
 };
@@ -48,6 +50,7 @@ impl Session {
                 let info = self
                     .poll_round(min_round, Schedule::for_poll(SHORT_POLL, pending_count))
                     .await?;
+                self.start_first_cross_check();
                 if info
                     .current
                     .as_ref()
@@ -168,6 +171,7 @@ impl Session {
                     RoundEnd::Pending(sources) => {
                         self.0.live_sources.send_replace(sources);
                         pending_count += 1;
+                        self.start_first_cross_check();
                         self.record_cause(format!("round {round} has not ended"));
                     }
                 }
@@ -302,9 +306,16 @@ impl Session {
                 .map_err(AnswerError::UnsignedAnnouncement),
             Err(_) => Ok(()),
         };
-        Ok(self
-            .call_coordinators(GetAnnouncement { round }, Schedule::IMMEDIATE, check)
-            .await??)
+        let request = GetAnnouncement { round };
+        match self
+            .call_coordinators(request, Schedule::IMMEDIATE, check)
+            .await?
+        {
+            Err(Refusal::RoundAborted { .. }) => Err(Error::NotFound(format!(
+                "an eviction aborted round {round}, and no coordinator holds its announcement; the round applied no update, and the audit of any later round verifies its certificate"
+            ))),
+            answer => Ok(answer?),
+        }
     }
 
     /// Returns the hashes of the model after `round`, and the nodes that serve it. Round 0 is the

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    AcceptanceBatch, BankId, Certificate, Charter, Committee, CoordinatorId, Digest, Endorsed,
-    NodeRegistry, RoundSettings, Signed,
+    AcceptanceBatch, Announcement, BankId, Certificate, Charter, Committee, CoordinatorId, Digest,
+    Endorsed, NodeRegistry, RoundSettings, Signed,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
     state::{OperationRecord, Order, Restart, Roster, Transcript},
@@ -37,6 +37,7 @@ define_rpcs! {
     Freeze -> Report, [Operator], MAX_STATE_BYTES, MIB;
     Resolve -> SignedSettlement, [Operator], MAX_STATE_BYTES, MIB;
     SignReceipts -> Signed<AcceptanceBatch>, [Operator], 16 * MIB, SMALL_MESSAGE_BYTES;
+    SignAnnouncement -> Signed<Announcement>, [Operator], 16 * MIB, MIB;
     InstallRestart -> (), [Operator], MAX_STATE_BYTES, SMALL_MESSAGE_BYTES;
 }
 
@@ -136,6 +137,14 @@ pub struct Freeze(pub Signed<Eviction>, pub Transcript);
 /// Asks for a signature on all acceptances of a published round, with every committee change.
 #[derive(Clone, Debug)]
 pub struct SignReceipts(pub Arc<Endorsed<Certificate>>, pub Vec<Endorsed<Committee>>);
+
+/// Asks for a signature on the announcement that the certificate names. The changes are those of every committee.
+#[derive(Clone, Debug)]
+pub struct SignAnnouncement(
+    pub Announcement,
+    pub Arc<Endorsed<Certificate>>,
+    pub Vec<Endorsed<Committee>>,
+);
 
 /// Asks a frozen coordinator to sign what follows from the reports of all.
 #[derive(Clone, Debug)]

@@ -11,7 +11,9 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     get_endpoint,
-    operator::{Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignReceipts},
+    operator::{
+        Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignAnnouncement, SignReceipts,
+    },
 };
 use proofgate_transport::{Code, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -139,6 +141,16 @@ impl Operator {
             Request::SignReceipts(certificate, changes) => Response::Receipts(
                 (self.call_member(member, SignReceipts(certificate, changes))).await?,
             ),
+            Request::SignAnnouncement(announcement, certificate, changes) => {
+                let request = SignAnnouncement(*announcement, certificate, changes);
+                Response::Announcement(match self.call_member(member, request).await {
+                    Err(Error::Rejected {
+                        code: Code::Unimplemented,
+                        ..
+                    }) => None,
+                    result => Some(result?),
+                })
+            }
             Request::InstallRestart(restart) => {
                 self.call_member(member, InstallRestart(restart)).await?;
                 Response::Installed

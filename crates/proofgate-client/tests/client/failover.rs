@@ -309,6 +309,30 @@ async fn a_bank_leaves_an_evicted_coordinator_that_keeps_answering() {
     );
 }
 
+#[tokio::test]
+async fn a_new_session_asks_a_second_coordinator_at_once() {
+    let cluster = Cluster::start(1).await;
+    let mut config = cluster.create_config(BankId(0).into());
+    config.timeouts.request = Duration::from_secs(86_400);
+    let bank = Bank::open(&config).unwrap();
+    let stale_info = cluster.lock_service().get_round_info(0);
+    cluster.set_fault(0, Fault::Stale(Box::new(stale_info)));
+    {
+        let mut service = cluster.lock_service();
+        service.abort_round();
+        service.open_round();
+    }
+    let session = bank.get_session();
+    session.await_round(1).await.unwrap();
+    let learn_abort = async {
+        while session.get_ended_round() == 0 {
+            session.get_round().await.unwrap();
+        }
+    };
+    let learned = tokio::time::timeout(Duration::from_secs(60), learn_abort).await;
+    learned.expect("the session keeps to the evicted coordinator");
+}
+
 async fn leave_evicted_coordinator(is_replaced: bool) {
     let cluster = Cluster::start(1).await;
     let mut config = cluster.create_config(BankId(0).into());

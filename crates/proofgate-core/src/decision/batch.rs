@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{DecisionContext, Disagreement, Evidence};
+use super::{BUDGET_BYTES_PER_BANK, DecisionContext, Disagreement, Evidence};
 use crate::{Signed, SubmissionId, encoding::count_bytes, state::BodyReports};
 
 /// The limit on the canonical encoding of a [`SubmissionBatch`].
@@ -38,6 +38,7 @@ pub struct StoredBody {
 
 impl SubmissionBatch {
     /// Builds the batches of `bodies`, whose statements are verified: one, unless that would be too long.
+    /// Evidence that exceeds a body's share of this node's budget is left out, since another node may have padded it.
     /// `sign_report` returns this node's own report on the given bodies. Verdicts that disagree are added
     /// to `disagreements`.
     pub fn assemble(
@@ -72,7 +73,7 @@ impl SubmissionBatch {
             },
             submissions,
         };
-        if count_bytes(&batch) <= MAX_BATCH_BYTES {
+        if count_bytes(&batch) <= MAX_BATCH_BYTES.min(BUDGET_BYTES_PER_BANK * bodies.len().max(1)) {
             return vec![batch];
         }
         if bodies.len() == 1 {

@@ -92,6 +92,7 @@ enum Phase {
     Freeze(Eviction),
     Read(Eviction, Vec<Report>),
     Resolve,
+    SignAnnouncement,
     SignReceipts(ReceiptBatch),
     Install,
 }
@@ -209,7 +210,10 @@ impl Driver {
                 Ok(self.send(Phase::Read(eviction, reports), request))
             }
             Phase::Read(eviction, reports) => self.resolve_round(eviction, reports),
-            Phase::Resolve => self.record_settlement().map(|()| self.complete_receipts(0)),
+            Phase::Resolve => self
+                .record_settlement()
+                .map(|()| self.complete_announcement()),
+            Phase::SignAnnouncement => Ok(self.record_announcement()),
             Phase::SignReceipts(batch) => Ok(self.record_receipts(batch)),
             Phase::Install => Ok(Step::Done(self.settled_certificate.take())),
         }
@@ -388,6 +392,39 @@ impl Driver {
             (self.own.committee_changes).push(successor.ok_or(EvictionError::NoSettlement)?);
         }
         Ok(())
+    }
+
+    /// Asks for signatures on the announcement of the last round, if that has ended before any log held a majority.
+    fn complete_announcement(&mut self) -> Step {
+        self.restore_state();
+        let held = self.transcripts.iter().flat_map(|it| &it.announcements);
+        let request = self.state.certificates.last().and_then(|certificate| {
+            let named =
+                Vec::from_iter(held.filter(|it| certificate.statement.is_end_of(&it.statement)));
+            let announcement = &named.first()?.statement;
+            let is_signed = |it: &&Arc<_>| self.state.committees.verify_announcement(it).is_ok();
+            // Signatures on an announcement from another fork of the orders would select that fork.
+            let is_on_chain = (announcement.operator_chain)
+                .is_none_or(|head| self.state.operator_chain.has_head(head));
+            let changes = self.own.committee_changes.clone();
+            (is_on_chain && !named.iter().any(is_signed)).then(|| {
+                Request::SignAnnouncement(announcement.clone().into(), certificate.clone(), changes)
+            })
+        });
+        match request {
+            Some(request) => self.send(Phase::SignAnnouncement, request),
+            None => self.complete_receipts(0),
+        }
+    }
+
+    fn record_announcement(&mut self) -> Step {
+        let signatures = self.select_responses(|response| match response {
+            Response::Announcement(signed) => signed.clone(),
+            _ => None,
+        });
+        let committee = (self.state.committees).get_for_round(self.state.certificates.len() as u64);
+        (self.own.announcements).extend(collect_majority(committee, signatures).map(Arc::new));
+        self.complete_receipts(0)
     }
 
     /// Asks for the receipts of the next published round after `last_round` that lacks any.

@@ -5,7 +5,7 @@
 //! 1. **Survey.** It reads their signed statements, and learns the committee and the next epoch.
 //! 2. **Finish.** They seal no further round, and get time to finish one that is sealed.
 //! 3. **Freeze.** Each signer stops for that epoch and reports its record. The coordinator leaves Raft.
-//! 4. **Settle.** They sign the end of the round, and the receipts that a published round lacks.
+//! 4. **Settle.** They sign the end of the round, and the announcement or the receipts that a round lacks.
 //! 5. **Restart.** They found a new Raft group on [`ClusterState::restore`](crate::state::ClusterState::restore).
 //!
 //! The driver stores nothing. Each attempt takes an epoch above every one that a signer has frozen for,
@@ -21,7 +21,7 @@ pub use driver::{Driver, DriverKeys, EvictionError, Step};
 pub use responder::Responder;
 
 use crate::{
-    AcceptanceBatch, Certificate, Committee, Endorsed, Signed,
+    AcceptanceBatch, Announcement, Certificate, Committee, Endorsed, Signed,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
     state::{Restart, Transcript},
 };
@@ -43,6 +43,12 @@ pub enum Request {
     Resolve(Resolution),
     /// Asks for a signature on all acceptances of a published round, with every committee change.
     SignReceipts(Arc<Endorsed<Certificate>>, Vec<Endorsed<Committee>>),
+    /// Asks for a signature on the announcement that the certificate names, with every committee change.
+    SignAnnouncement(
+        Box<Announcement>,
+        Arc<Endorsed<Certificate>>,
+        Vec<Endorsed<Committee>>,
+    ),
     /// Ends the eviction.
     InstallRestart(Restart),
 }
@@ -60,6 +66,8 @@ pub enum Response {
     Report(Report),
     Settlement(SignedSettlement),
     Receipts(Signed<AcceptanceBatch>),
+    /// `None` from a coordinator of a release without this request.
+    Announcement(Option<Signed<Announcement>>),
     Installed,
 }
 

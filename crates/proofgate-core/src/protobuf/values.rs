@@ -29,6 +29,7 @@ impl<T: Canonical> Canonical for Arc<T> {}
 impl<T: Canonical> Canonical for Box<T> {}
 impl Canonical for crate::AbortReason {}
 impl Canonical for crate::Acceptance {}
+impl Canonical for crate::Announcement {}
 impl Canonical for crate::BankSizes {}
 impl Canonical for crate::Certificate {}
 impl Canonical for crate::Charter {}

@@ -281,6 +281,22 @@ impl Signer {
         Ok(self.sign(batch.ok_or(Denial::NotReady)?))
     }
 
+    /// Signs the announcement that `certificate` names. A majority has ended the round with it, so this
+    /// promises nothing new either, and needs no record.
+    pub fn sign_ended_announcement(
+        &self,
+        announcement: Announcement,
+        certificate: &Endorsed<Certificate>,
+        committee_changes: &[Endorsed<Committee>],
+    ) -> Result<Signed<Announcement>, Denial> {
+        let committees = self.committees.clone().with_changes(committee_changes);
+        (committees.verify_certificate(certificate)).map_err(|_| Rule::SignedPredecessor)?;
+        if !certificate.statement.is_end_of(&announcement) {
+            return Err(Rule::OneAnnouncement.into());
+        }
+        Ok(self.sign(announcement))
+    }
+
     /// Stops signing and releasing until the log is of the epoch of `eviction`, and reports what was
     /// signed. Repeating it returns the same record.
     pub fn freeze(&mut self, eviction: &Eviction) -> Result<Unsynced<Report>, Denial> {

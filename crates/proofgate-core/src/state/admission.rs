@@ -57,7 +57,7 @@ impl ClusterState {
                 limit: MAX_ATTEMPTS,
             });
         }
-        check_open(round)?;
+        self.check_open(round)?;
         Ok(round)
     }
 
@@ -90,19 +90,26 @@ impl ClusterState {
             statement.bank,
             commitment.key,
         )?;
-        check_commitment_form(round, statement)?;
-        let received = Digest::compute(&statement.bytes);
-        if let Some(original) = self.find_replayed_header(commitment, received) {
+        check_model(round, statement.model_hash)?;
+        let (form, received) = (
+            check_commitment_form(round, statement),
+            Digest::compute(&statement.bytes),
+        );
+        // A replay from another committee also has the wrong length, which is what stored logs of earlier rules name.
+        if (form.is_ok() || round.settings.training.get_version() > 2)
+            && let Some(original) = self.find_replayed_header(commitment, received)
+        {
             return Err(Refusal::Replayed {
                 original_round: original.statement.round,
             });
         }
+        form?;
         match round.ledger.get_commitment_digest(statement.bank) {
             Some(expected) if expected != received => {
                 Err(Refusal::CommitmentConflict { expected, received })
             }
             Some(_) => Ok(round),
-            None => check_open(round).map(|()| round),
+            None => self.check_open(round).map(|()| round),
         }
     }
 
@@ -190,21 +197,30 @@ impl ClusterState {
             }),
         }
     }
-}
 
-fn check_open(round: &Round) -> Result<(), Refusal> {
-    let number = round.get_number();
-    match round.phase {
-        // The bank may have been given another announcement, which a majority has signed.
-        Phase::Open if !round.is_endorsed(&round.announcement) => Err(Refusal::WrongRound {
-            expected: number,
-            received: number,
-        }),
-        Phase::Open => Ok(()),
-        Phase::Aborted if round.clock.get_remaining_ms() > 0 => {
-            Err(Refusal::RoundAborted { round: number })
+    fn check_open(&self, round: &Round) -> Result<(), Refusal> {
+        let number = round.get_number();
+        match round.phase {
+            // The bank may have been given another announcement, which a majority has signed.
+            Phase::Open if !round.is_endorsed(&round.announcement) => Err(Refusal::WrongRound {
+                expected: number,
+                received: number,
+            }),
+            Phase::Open => Ok(()),
+            Phase::Aborted if round.clock.get_remaining_ms() > 0 => {
+                Err(Refusal::RoundAborted { round: number })
+            }
+            // An eviction keeps only receipts, so the header may have been on time, and refused for another reason.
+            Phase::Published if self.is_restored(round) => {
+                let complete = self.list_rounds().filter(|later| !self.is_restored(later));
+                let oldest_retained = complete.map(Round::get_number).min();
+                Err(Refusal::Expired {
+                    oldest_retained: oldest_retained.unwrap_or(self.certificates.len() as u64 + 1),
+                    received: number,
+                })
+            }
+            _ => Err(Refusal::Late { round: number }),
         }
-        _ => Err(Refusal::Late { round: number }),
     }
 }
 

@@ -67,6 +67,12 @@ impl Restart {
 }
 
 impl OperatorChain {
+    /// Returns whether `head` is the head of this chain, or has been.
+    pub fn has_head(&self, head: Digest) -> bool {
+        head == self.get_head()
+            || (self.get_orders().iter()).any(|order| order.statement.previous == head)
+    }
+
     /// Lists the coordinator of each order to evict. An eviction has one order per attempt that froze a signer.
     pub fn list_evicted(&self) -> impl Iterator<Item = CoordinatorId> {
         let orders = self.get_orders().iter();

@@ -363,3 +363,35 @@ fn abort_before_the_deadline_does_not_read_as_late() {
         assert_eq!(cluster.submit(&unsent), Some(expected));
     }
 }
+
+/// The commitment has the length of 3 subsets, in a round with 6.
+#[test]
+fn replay_from_a_smaller_committee_is_refused_as_a_replay_unless_the_rules_are_older() {
+    for (version, expected) in [(3, "replayed"), (2, "malformed")] {
+        let mut cluster = Cluster::start();
+        let original = cluster.accept_banks(0..2).remove(0);
+        let mut settings = create_settings();
+        settings.training.version = Some(version);
+        cluster.operate(Operation::Configure(settings)).unwrap();
+        cluster
+            .operate(Operation::AddCoordinator(create_member(4)))
+            .unwrap();
+        cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
+        cluster.publish();
+        assert_eq!(cluster.get_round().committee.members.len(), 4);
+        let (key, bytes) = (
+            derive_key(BankId(0), 0),
+            original.commitment.statement.bytes.clone(),
+        );
+        let mut replay = alter_header(&cluster.prepare_valid(0), &key, |header| {
+            header.commitment = Digest::compute(&bytes)
+        });
+        let commitment = Commitment {
+            bytes,
+            ..replay.commitment.statement.clone()
+        };
+        replay.commitment = BankSigned::sign(commitment, &key).into();
+        assert_eq!(cluster.submit(&replay).unwrap().get_reason(), expected);
+        (cluster.state.verify_evidence(&create_consortium(3))).unwrap();
+    }
+}

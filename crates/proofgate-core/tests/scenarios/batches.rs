@@ -121,9 +121,9 @@ fn merged_batches_share_one_root_and_follow_their_headers() {
 }
 
 #[test]
-fn padded_statements_split_a_batch_and_cannot_exceed_its_limit() {
+fn padded_statements_of_another_node_do_not_spend_the_senders_budget() {
     let mut cluster = Cluster::start();
-    let bodies = [(0, 5), (1, 5), (2, 10)].map(|(bank, padding_count)| {
+    let bodies = [(0, 0), (1, 2), (2, 5), (3, 10)].map(|(bank, padding_count)| {
         let mut body = gather_body(&mut cluster, bank, [0, 1]);
         body.evidence
             .verdicts
@@ -138,13 +138,37 @@ fn padded_statements_split_a_batch_and_cannot_exceed_its_limit() {
             }));
         body
     });
-    let merged = SubmissionBatch::merge_commands(assemble_batches(&cluster, &bodies).0);
+    let commands = assemble_batches(&cluster, &bodies).0;
+    assert!(count_bytes(&commands) <= BUDGET_BYTES_PER_BANK * bodies.len());
+    let (stored_count, accepted_count) = apply_batches(&mut cluster, commands);
+    assert_eq!(stored_count, 4);
+    // The leader leases the others to verifiers.
+    assert_eq!(accepted_count, 2);
+}
+
+#[test]
+fn merged_batches_cannot_exceed_their_limit() {
+    let cluster = Cluster::start();
+    let create_batch = |index| {
+        let id = SubmissionId {
+            bank: BankId(index),
+            digest: Digest::default(),
+        };
+        let reports = sign_body_reports(
+            cluster.get_round(),
+            get_ingest(0),
+            &[id; 900],
+            BodyReport::Stored,
+        );
+        Command::Batch(SubmissionBatch::from_reports(1, vec![reports]))
+    };
+    let merged = SubmissionBatch::merge_commands((0..12).map(create_batch));
+    assert_eq!(merged.len(), 2);
     assert!(
         merged
             .iter()
             .all(|command| count_bytes(command) <= MAX_BATCH_BYTES)
     );
-    assert_eq!(apply_batches(&mut cluster, merged), (3, 2));
 }
 
 #[test]

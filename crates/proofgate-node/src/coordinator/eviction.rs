@@ -20,7 +20,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    AcceptanceBatch, BlobRef, Participants, Role, Signed,
+    AcceptanceBatch, Announcement, BlobRef, Participants, Role, Signed,
     eviction::{MemberState, Responder},
     protobuf::Message,
     signer::{Report, SealProgress, SignedSettlement},
@@ -30,7 +30,8 @@ use proofgate_core::{
 use proofgate_proto::{
     get_endpoint,
     operator::{
-        Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SignReceipts,
+        Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SignAnnouncement,
+        SignReceipts,
     },
 };
 use proofgate_transport::{Endpoint, Peer, Router, Status};
@@ -197,6 +198,7 @@ impl Evictor {
             .route(self, Self::read_state)
             .route(self, Self::read_transcript)
             .route(self, Self::limit_seals)
+            .route(self, Self::sign_announcement)
             .route(self, Self::sign_receipts)
             .route(self, Self::freeze_signer)
             .route(self, Self::resolve_round)
@@ -337,6 +339,16 @@ impl Evictor {
         .await?;
         failpoint::trigger("eviction_resolved");
         Ok(settlement)
+    }
+
+    async fn sign_announcement(
+        self: Arc<Self>,
+        _: Peer,
+        SignAnnouncement(announcement, certificate, changes): SignAnnouncement,
+    ) -> Result<Signed<Announcement>, Status> {
+        (self.signer).run_step(|signer, _| {
+            signer.sign_ended_announcement(announcement, &certificate, &changes)
+        })
     }
 
     async fn sign_receipts(

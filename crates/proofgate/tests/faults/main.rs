@@ -41,6 +41,7 @@ mod sizes;
 mod slow_nodes;
 mod stall_reports;
 mod support;
+mod unannounced_rounds;
 mod unmasking;
 mod uploads;
 mod verifiers;

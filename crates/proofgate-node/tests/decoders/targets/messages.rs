@@ -34,7 +34,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestartOrder, rpc::GetRestart,
     operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
-    operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
+    operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
     operator::ListRevokedCoordinators, operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };

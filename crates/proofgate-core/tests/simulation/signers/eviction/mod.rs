@@ -1,13 +1,16 @@
 //! The real eviction against an adversary that has forked the logs and mutated snapshots and proposals. At every
 //! step a coordinator may crash or lose its disk, the command may end, and a request may be repeated or late.
 
+mod answers;
 mod history;
+mod known_issues;
 mod membership;
 mod mutations;
 mod replica;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    panic::{catch_unwind, resume_unwind},
     sync::Arc,
     time::Duration,
 };
@@ -25,6 +28,7 @@ use crate::{
 const DEFAULT_SEED_COUNT: u64 = 2_000;
 /// Without faults, an attempt ends within this many steps.
 const MAX_ATTEMPT_STEPS: usize = 1_000;
+const KNOWN_LOSS: &str = "known issue: only the replaced member holds a";
 
 /// The events that the default seeds must reach.
 const REQUIRED_EVENTS: &[&str] = &[
@@ -40,6 +44,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "eviction publishes",
     "eviction aborts",
     "sealed round finished",
+    "announcement signed in an eviction",
     "receipts signed in an eviction",
     "receipt after the eviction",
     "refusal after the eviction",
@@ -189,8 +194,7 @@ impl Run {
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);
             if !may_fail && matches!(step, Err(EvictionError::MissingCertificates { .. })) {
-                self.copy_replaced_state();
-                return self.run_attempt(fault_rate, down_index);
+                panic!("{}", self.describe_loss("certificate"));
             }
             match step
                 .inspect_err(|error| assert!(may_fail, "eviction_completes: {error}"))
@@ -248,20 +252,13 @@ impl Run {
         None
     }
 
-    /// Does what the manual says if a lost disk has left the only copy of a certificate at the replaced member.
-    fn copy_replaced_state(&mut self) {
-        let has_event = |event: &str| self.world.oracle.events.contains(event);
-        assert!(
-            has_event("disk lost") && has_event("committee changed") && !has_event("state copied"),
-            "eviction_completes: a certificate is missing"
-        );
-        self.world.oracle.count_event("state copied");
-        let (state, index) = (self.replicas[0].state.clone(), self.unreliable_index);
-        (
-            self.replicas[index].state,
-            self.replicas[index].is_suspended,
-        ) = (state, true);
-        self.replicas[index].restart_process(&mut self.world.nodes[index]);
+    /// Names the failure of an eviction that lacks a `statement`. `known_issues` has the one cause that is known.
+    fn describe_loss(&self, statement: &str) -> String {
+        let events = &self.world.oracle.events;
+        match events.contains("disk lost") && events.contains("committee changed") {
+            true => format!("{KNOWN_LOSS} {statement}"),
+            false => format!("no member holds a {statement}"),
+        }
     }
 
     /// Returns `None` if the fault ends the operator's command.
@@ -350,6 +347,7 @@ impl Run {
     }
 
     fn check_state(&mut self, state: &ClusterState) {
+        let symptom = self.describe_loss("receipt");
         let (consortium, oracle) = (&self.replicas[0].consortium, &mut self.world.oracle);
         state.verify_evidence(consortium).expect("nothing_shaped");
         let exclusions = &state.roster.exclusions;
@@ -375,11 +373,7 @@ impl Run {
                 Some((round, attempt)) => round.ledger.get_outcome(attempt),
                 None => state.check_header(header).err().map(Outcome::Refused),
             };
-            // The last intact copy may then be at the replaced member, which the eviction does not ask.
-            let may_be_lost = ["disk lost", "committee changed"]
-                .iter()
-                .all(|&it| oracle.events.contains(it));
-            let is_published = oracle.is_published(number, id) && !may_be_lost;
+            let is_published = oracle.is_published(number, id);
             let is_retained = number + u64::from(state.settings.retained_rounds) >= next_round;
             match answer.expect("every_bank_answered") {
                 Outcome::Accepted(receipt) => {
@@ -389,9 +383,11 @@ impl Run {
                     oracle.count_event("receipt after the eviction");
                 }
                 Outcome::Refused(refusal) => {
-                    assert!(
-                        !(is_published && is_retained),
-                        "every_bank_answered: {refusal}"
+                    assert!(!(is_published && is_retained), "{symptom}: {refusal}");
+                    assert_ne!(
+                        refusal,
+                        Refusal::Late { round: number },
+                        "every_bank_answered"
                     );
                     oracle.count_event("refusal after the eviction");
                 }
@@ -424,13 +420,16 @@ impl Run {
 #[test]
 fn every_eviction_ends_in_a_working_cluster() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
-        run_seed(seed)
+        // Which seeds draw the known loss changes with every encoding, so `known_issues` builds it step by step.
+        catch_unwind(|| run_seed(seed)).unwrap_or_else(|panic| {
+            match panic.downcast_ref::<String>() {
+                Some(message) if message.starts_with(KNOWN_LOSS) => {
+                    [format!("expected failure: {message}")].into()
+                }
+                _ => resume_unwind(panic),
+            }
+        })
     });
-}
-
-#[test]
-fn eviction_completes_with_a_copy_of_the_replaced_members_state() {
-    assert!(run_seed(9_424).contains("state copied"));
 }
 
 /// Of 6 coordinators, the adversary and three others have confirmed one order, and two hold one whose command has failed.

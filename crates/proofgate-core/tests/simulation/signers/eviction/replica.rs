@@ -95,6 +95,15 @@ impl Replica {
                 oracle.count_event("receipts signed in an eviction");
                 Response::Receipts(node.signer.sign_receipts(certificate, changes).unwrap())
             }
+            Request::SignAnnouncement(announcement, certificate, changes) => {
+                oracle.count_event("announcement signed in an eviction");
+                let signed = (node.signer).sign_ended_announcement(
+                    *announcement.clone(),
+                    certificate,
+                    changes,
+                );
+                Response::Announcement(Some(signed.unwrap()))
+            }
             Request::InstallRestart(restart) => {
                 let checked = self.run_responder(node, |it| it.check_restart(restart));
                 if checked.expect("eviction_completes: the restart is refused") {

@@ -1,0 +1,285 @@
+//! Open bugs of the protocol. Each test asserts the right result, and is expected to fail on its own symptom only.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::convert::Infallible;
+
+use proofgate_core::{decision::*, encoding::count_bytes, signer::*, state::*, *};
+
+use crate::support::{cluster::*, proofs::*, *};
+
+const HACKED: CoordinatorId = CoordinatorId(1);
+
+fn start_cluster(coordinator_count: u32) -> Cluster {
+    let mut cluster = Cluster::configure(&create_consortium(coordinator_count));
+    cluster.advance();
+    cluster
+}
+
+fn fork_cluster(cluster: &Cluster) -> Cluster {
+    Cluster {
+        state: cluster.state.clone(),
+        log: cluster.log.clone(),
+    }
+}
+
+fn sync_output<T>(unsynced: Unsynced<T>) -> T {
+    let Ok(output) = unsynced.sync(|_| Ok::<_, Infallible>(()));
+    output
+}
+
+/// Logs what the real signer of the honest coordinator `id` signs in `cluster`.
+fn log_signatures(cluster: &mut Cluster, id: u32, signer: &mut Signer) {
+    let signatures = sync_output(signer.sign_logged(&cluster.state)).signatures;
+    let coordinator = CoordinatorId(id);
+    cluster.apply(Command::Endorse {
+        coordinator,
+        signatures,
+    });
+}
+
+fn is_announced(cluster: &Cluster) -> bool {
+    let announcement = &cluster.get_round().announcement;
+    (cluster.state.committees.verify_announcement(announcement)).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wrong mask has a receipt")]
+fn known_issue_one_false_match_gives_a_wrong_mask_a_receipt() {
+    let mut cluster = start_cluster(4);
+    let (proof, submission) = cluster.prepare(0, ProofKind::WrongMask);
+    cluster.submit(&submission);
+    cluster.store(&submission);
+    let round = cluster.get_round().clone();
+    let context = round.to_decision_context(&cluster.state.registry);
+    let announcement = context.announcement;
+    let agreement = create_agreement(&round, proof, get_id(&submission));
+    let mut tally = ClaimTally::new(context.into(), vec![agreement]);
+    for (holder, request) in tally.plan_requests(&[1, 2, 3, 4].map(CoordinatorId)) {
+        let checks = match holder {
+            HACKED => sign_as(
+                holder,
+                request
+                    .check_claims(announcement, |_, _| Some(true))
+                    .unwrap(),
+            ),
+            _ => check_claims(&round, holder, &request),
+        };
+        tally.record(holder, checks).unwrap();
+    }
+    cluster.apply_to_round(RoundCommand::Decide(
+        tally.take_decisions(false).unwrap_or_default(),
+    ));
+    cluster.advance();
+    let is_accepted = matches!(cluster.get_outcome(&submission), Some(Outcome::Accepted(_)));
+    assert!(!is_accepted, "known issue: a wrong mask has a receipt");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wrong mask is unverifiable")]
+fn known_issue_wrong_mask_is_unverifiable_while_a_key_holder_is_down() {
+    let mut cluster = start_cluster(4);
+    let (proof, submission) = cluster.prepare(0, ProofKind::WrongMask);
+    cluster.submit(&submission);
+    cluster.store(&submission);
+    let agreement = create_agreement(cluster.get_round(), proof, get_id(&submission));
+    let decisions = decide_agreements(
+        &cluster.state,
+        vec![agreement],
+        &[2, 3, 4].map(CoordinatorId),
+    );
+    cluster.apply_to_round(RoundCommand::Decide(decisions));
+    let reason = cluster.get_refusal(&submission).unwrap().get_reason();
+    assert_ne!(
+        reason, "unverifiable",
+        "known issue: a wrong mask is unverifiable"
+    );
+    assert_eq!(reason, "mask_mismatch");
+}
+
+/// The difference of the two sums is the update of bank 2, up to the randomness of two trainings.
+#[test]
+#[should_panic(expected = "known issue: two sets are sealed for one model")]
+fn known_issue_round_after_an_aborted_seal_trains_the_same_model() {
+    let mut cluster = start_cluster(4);
+    let mut signer = create_signer(CoordinatorId(2), &create_consortium(4), Record::default());
+    let mut seal_banks = |cluster: &mut Cluster, bank_count| {
+        cluster.accept_banks(0..bank_count);
+        cluster.close();
+        cluster.seal(bank_count);
+        let base = cluster.get_round().announcement.statement.base.model;
+        (signer.sign_seal(&cluster.state).ok()).map(|_| base)
+    };
+    let first_base = seal_banks(&mut cluster, 3).unwrap();
+    cluster.request_abort();
+    cluster.advance();
+    assert_eq!(cluster.get_round().get_number(), 2);
+    let second_base = seal_banks(&mut cluster, 2);
+    assert_ne!(
+        second_base,
+        Some(first_base),
+        "known issue: two sets are sealed for one model"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: one round has two announcements")]
+fn known_issue_one_site_forks_a_committee_of_odd_size() {
+    let is_forked = |coordinator_count: u32| {
+        let consortium = create_consortium(coordinator_count);
+        let mut forks = [(); 2].map(|()| Cluster::configure(&consortium));
+        forks[1]
+            .operate(Operation::Revoke(BankId(3).into()))
+            .unwrap();
+        for fork in &mut forks {
+            fork.offer_keys();
+            fork.endorse(HACKED.0);
+        }
+        for id in 2..=coordinator_count {
+            let mut signer = create_signer(CoordinatorId(id), &consortium, Record::default());
+            for index in [id % 2, 1 - id % 2] {
+                log_signatures(&mut forks[index as usize], id, &mut signer);
+            }
+        }
+        forks.iter().all(is_announced)
+    };
+    assert!(![4, 6].into_iter().any(is_forked));
+    assert!(
+        ![3, 5, 7].into_iter().any(is_forked),
+        "known issue: one round has two announcements"
+    );
+}
+
+/// A coordinator keeps every entry of a round in memory and on disk.
+#[test]
+#[should_panic(expected = "known issue: a leader logs unlimited bytes")]
+fn known_issue_leader_fills_the_log_with_commands_that_change_nothing() {
+    const MAX_ROUND_BYTES: usize = 1 << 30;
+    let mut cluster = start_cluster(4);
+    let id = SubmissionId {
+        bank: BankId(u32::MAX),
+        digest: Digest::default(),
+    };
+    let decisions = Decisions {
+        unverifiable: vec![id; 200_000],
+        ..Decisions::default()
+    };
+    let command = Command::Round(1, RoundCommand::Decide(decisions));
+    let is_logged = |_| {
+        let is_valid = cluster.state.check_command(&command).is_ok();
+        cluster
+            .state
+            .apply(command.clone(), &mut Changes::default());
+        is_valid
+    };
+    let is_unlimited = (0..=MAX_ROUND_BYTES / count_bytes(&command)).all(is_logged);
+    assert!(!is_unlimited, "known issue: a leader logs unlimited bytes");
+}
+
+/// The leader logs all ticks of a round of an hour at once.
+#[test]
+#[should_panic(expected = "known issue: an on-time header is late")]
+fn known_issue_leader_closes_a_round_early() {
+    let mut cluster = Cluster::configure(&create_consortium(4));
+    let duration = std::time::Duration::from_secs(3_600);
+    cluster
+        .operate(Operation::Configure(RoundSettings {
+            duration,
+            ..create_settings()
+        }))
+        .unwrap();
+    cluster.advance();
+    cluster.accept_banks(0..2);
+    let submission = cluster.prepare_valid(2);
+    cluster.close();
+    let is_late = cluster.submit(&submission) == Some(Refusal::Late { round: 1 });
+    let mut signer = create_signer(CoordinatorId(2), &create_consortium(4), Record::default());
+    let is_sealed = signer.sign_seal(&cluster.state).is_ok();
+    assert!(
+        !(is_late && is_sealed),
+        "known issue: an on-time header is late"
+    );
+}
+
+/// Coordinators 1 to 3 confirm the revocation, and 3 then loses its data directory. Coordinator 4 has lagged.
+#[test]
+#[should_panic(expected = "known issue: a round opens without a confirmed order")]
+fn known_issue_coordinator_with_an_empty_disk_forgets_a_confirmed_order() {
+    let consortium = create_consortium(4);
+    let mut confirmed = Cluster::configure(&consortium);
+    let mut stale = fork_cluster(&confirmed);
+    confirmed
+        .operate(Operation::Revoke(BankId(3).into()))
+        .unwrap();
+    let mut signers = [3, 4].map(|id| {
+        (
+            id,
+            create_signer(CoordinatorId(id), &consortium, Record::default()),
+        )
+    });
+    signers[0].1.follow_certificates(&confirmed.state).unwrap();
+    stale.offer_keys();
+    stale.endorse(HACKED.0);
+    assert!(
+        stale
+            .state
+            .check_snapshot(&consortium, &confirmed.state)
+            .is_err()
+    );
+    if (stale
+        .state
+        .check_snapshot(&consortium, &ClusterState::new(&consortium)))
+    .is_ok()
+    {
+        for (id, signer) in &mut signers {
+            log_signatures(&mut stale, *id, signer);
+        }
+    }
+    assert!(
+        !is_announced(&stale),
+        "known issue: a round opens without a confirmed order"
+    );
+}
+
+/// The leader forks the log before the refusal, and replays the signed order once it is valid.
+#[test]
+#[should_panic(expected = "known issue: a refused order takes effect")]
+fn known_issue_leader_applies_an_order_after_its_refusal() {
+    let mut cluster = Cluster::configure(&create_consortium(4));
+    let abort = Operation::Abort {
+        round: 1,
+        reason: "test".into(),
+    };
+    let command = create_operate_command(&cluster.state, 1_000, abort);
+    let mut refusing = fork_cluster(&cluster);
+    refusing.apply(command.clone());
+    assert!(refusing.state.operations.last().unwrap().error.is_some());
+    cluster.offer_keys();
+    cluster.apply(command);
+    let is_applied = cluster.state.operator_chain != refusing.state.operator_chain;
+    let is_installed = (cluster
+        .state
+        .check_snapshot(&create_consortium(4), &refusing.state))
+    .is_ok();
+    assert!(
+        !(is_applied && is_installed),
+        "known issue: a refused order takes effect"
+    );
+}
+
+/// Two of four signatures are no majority, but the holder of the founding `consortium.toml` knows three members.
+#[test]
+#[should_panic(expected = "known issue: a minority signs a receipt")]
+fn known_issue_earlier_committee_verifies_a_receipt_of_a_minority() {
+    let mut cluster = start_cluster(4);
+    let submission = cluster.process(0, ProofKind::Valid(0));
+    let mut receipt = cluster.get_receipt(&submission);
+    receipt.batch.signatures.retain(|id, _| id.0 <= 2);
+    assert!(receipt.verify(&cluster.state.committees).is_err());
+    let known = CommitteeChain::new(&create_consortium(3));
+    assert!(
+        receipt.verify(&known).is_err(),
+        "known issue: a minority signs a receipt"
+    );
+}

@@ -1,0 +1,89 @@
+//! What banks and auditors get for the rounds before an eviction.
+
+use super::*;
+use crate::support::proofs::ProofKind;
+
+/// Returns a run with 4 coordinators, and the state that all of them hold.
+pub fn start_run() -> (Run, Cluster) {
+    let mut runs = (0..).map(create_run);
+    let run = (runs.find(|run| run.world.committee.members.len() == 4)).unwrap();
+    let (state, log) = (run.replicas[0].state.clone(), Vec::new());
+    (run, Cluster { state, log })
+}
+
+/// Gives the state of `cluster` to the first `member_count` honest members, and has the first `signer_count` sign it.
+pub fn replicate_log(
+    run: &mut Run,
+    cluster: &mut Cluster,
+    member_count: usize,
+    signer_count: usize,
+) {
+    (run.replicas[..member_count].iter_mut())
+        .for_each(|replica| replica.state = cluster.state.clone());
+    run.collect_signatures(cluster, &Vec::from_iter(0..signer_count));
+}
+
+pub fn evict_leader(run: &mut Run) -> ClusterState {
+    run.run_attempt(0.0, None).expect("eviction_completes");
+    run.resume_cluster()
+}
+
+#[test]
+fn round_that_is_aborted_before_its_signatures_are_logged_has_a_signed_announcement() {
+    for signer_count in 1..=3 {
+        let (mut run, mut cluster) = start_run();
+        cluster.offer_keys();
+        replicate_log(&mut run, &mut cluster, 3, signer_count);
+        let state = evict_leader(&mut run);
+        let announcement = state.get_announcement(1).unwrap();
+        state.committees.verify_announcement(announcement).unwrap();
+        let certificate = &state.get_certificate(1).unwrap().statement;
+        assert!(certificate.is_end_of(&announcement.statement));
+        run.check_state(&state);
+        run.publish_round(state);
+    }
+}
+
+#[test]
+fn signer_signs_only_the_announcement_that_a_majority_has_certified() {
+    let mut cluster = Cluster::start();
+    let announcement = cluster.get_round().announcement.statement.clone();
+    cluster.request_abort();
+    cluster.advance();
+    let certificate = Endorsed::clone(cluster.state.get_certificate(1).unwrap());
+    let signer = create_signer(CoordinatorId(1), &create_consortium(3), Default::default());
+    let is_signed = |announcement: &Announcement, certificate: &Endorsed<Certificate>| {
+        (signer.sign_ended_announcement(announcement.clone(), certificate, &[])).is_ok()
+    };
+    assert!(is_signed(&announcement, &certificate));
+    assert!(!is_signed(
+        &announcement,
+        &Endorsed::new(certificate.statement.clone())
+    ));
+    let other = Announcement {
+        duration_ms: 1,
+        ..announcement
+    };
+    assert!(!is_signed(&other, &certificate));
+}
+
+#[test]
+fn on_time_header_whose_refusal_an_eviction_drops_is_not_called_late() {
+    let mut cluster = Cluster::start();
+    cluster.accept_banks(0..2);
+    let refused = cluster.process(2, ProofKind::OverBound);
+    cluster.publish();
+    cluster.state = evict_in_chain(&cluster.state, CoordinatorId(3));
+    let expected = Refusal::Expired {
+        oldest_retained: 2,
+        received: 1,
+    };
+    assert_eq!(cluster.get_refusal(&refused), Some(expected.clone()));
+
+    cluster.advance();
+    cluster.accept_banks(0..2);
+    let late = cluster.prepare_valid(2);
+    cluster.publish();
+    assert_eq!(cluster.get_refusal(&refused), Some(expected));
+    assert_eq!(cluster.get_refusal(&late), Some(Refusal::Late { round: 2 }));
+}

@@ -1,0 +1,6 @@
+# Open: one site can fork a committee of 3, 5 or 7
+
+- **Found by:** a model's review of one hacked site.
+- **How it shows:** Two announcements or two seals of one round each get a majority. That forks the model, reveals an update, and can get an honest bank blamed.
+- **Why it stays:** Two quorums of `q` among `n` share an honest member only if `2q - n >= 2`, and rounds survive `f` crashes only if `q <= n - f`. So `n >= 2f + 2`, and no quorum gives 3, 5 or 7 coordinators both that and their 1, 2 or 3 crashes. With the larger quorum they tolerate no more than 2, 4 or 6 do. It would also invalidate their stored certificates.
+- **Test:** `known_issue_one_site_forks_a_committee_of_odd_size`, which also shows that 4 and 6 do not fork this way.
