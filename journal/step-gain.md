@@ -60,3 +60,12 @@ A model that overfits does so sooner. The embedding with 2,000,000 parameters pe
 LoRA loses 0.004 for the same reason.
 
 The gain multiplies the median *before* the rules for a rise. Applied afterwards, it would let fewer than two thirds of `min_participants` multiply the bound in every round.
+
+## Version 3
+
+A quarter of the participants could set the gain, and so make the step 6.25 times as long. The upper norm is now that which a third of the participants reach, and over half of `min_participants`, which by
+default is over a quarter of the roster. That norm is nearer to the median, so the slope went from 1.5 to 3. In floating point, on seeds 0 to 4, ten banks stay at 0.841, and 100 go from 0.8404 to 0.8398.
+
+With just `min_participants` banks in a round, the upper norm is the median, and there is no gain. False norms still move both ranks among the honest norms, as they do without sizes for the median.
+
+Taking the lower third as the denominator would have kept the gain in such rounds, but a quarter could then raise it with norms of zero.

@@ -102,3 +102,16 @@ Two smaller faults: a signer checked its class floor on entering a round, which 
 
 A revocation derives the classes again, and was the one order that did not check the modulus. Of 7,003 banks, revoking one of three huge ones took the total weight to 35,025, and no round opened afterwards. It is now refused, with the
 remedy. Falling back to equal weights would have kept the revocation, but changed the training without an order.
+
+## Small rosters
+
+The review left ten banks a floor of 3, since a floor of 5 cost them 0.016. The [step gain](step-gain.md) has since removed that cost. Version 3 of the rules raises the floor to `min_participants`, up to 10. In floating
+point, on seeds 0 to 4, with all ten banks in every round:
+
+| Rule | Weights | Cosine | ROC-AUC |
+|---|---|--:|--:|
+| Floor 3 | 9 for three, 1 for seven | 0.98 | 0.8411 |
+| **Floor 5** | 9 for five, 1 for five | 0.58 | 0.8409 |
+| Groups of 5, with the sizes capped at the third largest | 2 for five, 1 for five | 0.58 | 0.8367 |
+
+With the default `min_participants`, up to 20 banks form two groups only if nearly all are accepted. Such a round, and a roster with fewer large banks than the floor, has equal weights, and keeps the step gain.

@@ -11,7 +11,7 @@ const NOMINAL_WEIGHTS: [u32; 7] = [1, 2, 5, 9, 17, 31, 61];
 pub struct Sizes {
     /// Pairs of a bank and its size.
     pub banks: Vec<(u32, u64)>,
-    /// The signed class floor, which half of `min_participants` may exceed.
+    /// The signed class floor, which `min_participants` may raise.
     pub class_floor: usize,
 }
 
@@ -22,7 +22,8 @@ impl Sizes {
         accepted: &BTreeSet<u32>,
         min_participants: usize,
     ) -> BTreeMap<u32, u32> {
-        let class_floor = self.class_floor.max(min_participants.div_ceil(2));
+        let class_floor =
+            (self.class_floor.max(min_participants.div_ceil(2))).max(min_participants.min(10));
         let nominal = self.compute_nominal_weights(class_floor);
         let accepted_total: u32 = (accepted.iter())
             .map(|bank| nominal.get(bank).unwrap_or(&1))

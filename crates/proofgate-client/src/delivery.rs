@@ -12,7 +12,7 @@ use proofgate_core::{
     Statement,
 };
 use proofgate_dataplane::blob::OpeningStream;
-use proofgate_model::{CompactStep, Model, OptimizerState, take_server_step};
+use proofgate_model::{CompactStep, Model, OptimizerState, RULES_VERSION, take_server_step};
 use proofgate_proof::Aggregate;
 use proofgate_proto::{bank::MAX_INLINE_MODEL_BYTES, blob::SubscribeToResult};
 use proofgate_transport::Endpoint;
@@ -301,7 +301,8 @@ impl ModelHolder {
             let parameters = announcement.to_context()?.parameters;
             let aggregate = Aggregate::decode(&parameters, &bytes)?;
             derive_state(
-                announcement,
+                // The exact step is the same in every version.
+                (announcement, RULES_VERSION),
                 &model,
                 &state,
                 &aggregate,
@@ -372,7 +373,7 @@ pub(crate) fn apply_compact_steps(
 /// Takes the server step of `announcement`, and checks that it results in `expected` and in the
 /// compact step of `publication`.
 pub(crate) fn derive_state(
-    announcement: &Announcement,
+    (announcement, rules_version): (&Announcement, u32),
     model: &Model,
     state: &OptimizerState,
     aggregate: &Aggregate,
@@ -385,7 +386,8 @@ pub(crate) fn derive_state(
         &announcement.plan,
         aggregate.get_values(),
         (aggregate.get_total_weight()).unwrap_or(publication.participant_count),
-    )?;
+    )?
+    .equalize_tensors(rules_version, model, aggregate.get_values())?;
     check_derived(
         "model",
         Some(Digest(next.model.get_hash())),

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use proofgate_model::TrainingSettings;
 use proofgate_proof::Multiplier;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ use crate::BankId;
 
 /// The default of `class_floor` in `consortium.toml`.
 pub const DEFAULT_CLASS_FLOOR: u32 = 3;
+/// Up to this `min_participants`, sizes hide an update among as many banks as a round without them.
+const SMALL_ROUND_FLOOR: u32 = 10;
 /// The number of classes.
 pub const CLASS_COUNT: usize = NOMINAL_WEIGHTS.len();
 /// They are near the powers of two, and pairwise coprime: an aggregate modulo a common divisor of some
@@ -31,11 +34,31 @@ pub struct BankSizes {
 }
 
 impl BankSizes {
-    /// Raises `class_floor` to half of `min_participants`. The sum of each weight's banks can be estimated
-    /// from the aggregate, so the floor is the number of colluders that it takes to learn an update, plus 1.
-    pub fn scale_floor(mut self, min_participants: u32) -> Self {
+    /// Raises `class_floor` to half of `min_participants` and, from version 3 of the rules in `settings`
+    /// on, to all of a small one. The sum of each weight's banks can be estimated from the aggregate, so
+    /// the floor is the number of colluders that it takes to learn an update, plus 1.
+    pub fn scale_floor(mut self, min_participants: u32, settings: &TrainingSettings) -> Self {
         self.class_floor = self.class_floor.max(min_participants.div_ceil(2));
+        if settings.get_version() > 2 {
+            self.class_floor = (self.class_floor).max(min_participants.min(SMALL_ROUND_FLOOR));
+        }
         self
+    }
+
+    /// Returns the classes of a round with these signed sizes, without its weight quorum.
+    pub fn derive_classes(
+        self,
+        min_participants: u32,
+        settings: &TrainingSettings,
+    ) -> WeightClasses {
+        let has_unequal_sizes = WeightClasses::from_sizes(Some(&self)).class_floor > 0;
+        let sizes = self.scale_floor(min_participants, settings);
+        let mut classes = WeightClasses::from_sizes(Some(&sizes));
+        // Large banks that are too few for a class of their own still get the step gain.
+        if settings.get_version() > 2 && has_unequal_sizes {
+            classes.class_floor = sizes.class_floor;
+        }
+        classes
     }
 }
 
@@ -63,7 +86,7 @@ impl WeightClass {
 pub struct WeightClasses {
     /// The banks outside the lightest class.
     heavier_banks: BTreeMap<BankId, WeightClass>,
-    /// Zero if all banks are in one class.
+    /// Zero in a round without weights.
     class_floor: u32,
     /// While the nominal weights of the accepted banks add up to less, every bank has weight 1.
     weight_quorum: u32,
@@ -123,9 +146,9 @@ impl WeightClasses {
         self.heavier_banks.get(&bank).copied().unwrap_or_default()
     }
 
-    /// Returns the fewest accepted banks that share a weight, or `None` if every bank has weight 1.
+    /// Returns the fewest accepted banks that share a weight, or `None` in a round without weights.
     pub fn get_class_floor(&self) -> Option<u32> {
-        (!self.heavier_banks.is_empty()).then_some(self.class_floor)
+        (self.class_floor > 0).then_some(self.class_floor)
     }
 
     /// Returns a bound on the total weight of every subset of `roster`. Without sizes it is the number

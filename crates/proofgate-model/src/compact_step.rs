@@ -4,6 +4,7 @@
 //! `journal/compact-step.md` compares the alternatives.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -12,9 +13,11 @@ use crate::step_source::{BLOCK_LENGTH, StepSource};
 use crate::tensor::saturate_to_f32;
 use crate::{Model, ModelError, Moments, STEP_BITS, with_default_float_environment};
 
-/// Magic and format version. The next byte is the number of bits per code.
-const PREFIX: &[u8; 7] = b"PGSTEP\x01";
-const HEADER_LENGTH: usize = PREFIX.len() + 1;
+/// The next bytes are the format version and the number of bits per code.
+const MAGIC: &[u8; 6] = b"PGSTEP";
+const HEADER_LENGTH: usize = MAGIC.len() + 2;
+const VERSION: u8 = 1;
+const VERSION_WITH_COPIES: u8 = 2;
 
 /// A scale is the upper half of an `f32`.
 const SCALE_BYTES: usize = 2;
@@ -29,6 +32,28 @@ const BLOCKS_PER_TASK: usize = 512;
 /// Adding `1.5 * 2^23` rounds a small `f32` to an integer, with ties to even. Unlike
 /// `round_ties_even`, it is vectorized on every x86-64 processor.
 const ROUNDING_OFFSET: f32 = 12_582_912.0;
+
+/// Overwrites the coordinates from `destination` on with those of `source`, after a step.
+pub(crate) struct WeightCopy {
+    pub source: Range<usize>,
+    pub destination: usize,
+}
+
+impl WeightCopy {
+    pub fn apply_all(copies: &[Self], values: &mut [[u8; 4]]) {
+        for copy in copies {
+            values.copy_within(copy.source.clone(), copy.destination);
+        }
+    }
+}
+
+/// The parts of a valid encoding.
+struct ParsedStep<'a> {
+    bits: u8,
+    statistics: Vec<Moments>,
+    blocks: &'a [u8],
+    copies: Vec<WeightCopy>,
+}
 
 /// All that a holder of a round's model needs for the next one. Cloning copies no data.
 #[derive(Clone, PartialEq, Eq)]
@@ -46,7 +71,7 @@ impl CompactStep {
     }
 
     /// Returns the length of the encoding for a model with `dimension` trained coordinates and
-    /// `statistic_count` channels of running statistics.
+    /// `statistic_count` channels of running statistics, if it copies no tensor.
     pub fn compute_length(bits: u8, dimension: usize, statistic_count: usize) -> usize {
         HEADER_LENGTH
             + statistic_count * MOMENTS_BYTES
@@ -62,8 +87,7 @@ impl CompactStep {
     ) -> Self {
         let mut encoding = vec![0; Self::compute_length(bits, remainders.len(), statistics.len())];
         let (header, data) = encoding.split_at_mut(HEADER_LENGTH);
-        header[..PREFIX.len()].copy_from_slice(PREFIX);
-        header[PREFIX.len()] = bits;
+        header.copy_from_slice(&[&MAGIC[..], &[VERSION, bits]].concat());
         let (stored_statistics, blocks) = data.split_at_mut(statistics.len() * MOMENTS_BYTES);
         let values = statistics.iter().flat_map(|new| [new.mean, new.variance]);
         for (stored, value) in stored_statistics.as_chunks_mut().0.iter_mut().zip(values) {
@@ -87,9 +111,33 @@ impl CompactStep {
         Self(encoding.into())
     }
 
+    /// Returns this step followed by `copies`, whose destinations ascend.
+    pub(crate) fn append_copies(&self, copies: &[WeightCopy]) -> Self {
+        let mut encoding = self.0.to_vec();
+        encoding[MAGIC.len()] = VERSION_WITH_COPIES;
+        for WeightCopy {
+            source,
+            destination,
+        } in copies
+        {
+            let fields = [source.start, *destination, source.len()];
+            encoding.extend(
+                fields
+                    .map(|field| (field as u32).to_le_bytes())
+                    .as_flattened(),
+            );
+        }
+        Self(encoding.into())
+    }
+
     /// Returns `model` after this step, with the same bytes on every machine.
     pub fn apply_to(&self, model: &Model) -> Result<Model, ModelError> {
-        let (bits, statistics, blocks) = self.parse(model)?;
+        let ParsedStep {
+            bits,
+            statistics,
+            blocks,
+            copies,
+        } = self.parse(model)?;
         Ok(model.modify_values(|weights, stored_statistics| {
             let blocks = blocks.chunks_exact(count_block_bytes(bits));
             for (weights, block) in weights.chunks_mut(BLOCK_LENGTH).zip(blocks) {
@@ -98,27 +146,60 @@ impl CompactStep {
                     *weight = sum.clamp(f32::MIN, f32::MAX).to_le_bytes();
                 }
             }
+            WeightCopy::apply_all(&copies, weights);
             stored_statistics.copy_from_slice(&statistics);
         }))
     }
 
-    /// Returns the bits per code, the new statistics and the blocks.
-    fn parse(&self, model: &Model) -> Result<(u8, Vec<Moments>, &[u8]), ModelError> {
+    fn parse(&self, model: &Model) -> Result<ParsedStep<'_>, ModelError> {
         let refuse = |cause| Err(ModelError::InvalidCompactStep(cause));
-        let Some(&[bits, ref data @ ..]) = self.0.strip_prefix(PREFIX) else {
-            return refuse("expected a header with magic PGSTEP and version 1".into());
+        let Some(
+            &[
+                version @ (VERSION | VERSION_WITH_COPIES),
+                bits,
+                ref data @ ..,
+            ],
+        ) = self.0.strip_prefix(MAGIC)
+        else {
+            return refuse("expected a header with magic PGSTEP and version 1 or 2".into());
         };
         if !STEP_BITS.contains(&bits) {
             return refuse(format!("the codes have {bits} bits, expected 2 to 8"));
         }
         let (dimension, statistic_count) = (model.get_dimension(), model.get_statistic_count());
         let expected = Self::compute_length(bits, dimension, statistic_count);
-        if self.0.len() != expected {
+        let copy_bytes = self
+            .0
+            .get(expected..)
+            .filter(|_| version == VERSION_WITH_COPIES);
+        let copy_fields = copy_bytes
+            .unwrap_or_default()
+            .as_chunks()
+            .0
+            .as_chunks::<3>()
+            .0;
+        if self.0.len() != expected + size_of_val(copy_fields) {
             return refuse(format!(
                 "the length is {}, expected {expected} for {dimension} coordinates and {statistic_count} statistics",
                 self.0.len()
             ));
         }
+        let (mut copies, mut end) = (Vec::new(), 0);
+        for fields in copy_fields {
+            let [source, destination, length] =
+                fields.map(|field| u32::from_le_bytes(field) as usize);
+            if destination < end.max(source + length) || destination + length > dimension {
+                return refuse(format!(
+                    "the copy of {length} coordinates from {source} to {destination} is out of order, or ends after {dimension}"
+                ));
+            }
+            end = destination + length;
+            copies.push(WeightCopy {
+                source: source..source + length,
+                destination,
+            });
+        }
+        let data = &data[..expected - HEADER_LENGTH];
         let (statistics, blocks) = data.split_at(statistic_count * MOMENTS_BYTES);
         let pairs = statistics.as_chunks().0.as_chunks().0.iter();
         let statistics = Vec::from_iter(pairs.map(|&[mean, variance]| Moments {
@@ -134,7 +215,12 @@ impl CompactStep {
         if let Some(index) = scales.position(|scale| !scale.is_finite()) {
             return refuse(format!("the scale of block {index} is not finite"));
         }
-        Ok((bits, statistics, blocks))
+        Ok(ParsedStep {
+            bits,
+            statistics,
+            blocks,
+            copies,
+        })
     }
 }
 

@@ -9,6 +9,7 @@ mod annotations;
 mod canonical;
 mod compact_step;
 mod constant_inputs;
+mod equal_tensors;
 mod error;
 mod float_environment;
 mod foreign_format;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::compact_step::WeightCopy;
 use crate::hashed_bytes::HashedBytes;
 use crate::tensor::read_f32_values;
 use crate::{ModelError, Optimizer, TrainingPlan};
@@ -80,6 +81,14 @@ impl OptimizerState {
         let values = self.get_values();
         let dimension = values.len() / usize::from(self.get_vector_count().max(1));
         &values[usize::from(self.get_moment_count()) * dimension..]
+    }
+
+    /// Returns this state of a compact step, with `copies` applied to its remainders.
+    pub(crate) fn copy_remainders(&self, copies: &[WeightCopy]) -> Self {
+        let mut encoding = self.as_bytes().to_vec();
+        let start = encoding.len() - size_of_val(self.get_remainders());
+        WeightCopy::apply_all(copies, encoding[start..].as_chunks_mut().0);
+        Self(HashedBytes::new(encoding))
     }
 
     /// Returns the result of `modify`, and the state after a step of `plan`, whose vectors `modify`

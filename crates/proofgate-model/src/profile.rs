@@ -40,8 +40,7 @@ pub struct GainRule {
 }
 
 impl GainRule {
-    /// Returns the rule of `version` of the training rules, for a round with `min_participants`.
-    pub fn new(version: u32, min_participants: u32) -> Self {
+    pub(crate) fn new(version: u32, min_participants: u32) -> Self {
         if version < 3 {
             return Self {
                 upper_divisor: 4,

@@ -29,8 +29,8 @@ use crate::{
 
 /// The longest that a call waits for a change; a larger `wait_ms` is reduced to it.
 pub const MAX_WAIT_MS: u32 = 30_000;
-/// The most certificates that [`ListCertificates`] returns.
-pub const MAX_CERTIFICATE_COUNT: usize = 1_000;
+/// The most certificates that [`ListCertificates`] returns. One with a full report takes under 8 KiB.
+pub const MAX_CERTIFICATE_COUNT: usize = 500;
 
 define_rpcs! {
     GetRound -> RoundInfo, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;

@@ -26,7 +26,7 @@ define_rpcs! {
     LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
     ListRevokedCoordinators -> Vec<CoordinatorId>, [Operator], SMALL_MESSAGE_BYTES, MIB;
-    GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
+    GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
     GetRoundDetail -> Option<RoundDetail>, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;

@@ -17,11 +17,14 @@ fn create_sizes() -> Sizes {
 #[test]
 fn weights_are_those_of_the_documented_example() {
     for (accepted, expected) in [
-        (&[0, 1, 2, 3, 4, 5][..], &[9, 9, 9, 1, 1, 1][..]),
-        (&[0, 1, 3, 4, 5, 6], &[5, 5, 5, 1, 1, 1]),
-        (&[0, 1, 2, 3, 9], &[9; 5]),
+        (
+            &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9][..],
+            &[9, 9, 9, 9, 9, 1, 1, 1, 1, 1][..],
+        ),
+        (&[1, 2, 3, 4, 5, 6, 7, 8, 9], &[5; 9]),
+        (&[0, 1, 2, 3, 4, 9], &[9; 6]),
         // Below the weight quorum.
-        (&[0, 3, 4, 5, 6, 7], &[1; 6]),
+        (&[0, 5, 6, 7, 8, 9], &[1; 6]),
     ] {
         let weights = create_sizes().assign_weights(&accepted.iter().copied().collect(), 5);
         assert_eq!(Vec::from_iter(weights.into_values()), expected);

@@ -112,7 +112,10 @@ pub fn verify(
         });
         verify_result(
             announcement,
-            (&settings, derive_model_round(&bundle.certificates, round)),
+            (
+                &settings,
+                derive_model_round(&bundle.certificates, round, &settings),
+            ),
             (certificate, publication),
             data,
             (&participants, &classes),
@@ -338,7 +341,7 @@ fn verify_result(
     let state = OptimizerState::decode(data.base_optimizer_state.clone())
         .map_err(|error| AuditError::from_malformed("base optimizer state", error))?;
     derive_state(
-        announcement,
+        (announcement, settings.get_version()),
         &model,
         &state,
         &aggregate,

@@ -174,7 +174,7 @@ impl Signer {
     ) -> Result<(Subject, Digest), Denial> {
         let digest = match subject {
             Subject::Committee(_) => self.approve_successor(state)?,
-            Subject::Announcement(_) => self.enter_round(state)?.1.keys.announcement,
+            Subject::Announcement(_) => self.approve_announcement(state)?,
             Subject::Batch(_, index) => self.approve_batch(state, index)?,
             Subject::AbortVote(..) => return self.approve_vote(state),
             Subject::Abort(_) => self.approve_abort(state)?,

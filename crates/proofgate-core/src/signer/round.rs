@@ -43,9 +43,9 @@ impl Signer {
         if !round.is_complete() {
             return Err(Denial::NotReady);
         }
-        // Nothing is unmasked without a seal, and even an abort needs the announcement and the batches signed.
-        let has_large_classes =
-            class_floor.is_none_or(|found| found >= self.consortium.get_class_floor());
+        // A round that a majority has announced has receipts, and ends under the floor of that time.
+        let has_large_classes = self.admits_class_floor(class_floor)
+            || round.announcement.verify(self.get_committee()).is_ok();
         self.rules
             .check(Rule::ParticipantFloor, has_large_classes)?;
         self.rules.check(
@@ -114,6 +114,20 @@ impl Signer {
             .certificate
             .is_some_and(|signed| !signed.is_abort);
         signed_state.round.saturating_add(has_signed.into())
+    }
+
+    /// Returns the digest of the announcement, unless its class floor is too low: the round then takes
+    /// no update. Its abort needs the announcement signed, which is safe once no seal can follow.
+    pub(super) fn approve_announcement(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
+        let keys = &self.enter_round(state)?.1.keys;
+        let (digest, class_floor) = (keys.announcement, keys.classes.get_class_floor());
+        let is_safe = self.admits_class_floor(class_floor) || self.has_signed_abort();
+        self.rules.check(Rule::ParticipantFloor, is_safe)?;
+        Ok(digest)
+    }
+
+    fn admits_class_floor(&self, class_floor: Option<u32>) -> bool {
+        class_floor.is_none_or(|found| found >= self.consortium.get_class_floor())
     }
 
     /// Accepts the announcement in `state` as the only one of its round.

@@ -67,7 +67,6 @@ pub use restart::{Restart, RestartOrder};
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{AbortRequest, Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
-use sizes::derive_step_gain;
 pub use state_error::StateError;
 pub use subject::{Subject, Vote};
 pub use transcript::{ReceiptBatch, Transcript};
@@ -75,7 +74,6 @@ pub use upgrade::Upgrade;
 
 use crate::{
     Announcement, Certificate, CommitteeChain, Consortium, Endorsed, RoundSettings, Statement,
-    WeightClasses,
     protobuf::{DecodeError, Message},
     schema,
 };
@@ -192,8 +190,7 @@ impl ClusterState {
             self.derive_next_model_round(),
             self.roster.banks.len() as u32,
         );
-        let classes = WeightClasses::from_sizes(self.resolve_next_sizes().as_ref());
-        let gain = derive_step_gain(&self.certificates, self.get_next_round_number(), &classes);
+        let gain = self.derive_next_step_gain();
         (self
             .settings
             .resolve_plan(model_round, bank_count, gain, self.model?))

@@ -147,7 +147,11 @@ impl ClusterState {
         // The step gain changes no integer bound.
         let plan = settings.resolve_plan(self.derive_next_model_round(), bank_count, 1.0, model)?;
         let min_participants = self.resolve_min_participants(settings, roster);
-        let sizes = sizes.map(|sizes| sizes.clone().scale_floor(min_participants));
+        let sizes = sizes.map(|sizes| {
+            sizes
+                .clone()
+                .scale_floor(min_participants, &settings.training)
+        });
         let total_weight = roster.compute_max_total_weight(sizes.as_ref()).max(1);
         let subset_count = self.committees.get_latest().count_subsets();
         match derive_parameters(&plan, total_weight, subset_count) {

@@ -79,6 +79,16 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Returns whether a bank that states `protocol_version` can audit the rounds after this operation.
+    pub fn admits_protocol_version(&self, protocol_version: u32) -> bool {
+        match self {
+            _ if protocol_version == 0 => self.admits_unversioned_banks(),
+            Self::Configure(settings) => settings.training.get_version() <= protocol_version,
+            Self::Upgrade(upgrade) => upgrade.settings.training.get_version() <= protocol_version,
+            _ => true,
+        }
+    }
+
     /// Returns whether a bank of release 0.2 can decode this operation.
     pub fn admits_unversioned_banks(&self) -> bool {
         use Operation::*;

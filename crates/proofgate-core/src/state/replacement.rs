@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use proofgate_model::TrainingSettings;
+
 use super::{Operation, Order, Phase, Round, cluster_state::ClusterState};
 use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
 
@@ -37,7 +39,16 @@ pub fn find_due_replacement(
 
 /// Returns the number of `round` among the rounds of its model, from 1. A loaded model starts again, and a
 /// rollback continues the count of the round that it restores. `certificates` cover the earlier rounds.
-pub fn derive_model_round(certificates: &[Arc<Endorsed<Certificate>>], round: u64) -> u64 {
+///
+/// From version 3 of the rules in `settings` on, earlier rounds count only if they were published.
+pub fn derive_model_round(
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+    settings: &TrainingSettings,
+) -> u64 {
+    if settings.get_version() > 2 {
+        return 1 + list_model_publications(certificates, round).count() as u64;
+    }
     let (mut model_round, mut last_round) = (1, round.saturating_sub(1));
     for certificate in certificates.iter().rev().map(|signed| &signed.statement) {
         if let Some(replacement) = certificate.get_replacement()
@@ -49,6 +60,22 @@ pub fn derive_model_round(certificates: &[Arc<Endorsed<Certificate>>], round: u6
         }
     }
     model_round + last_round
+}
+
+/// Lists the published rounds that trained the model from which `round` starts, latest first. A
+/// rollback continues at its source round.
+pub(super) fn list_model_publications(
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+) -> impl Iterator<Item = &Certificate> {
+    let mut last_round = round.saturating_sub(1);
+    (certificates.iter().rev().map(|signed| &signed.statement)).filter(move |certificate| {
+        let is_ancestor = certificate.round <= last_round;
+        if let Some(replacement) = certificate.get_replacement().filter(|_| is_ancestor) {
+            last_round = replacement.source_round.unwrap_or(0);
+        }
+        is_ancestor && certificate.get_publication().is_some()
+    })
 }
 
 impl Certificate {
@@ -69,7 +96,11 @@ impl Certificate {
 impl ClusterState {
     /// Returns [`derive_model_round`] of the next round.
     pub(super) fn derive_next_model_round(&self) -> u64 {
-        derive_model_round(&self.certificates, self.get_next_round_number())
+        derive_model_round(
+            &self.certificates,
+            self.get_next_round_number(),
+            &self.settings.training,
+        )
     }
 
     /// Returns the replacement that is ordered and not yet certified, with its model.

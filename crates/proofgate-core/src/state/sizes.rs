@@ -3,31 +3,40 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_model::GainRule;
+use proofgate_model::TrainingSettings;
 
-use super::{ClusterState, Operation, OperationError, OperatorChain, Roster};
+use super::{
+    ClusterState, Operation, OperationError, OperatorChain, Roster,
+    replacement::list_model_publications,
+};
 use crate::{
     Announcement, BankId, BankSizes, Certificate, Endorsed, MAX_BANK_COUNT, Role, RoundSettings,
     WeightClasses,
 };
 
-/// Returns the step gain for the plan of `round`: that of the latest published round before it. It is
-/// 1 if `classes` give equal weights, or if the model has since been replaced.
+/// Returns the step gain for the plan of `round`: that of the latest published round of its model. It is
+/// 1 in a round without weights.
 pub(super) fn derive_step_gain(
     certificates: &[Arc<Endorsed<Certificate>>],
     round: u64,
+    settings: &TrainingSettings,
+    min_participants: u32,
     classes: &WeightClasses,
 ) -> f64 {
     if classes.get_class_floor().is_none() {
         return 1.0;
     }
-    (certificates.iter().rev().map(|signed| &signed.statement))
-        .filter(|certificate| certificate.round < round)
-        .find(|it| it.get_publication().is_some() || it.get_replacement().is_some())
-        .and_then(Certificate::get_report)
-        .map_or(1.0, |report| {
-            GainRule::new(2, 0).compute_gain(&report.norm_histogram)
-        })
+    let latest = if settings.get_version() > 2 {
+        list_model_publications(certificates, round).next()
+    } else {
+        // Version 2 of the rules stops at a rollback too.
+        (certificates.iter().rev().map(|signed| &signed.statement))
+            .filter(|certificate| certificate.round < round)
+            .find(|it| it.get_publication().is_some() || it.get_replacement().is_some())
+    };
+    let rule = settings.resolve_gain_rule(min_participants);
+    (latest.and_then(Certificate::get_report))
+        .map_or(1.0, |report| rule.compute_gain(&report.norm_histogram))
 }
 
 impl OperatorChain {
@@ -49,8 +58,21 @@ impl OperatorChain {
             return Some(WeightClasses::default());
         };
         let min_participants = announcement.min_participants;
-        let classes = WeightClasses::from_sizes(Some(&sizes.scale_floor(min_participants)));
+        let classes = sizes.derive_classes(min_participants, &self.replay_training(order_count));
         Some(classes.with_quorum(min_participants, bank_count))
+    }
+
+    /// Returns the training settings after `order_count` orders.
+    fn replay_training(&self, order_count: usize) -> TrainingSettings {
+        let mut orders = self.orders[..order_count].iter().rev();
+        let settings = orders.find_map(|order| match &order.statement.operation {
+            Operation::Configure(settings) => Some(settings),
+            Operation::Upgrade(upgrade) => Some(&upgrade.settings),
+            _ => None,
+        });
+        settings.map_or(TrainingSettings::UNVERSIONED, |settings| {
+            settings.training.clone()
+        })
     }
 
     /// Returns the sizes and the number of enrolled banks after `order_count` orders. The order that set
@@ -90,7 +112,26 @@ impl ClusterState {
     /// Returns the sizes of the next round, with the class floor of that round.
     pub fn resolve_next_sizes(&self) -> Option<BankSizes> {
         let min_participants = self.resolve_min_participants(&self.settings, &self.roster);
-        Some((self.operator_chain.find_sizes()?).scale_floor(min_participants))
+        Some(
+            (self.operator_chain.find_sizes()?)
+                .scale_floor(min_participants, &self.settings.training),
+        )
+    }
+
+    /// Returns [`derive_step_gain`] of the next round.
+    pub(super) fn derive_next_step_gain(&self) -> f64 {
+        let (round, training) = (self.get_next_round_number(), &self.settings.training);
+        let min_participants = self.resolve_min_participants(&self.settings, &self.roster);
+        self.operator_chain.find_sizes().map_or(1.0, |sizes| {
+            let classes = sizes.derive_classes(min_participants, training);
+            derive_step_gain(
+                &self.certificates,
+                round,
+                training,
+                min_participants,
+                &classes,
+            )
+        })
     }
 
     /// Returns the `min_participants` of the next round if it has `settings` and `roster`.

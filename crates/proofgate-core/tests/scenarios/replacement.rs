@@ -169,7 +169,8 @@ fn warm_up_counts_from_the_first_round_of_the_model() {
     let (mut cluster, consortium) = (create_paused_cluster(), create_consortium(3));
     let mut settings = create_settings();
     settings.training.optimizer = proofgate_model::OptimizerKind::FedAvgM;
-    settings.training.version = Some(proofgate_model::RULES_VERSION);
+    settings.training.version = Some(2);
+    let version_2 = settings.training.clone();
     cluster.operate(Operation::Configure(settings)).unwrap();
     // Rounds 2 and 7 load a model. Round 9 restores round 4, the second of its model.
     for (source_round, expected) in [
@@ -207,4 +208,17 @@ fn warm_up_counts_from_the_first_round_of_the_model() {
             cluster.advance();
         }
     }
+    // Version 3 counts the same rounds, but only if they were published.
+    let version_3 = proofgate_model::TrainingSettings::default();
+    let list_model_rounds = |cluster: &Cluster, settings| {
+        let certificates = &cluster.state.certificates;
+        Vec::from_iter((1..=12).map(|round| derive_model_round(certificates, round, settings)))
+    };
+    assert_eq!(list_model_rounds(&cluster, &version_3), [1; 12]);
+    for round in [1, 3, 4, 5, 6, 8, 10, 11] {
+        crate::weights::insert_report(&mut cluster, round);
+    }
+    let expected = [1, 2, 1, 2, 3, 4, 5, 1, 2, 3, 4, 5];
+    assert_eq!(list_model_rounds(&cluster, &version_3), expected);
+    assert_eq!(list_model_rounds(&cluster, &version_2), expected);
 }

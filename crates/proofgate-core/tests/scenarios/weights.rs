@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use itertools::Itertools;
 use proofgate_core::{closing::FoldWeights, signer::*, state::*, *};
-use proofgate_model::{NormBin, Optimizer, RoundReport, TrainingSettings};
+use proofgate_model::{NormBin, Optimizer, RULES_VERSION, RoundReport, TrainingSettings};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::support::{cluster::*, *};
@@ -165,29 +165,59 @@ fn round_keeps_the_classes_of_its_announcement() {
     state.verify_evidence(&create_consortium(3)).unwrap();
 }
 
-#[test]
-fn signer_seals_no_round_with_a_class_floor_below_its_own_but_signs_its_abort() {
-    for (floor, expected) in [
-        (None, Some(Denial::Rule(Rule::ParticipantFloor))),
-        (Some(2), None),
-    ] {
-        let mut cluster = Cluster::configure(&create_consortium(3));
-        set_sizes(&mut cluster, &[90, 90, 10, 10], 2).unwrap();
-        cluster.advance();
-        cluster.accept_banks(0..2);
-        cluster.close();
-        let mut consortium = create_consortium(3);
-        consortium.class_floor = floor;
-        let mut signer = create_signer(CoordinatorId(3), &consortium, Record::default());
-        assert_eq!(signer.sign_seal(&cluster.state).err(), expected);
+fn create_signer_with_floor(class_floor: u32) -> Signer {
+    let mut consortium = create_consortium(3);
+    consortium.class_floor = Some(class_floor);
+    create_signer(CoordinatorId(3), &consortium, Record::default())
+}
 
-        cluster.request_abort();
-        cluster.endorse(1);
-        cluster.endorse(2);
-        let unsynced = signer.sign_logged(&cluster.state);
-        let Ok(output) = unsynced.sync(|_| Ok::<_, Infallible>(()));
-        let mut subjects = output.signatures.iter().map(|(subject, _)| subject);
-        assert!(subjects.contains(&Subject::Abort(1)), "{:?}", output.denial);
+/// Returns a cluster whose round has a class floor of 2.
+fn open_round_with_sizes() -> Cluster {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    set_sizes(&mut cluster, &[90, 90, 10, 10], 2).unwrap();
+    cluster.advance();
+    cluster
+}
+
+fn is_signed(signer: &mut Signer, cluster: &Cluster, subject: Subject) -> bool {
+    let unsynced = signer.sign_subjects(&cluster.state, vec![subject]);
+    let Ok(output) = unsynced.sync(|_| Ok::<_, Infallible>(()));
+    !output.signatures.is_empty()
+}
+
+#[test]
+fn signer_announces_no_round_with_a_class_floor_below_its_own_until_it_has_signed_the_abort() {
+    let (mut cluster, announcement) = (open_round_with_sizes(), Subject::Announcement(1));
+    assert!(is_signed(
+        &mut create_signer_with_floor(2),
+        &cluster,
+        announcement
+    ));
+    let mut signer = create_signer_with_floor(3);
+    assert!(!is_signed(&mut signer, &cluster, announcement));
+    cluster.request_abort();
+    assert_eq!(cluster.get_round().phase, Phase::Aborted);
+    assert!(!is_signed(&mut signer, &cluster, announcement));
+    assert!(is_signed(&mut signer, &cluster, Subject::Abort(1)));
+    assert!(is_signed(&mut signer, &cluster, announcement));
+}
+
+#[test]
+fn signer_seals_a_round_with_a_class_floor_below_its_own_only_if_a_majority_announced_it() {
+    let mut cluster = open_round_with_sizes();
+    cluster.accept_banks(0..2);
+    cluster.close();
+    assert_eq!(
+        create_signer_with_floor(3).sign_seal(&cluster.state).err(),
+        None
+    );
+    let round = cluster.state.round.as_mut().unwrap();
+    Arc::make_mut(&mut round.announcement)
+        .signatures
+        .pop_first();
+    for (floor, expected) in [(3, Some(Denial::Rule(Rule::ParticipantFloor))), (2, None)] {
+        let mut signer = create_signer_with_floor(floor);
+        assert_eq!(signer.sign_seal(&cluster.state).err(), expected);
     }
 }
 
@@ -199,13 +229,15 @@ fn enroll_banks(cluster: &mut Cluster, banks: std::ops::Range<u32>) {
 
 /// Returns the classes of a round with `sizes`, and the defaults of `class_floor` and `min_participants`.
 fn derive_default_classes(sizes: &[u64]) -> WeightClasses {
+    derive_versioned_classes(sizes, RULES_VERSION)
+}
+
+fn derive_versioned_classes(sizes: &[u64], version: u32) -> WeightClasses {
     let consortium = create_consortium(3);
     let mut cluster = Cluster::configure(&consortium);
     enroll_banks(&mut cluster, BANK_COUNT..sizes.len() as u32);
-    let settings = RoundSettings {
-        min_participants: None,
-        ..create_settings()
-    };
+    let mut settings = create_settings();
+    (settings.min_participants, settings.training.version) = (None, Some(version));
     cluster.operate(Operation::Configure(settings)).unwrap();
     set_sizes(&mut cluster, sizes, DEFAULT_CLASS_FLOOR).unwrap();
     let previous_state = cluster.state.clone();
@@ -216,9 +248,34 @@ fn derive_default_classes(sizes: &[u64]) -> WeightClasses {
 }
 
 #[test]
-fn ten_banks_keep_a_class_floor_of_three() {
-    let weights = list_weights(&derive_default_classes(&TEN_SIZES), &Vec::from_iter(0..10));
-    assert_eq!(weights, [9, 9, 9, 1, 1, 1, 1, 1, 1, 1]);
+fn ten_banks_have_a_class_floor_of_five_and_of_three_in_version_2() {
+    for (version, expected) in [
+        (3, [9, 9, 9, 9, 9, 1, 1, 1, 1, 1]),
+        (2, [9, 9, 9, 1, 1, 1, 1, 1, 1, 1]),
+    ] {
+        let classes = derive_versioned_classes(&TEN_SIZES, version);
+        assert_eq!(list_weights(&classes, &Vec::from_iter(0..10)), expected);
+    }
+}
+
+#[test]
+fn every_weight_of_a_small_roster_is_shared_by_min_participants() {
+    for sizes in [
+        &TEN_SIZES[..],
+        &TEN_SIZES[..8],
+        &[9_000, 9_000, 9_000, 1, 1, 1, 1],
+    ] {
+        let (classes, min_participants) = (derive_default_classes(sizes), sizes.len().div_ceil(2));
+        let subsets = (0..sizes.len() as u32).powerset();
+        for accepted in subsets.filter(|banks| banks.len() >= min_participants) {
+            let counts = list_weights(&classes, &accepted).into_iter().counts();
+            let is_hidden = counts.values().all(|&count| count >= min_participants);
+            assert!(
+                is_hidden,
+                "{accepted:?} of {sizes:?} have the weights {counts:?}"
+            );
+        }
+    }
 }
 
 /// With independent updates of equal norm, the cosine between the sum and one update is that update's
@@ -244,7 +301,7 @@ fn few_light_banks_have_no_residue_of_their_own() {
 #[test]
 fn weights_are_equal_below_the_weight_quorum() {
     // Twelve banks have nominal weight 9 and eight have 1, so the quorum is 58. The class floor is 5.
-    let classes = derive_default_classes(&[&[1_000; 12][..], &[10; 8]].concat());
+    let classes = derive_versioned_classes(&[&[1_000; 12][..], &[10; 8]].concat(), 2);
     assert_eq!(classes.get_class_floor(), Some(5));
     for (heavy_count, light_count, expected) in [(5, 8, 1), (6, 3, 1), (6, 4, 9)] {
         let accepted = Vec::from_iter((0..heavy_count).chain(12..12 + light_count));
@@ -295,7 +352,7 @@ fn revocation_that_would_overflow_the_modulus_is_refused_until_the_sizes_are_rem
 }
 
 /// Makes `round` a published one whose report gives the largest step gain.
-fn insert_report(cluster: &mut Cluster, round: usize) {
+pub fn insert_report(cluster: &mut Cluster, round: usize) {
     let create_bin = |minimum, count| NormBin {
         minimum,
         maximum: Some(1.25 * minimum),
@@ -304,8 +361,8 @@ fn insert_report(cluster: &mut Cluster, round: usize) {
     let report = RoundReport {
         l2_bound: 1.5,
         median_l2_norm: 1.0,
-        clipped_count: 3,
-        norm_histogram: vec![create_bin(1.0, 7), create_bin(8.0, 3)],
+        clipped_count: 4,
+        norm_histogram: vec![create_bin(1.0, 6), create_bin(8.0, 4)],
         metrics: Vec::new(),
     };
     let certificate = Arc::make_mut(&mut cluster.state.certificates[round - 1]);
@@ -321,17 +378,29 @@ fn insert_report(cluster: &mut Cluster, round: usize) {
 
 #[test]
 fn step_gain_is_that_of_the_latest_publication_of_the_model() {
+    // A rollback to round 4 restores the model of round 1. The momentum starts after three publications.
+    assert_eq!(find_optimizer_after_replacement(3, Some(4)), [2.5, 0.0]);
+    assert_eq!(find_optimizer_after_replacement(3, None), [1.0, 0.0]);
+    assert_eq!(find_optimizer_after_replacement(2, Some(4)), [1.0, 0.5]);
+}
+
+/// Checks the gain of five rounds, of which only the first is published. Returns the learning rate and
+/// the momentum after the model is replaced with that of `source_round`.
+fn find_optimizer_after_replacement(version: u32, source_round: Option<u64>) -> [f64; 2] {
     let consortium = create_consortium(3);
     let mut cluster = Cluster::configure(&consortium);
     let settings = RoundSettings {
-        training: TrainingSettings::default(),
+        training: TrainingSettings {
+            version: Some(version),
+            ..TrainingSettings::default()
+        },
         ..create_settings()
     };
     cluster.operate(Operation::Configure(settings)).unwrap();
     set_sizes(&mut cluster, &[90, 90, 90, 10], 3).unwrap();
     cluster.advance();
-    // Returns the learning rate of the next round, which an auditor derives too.
-    let open_next_round = |cluster: &mut Cluster| {
+    // Returns the optimizer of the next round, which an auditor derives too.
+    let resolve_next_round = |cluster: &mut Cluster| {
         cluster.request_abort();
         cluster.advance();
         let (state, announcement) = (&cluster.state, &cluster.get_round().announcement.statement);
@@ -345,10 +414,14 @@ fn step_gain_is_that_of_the_latest_publication_of_the_model() {
         )
         .unwrap();
         match announcement.plan.optimizer {
-            Optimizer::FedAvgM { learning_rate, .. } => learning_rate,
+            Optimizer::FedAvgM {
+                learning_rate,
+                momentum,
+            } => [learning_rate, momentum],
             other => panic!("expected fedavgm, found {other:?}"),
         }
     };
+    let open_next_round = |cluster: &mut Cluster| resolve_next_round(cluster)[0];
     assert_eq!(open_next_round(&mut cluster), 1.0);
     insert_report(&mut cluster, 1);
     assert_eq!([3, 4].map(|_| open_next_round(&mut cluster)), [2.5, 2.5]);
@@ -359,9 +432,11 @@ fn step_gain_is_that_of_the_latest_publication_of_the_model() {
     let rollback = ModelChange {
         state: create_model_state(0, &1),
         dimension: DIMENSION as u64,
-        source_round: Some(4),
+        source_round,
         ended_round: 5,
     };
     cluster.operate(Operation::ReplaceModel(rollback)).unwrap();
-    assert_eq!(open_next_round(&mut cluster), 1.0);
+    // That round carries out the replacement.
+    resolve_next_round(&mut cluster);
+    resolve_next_round(&mut cluster)
 }

@@ -177,7 +177,7 @@ fn running_statistics_are_not_rounded() {
 fn invalid_steps_and_settings_are_refused() {
     let step = step_batch_norm_model("step_bits = 4").compact_step.unwrap();
     for (index, bytes, expected) in [
-        (6, &[2][..], "magic PGSTEP and version 1"),
+        (6, &[3][..], "magic PGSTEP and version 1 or 2"),
         (7, &[9], "the codes have 9 bits"),
         (7, &[5], "the length is 50, expected 58"),
         (15, &[0xc0], "statistic 0 is not finite or has a negative"),
@@ -204,4 +204,59 @@ fn invalid_steps_and_settings_are_refused() {
     );
     let result = take_server_step(&model, &state.optimizer_state, &plan, &[0; 3], 1);
     assert_error_contains(result, "optimizer state has 2 coordinates");
+}
+
+/// Returns the model and the results of `round_count` steps whose sums are equal for the tensors `a` and `c`.
+fn train_equal_tensors(rules_version: u32, round_count: u64) -> (Model, StepResult) {
+    let [copy, bias] = [300, 10].map(|length| vec![0.5; length]);
+    let tensors = [("a", &copy), ("b", &bias), ("c", &copy), ("d", &copy)];
+    let model =
+        Model::from_tensors(&tensors.map(|(name, it)| create_vector(name, it)), &[]).unwrap();
+    let mut result = StepResult {
+        model,
+        ..start_from_zeros(1)
+    };
+    let mut base = result.model.clone();
+    for round in 1..=round_count {
+        // The exact step of round 4 applies the remainders.
+        let plan = create_plan(if round < 4 { "step_bits = 4" } else { "" }, 910);
+        let mut sum = generate_sum(round)[..910].to_vec();
+        sum.copy_within(..300, 310);
+        base = result.model.clone();
+        result =
+            (take_step(&result, &plan, &sum).equalize_tensors(rules_version, &base, &sum)).unwrap();
+        if let Some(step) = &result.compact_step {
+            assert_eq!(step.apply_to(&base).unwrap(), result.model);
+        }
+    }
+    (base, result)
+}
+
+#[test]
+fn tensors_that_are_trained_alike_stay_equal() {
+    for round_count in 1..=4 {
+        let weights = train_equal_tensors(3, round_count).1.model.to_flat();
+        assert_eq!(weights[..300], weights[310..610]);
+        assert_ne!(weights[..300], weights[610..]);
+    }
+    let weights = train_equal_tensors(2, 1).1.model.to_flat();
+    assert_ne!(weights[..300], weights[310..610]);
+}
+
+#[test]
+fn copy_outside_the_model_is_refused() {
+    let (base, result) = train_equal_tensors(3, 1);
+    let encoding = result.compact_step.unwrap().as_bytes().to_vec();
+    let (blocks, copy) = encoding.split_at(CompactStep::compute_length(4, 910, 0));
+    let encode_copy = |fields: [u32; 3]| fields.map(u32::to_le_bytes).concat();
+    assert_eq!(copy, encode_copy([0, 310, 300]));
+    for (copies, expected) in [
+        (encode_copy([0, 611, 300]), "ends after 910"),
+        (encode_copy([u32::MAX, 310, 300]), "out of order"),
+        ([copy, copy].concat(), "out of order"),
+        (copy[..11].to_vec(), "the length is"),
+    ] {
+        let step = CompactStep::from_bytes([blocks, &copies].concat().into());
+        assert_error_contains(step.apply_to(&base), expected);
+    }
 }

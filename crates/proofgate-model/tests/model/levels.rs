@@ -204,6 +204,12 @@ fn scale_amount(bank: usize, wrong_weight: usize, factor: f64) -> [f64; 2] {
     [90.0 * factor, 2_300.0 * factor * factor]
 }
 
+/// Lists the statistics of a one-hot country at `bank`, which has 90% of its rows in one of ten.
+fn list_countries(bank: usize) -> impl Iterator<Item = [f64; 2]> {
+    let rates = (0..10).map(move |country| if country == bank % 10 { 0.91 } else { 0.01 });
+    rates.map(|rate| [rate, rate * (1.0 - rate)])
+}
+
 #[test]
 fn column_in_the_wrong_unit_at_one_bank_is_counted_and_omitted() {
     // The second pair is a bank that has a fifth of the weight.
@@ -213,10 +219,7 @@ fn column_in_the_wrong_unit_at_one_bank_is_counted_and_omitted() {
                 let outcomes = train_rounds(LAYERS[layer], counts, |round, bank| {
                     let factor = if round < first_round { 1.0 } else { 100.0 };
                     let mut features = vec![scale_amount(bank, wrong_weight, factor)];
-                    // Each bank has 90% of its rows in one of ten countries.
-                    let rates = (0..10).map(|it| if it == bank % 10 { 0.91 } else { 0.01 });
-                    let countries = rates.map(|rate| [rate, rate * (1.0 - rate)]);
-                    features.extend(countries.filter(|_| has_countries));
+                    features.extend(list_countries(bank).filter(|_| has_countries));
                     Some(features)
                 });
                 for mut outcome in outcomes.into_iter().skip(4) {
@@ -268,6 +271,22 @@ fn known_issue_variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() 
     assert_eq!(
         deviation, None,
         "known issue: an honest minority passes for a wrong unit"
+    );
+}
+
+/// The bound must admit each bank's own country, so it admits that shift in every channel.
+#[test]
+#[should_panic(expected = "known issue: a hostile bank shifts a mean")]
+fn known_issue_hostile_bank_moves_no_mean_if_banks_differ_widely() {
+    let outcomes = train_rounds(LAYERS[0], [20, 1], |_, bank| {
+        let mut features = vec![[if bank == 0 { 4.0 } else { 0.0 }, 1.0]];
+        features.extend(list_countries(bank));
+        Some(features)
+    });
+    let mean = outcomes.last().unwrap().published[0][0];
+    assert!(
+        mean < 0.1,
+        "known issue: a hostile bank shifts a mean by {mean} deviations"
     );
 }
 

@@ -4,6 +4,7 @@ mod coarse_steps;
 mod compact_step;
 mod encoding;
 mod levels;
+mod privacy;
 mod quantization;
 mod report;
 mod roles;

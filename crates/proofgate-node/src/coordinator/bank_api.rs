@@ -84,8 +84,7 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });
     if let Some(CurrentRound { announcement, .. }) = &current
-        && request.protocol_version == 0
-        && !announcement.statement.admits_unversioned_banks()
+        && !(announcement.statement).admits_protocol_version(request.protocol_version)
     {
         return Err(Status::unimplemented(format!(
             "round {} uses rules that this release of proofgate lacks; upgrade proofgate to take part",

@@ -103,9 +103,10 @@ async fn list_orders(
     }
     api.replica.catch_up().await?;
     let orders = (api.applied.read().operator_chain.get_orders()).to_vec();
-    let is_readable =
-        |order: &Arc<Signed<Order>>| order.statement.operation.admits_unversioned_banks();
-    if request.protocol_version == 0 && !orders.iter().all(is_readable) {
+    let is_readable = |order: &Arc<Signed<Order>>| {
+        (order.statement.operation).admits_protocol_version(request.protocol_version)
+    };
+    if !orders.iter().all(is_readable) {
         return Err(Status::unimplemented(
             "the operators' chain has orders that this release of proofgate lacks; upgrade proofgate to audit it",
         ));
@@ -156,7 +157,7 @@ async fn operate(
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
     let floor = api.node.consortium.get_class_floor();
-    // The signers would seal no further round.
+    // The signers would announce no further round.
     if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
         && is_new
         && class_floor < floor

@@ -21,26 +21,35 @@ const RECEIVER: Principal = Principal::new(Role::Coordinator, 1);
 const SENDER: Principal = Principal::new(Role::Coordinator, 2);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_bank_of_release_0_2_must_upgrade_only_for_new_rules_on_statistics() {
+async fn a_bank_of_an_earlier_release_must_upgrade_only_for_new_rules_on_statistics() {
     let mut settings = create_long_settings();
     settings.training = TrainingSettings::default();
     let cluster = TestCluster::start_minimal(settings.clone()).await;
     let model = create_model([0.0, 0.0, 1.0]);
     (cluster.operator_shell).write_file("model.safetensors", model.as_bytes());
     cluster.run_operator("load-model model.safetensors");
-    for (version, expected) in [(1, Code::Ok), (2, Code::Unimplemented)] {
+    // Banks of release 0.2 state no protocol version, and those of 0.3 state 2.
+    for (version, protocol_version, expected) in [
+        (1, 0, Code::Ok),
+        (2, 0, Code::Unimplemented),
+        (2, 2, Code::Ok),
+        (3, 2, Code::Unimplemented),
+    ] {
         settings.training.version = Some(version);
         cluster.configure_rounds(&settings);
         let round = cluster.open_round().await;
         let request = schema::GetRound::encode_value(&GetRound {
             min_round: round,
             wait_ms: 30_000,
-            protocol_version: 0,
+            protocol_version,
             ..GET_ROUND
         });
         let status = send_payload(&cluster, BANK, GetRound::PATH, &request).await;
         assert_eq!(status.code(), expected, "{status}");
-        assert_eq!(status.message().contains("upgrade proofgate"), version == 2);
+        assert_eq!(
+            status.message().contains("upgrade proofgate"),
+            expected != Code::Ok
+        );
         cluster.run_operator(&format!("abort {round} --reason test"));
     }
 }

@@ -103,15 +103,13 @@ async fn sizes_weight_the_model_but_not_the_report() {
         "5 on the roster",
     );
 
-    let (session, request) = (
-        cluster.operator.get_session(),
-        ListOrders {
-            protocol_version: 0,
-        },
-    );
+    let session = cluster.operator.get_session();
     let endpoint = get_endpoint(&session.get_committees().get_latest().members[0]);
-    let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
-    assert_contains(answer.unwrap_err().message(), "upgrade proofgate");
+    for protocol_version in [0, 2] {
+        let request = ListOrders { protocol_version };
+        let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
+        assert_contains(answer.unwrap_err().message(), "upgrade proofgate");
+    }
 
     cluster.run_operator("export --output export");
     let options = "--consortium ../consortium.toml";

@@ -89,6 +89,7 @@ fn apply_and_evaluate(
     let values = aggregate.get_values();
     let total_weight = aggregate.get_total_weight().unwrap_or(participant_count);
     let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
+        .and_then(|next| next.equalize_tensors(settings.get_version(), &model, values))
         .context("cannot apply the aggregate")?;
     let evaluation =
         announcement.evaluate_sum(settings, model_round, &model, aggregate, participant_count)?;

@@ -143,7 +143,11 @@ impl<'a> TaskRunner<'a> {
             committee: round.committee.clone(),
             announcement: round.announcement.clone(),
             settings: round.settings.training.clone(),
-            model_round: derive_model_round(&state.certificates, round.get_number()),
+            model_round: derive_model_round(
+                &state.certificates,
+                round.get_number(),
+                &round.settings.training,
+            ),
             parameters: round.to_context().parameters,
         }
     }
