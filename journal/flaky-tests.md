@@ -30,4 +30,7 @@ A steady load slows all nodes alike. Bursts make one node late, which starts fal
 - **`large_body_without_a_logged_header_is_not_stored`** timed out once. It read its upload targets once, and a node that has left the placement only asks for a retry. It now reads them for each attempt.
   That cause is by reading: the failure was not reproduced.
 
+Five tests had been loosened to pass on one attempt of several. The two of hedging now count the steps of their own runtime, so a delay of the machine does not count, and they run
+once. The three of extensions repeat a round only if a probe thread measured a delay of the machine in it.
+
 The other Python tests, the operations tests and the simulations still run against real deadlines of a few seconds.

@@ -2,7 +2,11 @@
 
 bank = proofgate.Bank("bank.toml")
 for training_round in bank.iterate_rounds():
-    receipt = training_round.submit(train(training_round.model))
+    weights = train(training_round.model)
+    try:
+        receipt = training_round.submit(weights)
+    except proofgate.ProofgateError as error:
+        print(f"round {training_round.number}: no receipt: {error}")
 """
 
 from proofgate._native import __version__

@@ -81,7 +81,7 @@ class RoundEnd:
     """The verified end of a round."""
 
     model: Model
-    """The model after the round. An aborted round leaves it unchanged."""
+    """The model after the round. An abort leaves it unchanged, unless an operator replaced it."""
     participant_count: int
     """The number of updates in the model; 0 if the round was aborted."""
     abort_reason: str | None

@@ -34,7 +34,11 @@ class RefusedError(ProofgateError):
 
 
 class LateError(RefusedError):
-    """The round closed before the submission arrived. The bank can join the next one."""
+    """The round has closed (`late`), was aborted (`round_aborted`) or is no longer retained.
+
+    That last reason, `expired`, does not say whether the update counted. The bank can join the
+    next round.
+    """
 
 
 class AlreadySubmittedError(ProofgateError):

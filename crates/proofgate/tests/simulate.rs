@@ -292,6 +292,25 @@ async fn hung_and_full_disks_of_every_coordinator_only_delay_the_round() {
     }
 }
 
+/// The coordinators reach each other, so they cannot tell the fault from banks that send nothing.
+#[tokio::test]
+#[should_panic(expected = "known issue: banks that reach no coordinator are refused as late")]
+async fn known_issue_round_waits_for_banks_that_reach_no_coordinator() {
+    let workload = "seed = 1
+        round = { duration_s = 6, min_participants = 1, dimension = 10 }
+        banks = { count = 3 }
+        arrival = { margin_s = 0.5, burst_fraction = 1.0, burst_window_s = 0.1 }
+        fault = [{ at_s = -6, action = 'bank_partition', target = 'all_coordinators', duration_s = 20 }]";
+    let (output, report) = run_simulation(workload).await;
+    let (round, text) = (&report["rounds"][0], describe_output(&output));
+    assert_eq!(report["violations"], json!([]), "{text}");
+    assert!(
+        round["refusals"]["late"].is_null(),
+        "known issue: banks that reach no coordinator are refused as late"
+    );
+    assert_eq!(round["honest_in_aggregate"], 3, "{text}");
+}
+
 #[tokio::test]
 async fn the_site_of_the_leader_is_lost() {
     let faults = ["round = 1, at_s = -1.5, action = 'kill', target = 'leader_site'"];
