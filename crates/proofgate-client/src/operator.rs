@@ -1,35 +1,24 @@
 //! An operator: changes settings and membership, and reads the status.
 
 mod eviction;
+mod orders;
 mod replacement;
+mod retained;
 mod status;
-
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
 
 use proofgate_core::{
     Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
     RoundSettings, Signed,
-    state::{Operation, Order, Upgrade},
+    state::{Operation, OrderedState, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState, RULES_VERSION};
-use proofgate_proto::operator::{
-    Administration, FindOrder, GetAdministration, GetChainHead, LoadModel, Operate, OrderOutcome,
-    SignCharter,
-};
-use proofgate_transport::{Status, call_hedged};
-
-pub use self::replacement::ReplacementProgress;
-use crate::{
-    Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule,
-    observation::Request,
+use proofgate_proto::{
+    bank::ListOrders,
+    operator::{Administration, GetAdministration, GetChainHead, SignCharter},
 };
 
-/// A model is sent to a second coordinator only if the first is slower than this.
-const MIN_LOAD_BYTES_PER_SECOND: f64 = 2e6;
-const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
+pub use self::{replacement::ReplacementProgress, retained::RetainedData};
+use crate::{Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule};
 
 /// An operator. Clones share their state.
 #[derive(Clone)]
@@ -53,39 +42,82 @@ impl Operator {
 
     /// Signs `operation` and applies it exactly once, however often it is retried.
     ///
-    /// [`Operation::Resume`] first orders the latest training rules, unless the settings have a version.
+    /// [`Operation::Resume`] first calls [`Self::complete_upgrade`]. The revocation of a coordinator that is
+    /// in no committee is sent as [`Operation::RevokeNonMember`].
     pub async fn operate(&self, operation: Operation) -> Result<(), Error> {
-        if matches!(operation, Operation::Resume { .. })
-            && (self.get_administration().await?.settings.training.version).is_none()
-        {
-            self.change_settings(|mut settings| {
-                settings.training.version.get_or_insert(RULES_VERSION);
-                Ok(settings)
-            })
-            .await?;
+        if matches!(operation, Operation::Resume { .. }) {
+            self.complete_upgrade().await?;
         }
-        self.send_order(operation, Schedule::BULK, Operate).await
+        if let Operation::Revoke(principal) = operation
+            && principal.role == Role::Coordinator
+        {
+            self.0.follow_committee().await?;
+            let id = CoordinatorId(principal.id);
+            if !self.0.get_committees().has_member(id) {
+                return self.send_order(Operation::RevokeNonMember(id)).await;
+            }
+        }
+        self.send_order(operation).await
     }
 
-    /// Orders the settings that `change` makes of the current ones. See [`Self::operate_on_head`].
+    /// Restates the exclusions of version 1, and orders the latest training rules unless the settings
+    /// have a version. Returns the settings before and after such an order.
+    pub async fn complete_upgrade(&self) -> Result<Option<[RoundSettings; 2]>, Error> {
+        self.restate_version_1().await?;
+        if (self.get_administration().await?.settings.training.version).is_some() {
+            return Ok(None);
+        }
+        let change = self.change_settings(|mut settings| {
+            settings.training.version.get_or_insert(RULES_VERSION);
+            Ok(settings)
+        });
+        change.await.map(Some)
+    }
+
+    /// Orders the settings that `change` makes of the current ones, and returns them before and after.
+    /// See [`Self::operate_on_head`].
     pub async fn change_settings(
         &self,
         change: impl Fn(RoundSettings) -> Result<RoundSettings, Error>,
-    ) -> Result<(), Error> {
-        self.operate_on_head(|| async {
-            change(self.get_administration().await?.settings).map(Operation::Configure)
-        })
-        .await
+    ) -> Result<[RoundSettings; 2], Error> {
+        let derived = parking_lot::Mutex::new(Vec::new());
+        let create_operation = || async {
+            let [old, new] = self.preview_settings(&change).await?;
+            derived.lock().push([old, new.clone()]);
+            Ok(Operation::Configure(new))
+        };
+        let applied = self.operate_on_head(create_operation).await?;
+        let mut derived = derived.into_inner().into_iter();
+        let is_applied =
+            |[_, new]: &[RoundSettings; 2]| applied == Operation::Configure(new.clone());
+        Ok(derived
+            .rfind(is_applied)
+            .expect("the applied order was derived"))
     }
 
-    /// Applies an operation that depends on the cluster's state. `create_operation` runs again whenever
-    /// another order comes first, so that the operation does not undo that order.
-    pub async fn operate_on_head<F: Future<Output = Result<Operation, Error>>>(
+    /// Returns the settings that are in force, and those that `change` makes of them.
+    pub async fn preview_settings(
         &self,
-        create_operation: impl Fn() -> F,
-    ) -> Result<(), Error> {
-        self.send_derived_order(create_operation, Schedule::BULK, Operate)
-            .await
+        change: impl Fn(RoundSettings) -> Result<RoundSettings, Error>,
+    ) -> Result<[RoundSettings; 2], Error> {
+        let administration = self.get_administration().await?;
+        if !administration.lacks_ordered_settings {
+            return Ok([
+                administration.settings.clone(),
+                change(administration.settings)?,
+            ]);
+        }
+        // The default optimizer of later rules differs. Version 1 keeps the one that is in force.
+        let (old, mut base) = (
+            RoundSettings::create_initial(),
+            RoundSettings::create_initial(),
+        );
+        base.training.optimizer = RoundSettings::default().training.optimizer;
+        let new = change(base)?;
+        match new.training.version {
+            None | Some(1) => Ok([old.clone(), change(old)?]),
+            Some(_) => Ok([old, new]),
+        }
     }
 
     /// Sets the initial model and optimizer state. From round 1 on, use [`Self::replace_model`].
@@ -95,27 +127,42 @@ impl Operator {
         optimizer_state: &OptimizerState,
     ) -> Result<(), Error> {
         let operation = Operation::from_model(model, optimizer_state)?;
-        self.send_model(operation, model, optimizer_state).await
+        (self.send_model(operation, model, optimizer_state).await).map(drop)
     }
 
-    /// Signs `operation`, and sends it with the blobs that it names.
-    async fn send_model(
-        &self,
-        operation: Operation,
-        model: &Model,
-        optimizer_state: &OptimizerState,
-    ) -> Result<(), Error> {
-        let length = model.as_bytes().len() + optimizer_state.as_bytes().len();
-        let schedule = Schedule {
-            wait: Duration::from_secs_f64(length as f64 / MIN_LOAD_BYTES_PER_SECOND),
-            ..Schedule::BULK
+    /// Returns the result of the operators' chain on which a majority agrees.
+    pub async fn get_ordered_state(&self) -> Result<OrderedState, Error> {
+        self.0.follow_committee().await?;
+        let request = ListOrders {
+            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
-        let blobs = [model.as_bytes().clone(), optimizer_state.as_bytes().clone()];
-        let schedule = Schedule {
-            attachments: &blobs,
-            ..schedule
-        };
-        self.send_order(operation, schedule, LoadModel).await
+        let orders = self.0.call_majority(request, Schedule::BULK).await?;
+        OrderedState::replay(&self.0.0.consortium, &self.0.get_committees(), &orders)
+            .map_err(|violation| Error::Inconsistent(violation.to_string()))
+    }
+
+    /// Orders what version 1 has set up and the upgrade does not restate: revoked keys, drained nodes and
+    /// a round limit. An eviction keeps only what is signed. Returns whether anything was missing.
+    pub async fn restate_version_1(&self) -> Result<bool, Error> {
+        if self.0.0.consortium.get_founding_charter().is_some() {
+            return Ok(false);
+        }
+        let mut restated_count = 0;
+        loop {
+            let create_operation = || async {
+                let (ordered, administration) = (
+                    self.get_ordered_state().await?,
+                    self.get_administration().await?,
+                );
+                let missing = find_unsigned_operation(&ordered, &administration);
+                missing.ok_or_else(|| Error::NotFound("nothing is unsigned".into()))
+            };
+            match self.operate_on_head(create_operation).await {
+                Ok(_) => restated_count += 1,
+                Err(Error::NotFound(_)) => return Ok(restated_count > 0),
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Returns the head of the operators' chain; `None` if the cluster awaits [`Self::upgrade_cluster`].
@@ -124,7 +171,8 @@ impl Operator {
         (self.0.call_majority(GetChainHead, Schedule::IMMEDIATE)).await
     }
 
-    /// Pins this operator's key, `participant_floor` and `nodes` in a cluster of version 1.
+    /// Pins this operator's key, `participant_floor` and `nodes` in a cluster of version 1, and calls
+    /// [`Self::restate_version_1`].
     pub async fn upgrade_cluster(
         &self,
         participant_floor: u32,
@@ -141,7 +189,8 @@ impl Operator {
                 .await
             {
                 Err(Error::OperationRefused(_)) if self.get_next_round().await? > first_round => {}
-                result => return result,
+                Ok(()) => return self.restate_version_1().await.map(drop),
+                Err(error) => return Err(error),
             }
         }
     }
@@ -176,7 +225,7 @@ impl Operator {
             &administration.roster,
             administration.settings,
         );
-        self.operate(Operation::Upgrade(Box::new(upgrade))).await
+        self.send_order(Operation::Upgrade(Box::new(upgrade))).await
     }
 
     async fn collect_endorsement(&self, charter: Charter) -> Result<Endorsed<Charter>, Error> {
@@ -209,126 +258,29 @@ impl Operator {
         Ok(endorsed)
     }
 
-    /// Signs `operation` for the head of the chain, and again whenever another order comes first.
-    async fn send_order<R: Request<Response = OrderOutcome>>(
-        &self,
-        operation: Operation,
-        schedule: Schedule<'_>,
-        create_request: impl Fn(Arc<Signed<Order>>) -> R,
-    ) -> Result<(), Error> {
-        let create_operation = || std::future::ready(Ok(operation.clone()));
-        self.send_derived_order(create_operation, schedule, create_request)
-            .await
-    }
-
-    /// Does the same as [`Self::send_order`], and calls `create_operation` after each read of the head.
-    /// No answer of one coordinator ends it, since an evicted one could then keep its seat from being filled.
-    async fn send_derived_order<
-        R: Request<Response = OrderOutcome>,
-        F: Future<Output = Result<Operation, Error>>,
-    >(
-        &self,
-        create_operation: impl Fn() -> F,
-        schedule: Schedule<'_>,
-        create_request: impl Fn(Arc<Signed<Order>>) -> R,
-    ) -> Result<(), Error> {
-        let (id, identity) = (Digest(rand::random()), self.0.get_identity());
-        let send = async {
-            let (mut refusing_coordinator, mut is_repeated) = (None, false);
-            loop {
-                let head = self.get_chain_head().await?;
-                let operation = create_operation().await?;
-                if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
-                    return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
-                }
-                let order = Order {
-                    cluster_id: self.0.get_committees().get_latest().cluster_id,
-                    id,
-                    previous: head.unwrap_or_default(),
-                    unix_time_s: SystemTime::UNIX_EPOCH
-                        .elapsed()
-                        .unwrap_or_default()
-                        .as_secs(),
-                    operation,
-                };
-                let order =
-                    Signed::sign(order, identity.get_principal(), identity.get_signing_key());
-                let request = create_request(Arc::new(order));
-                match self
-                    .0
-                    .call_coordinators(request, schedule, |_| Ok(()))
-                    .await?
-                {
-                    OrderOutcome::Applied => {
-                        // Each repetition signs another order with this id, and a lying leader can give each
-                        // coordinator a different one. Those with the same head hold the same order.
-                        let head = match is_repeated {
-                            true => self.get_chain_head().await?,
-                            false => None,
-                        };
-                        if self.confirm_order(id, head).await {
-                            return Ok(());
-                        }
-                    }
-                    OrderOutcome::Refused(cause) => {
-                        let sender = self.0.list_coordinators(None)[0].1.principal;
-                        if *refusing_coordinator.get_or_insert(sender) != sender {
-                            return Err(Error::OperationRefused(cause));
-                        }
-                        self.0
-                            .record_cause(format!("only {sender} has refused it: {cause}"))
-                    }
-                    OrderOutcome::Superseded => {
-                        self.0.record_cause("another order came first".into())
-                    }
-                }
-                is_repeated = true;
-                self.0.skip_preferred_coordinator();
-            }
-        };
-        let timeout = self.0.0.timeouts.request.saturating_add(schedule.wait);
-        self.0
-            .run_with_timeout("request", Some(timeout), send)
-            .await
-    }
-
-    /// Returns whether a majority has applied the order with `id`, and has `expected_head` if that is given.
-    /// Every other majority then has a member that signs no later round without it.
-    async fn confirm_order(&self, id: Digest, expected_head: Option<Digest>) -> bool {
-        let coordinators = self.0.list_coordinators(None);
-        let Schedule {
-            attempt_timeout,
-            hedge_delay,
-            ..
-        } = Schedule::IMMEDIATE;
-        let confirm = async |endpoint| {
-            let client = self.0.get_client();
-            let is_applied = (client.call(endpoint, FindOrder(id), attempt_timeout)).await?
-                && (expected_head.is_none()
-                    || client.call(endpoint, GetChainHead, attempt_timeout).await?
-                        == expected_head);
-            is_applied
-                .then_some(())
-                .ok_or_else(|| Status::not_found(format!("{endpoint} has not applied it")))
-        };
-        let attempts: Vec<_> = coordinators
-            .iter()
-            .map(|(_, endpoint)| confirm(endpoint))
-            .collect();
-        let confirmed = call_hedged(attempts, coordinators.len() / 2 + 1, hedge_delay).await;
-        let record = |status: &Status| {
-            self.0.record_cause(format!(
-                "no majority confirms the order: {}",
-                status.message()
-            ))
-        };
-        confirmed.inspect_err(record).is_ok()
-    }
-
     /// Returns the settings, the roster and the record of operator actions. A majority must agree on
     /// them, because orders that change settings, and the upgrade, restate them.
     pub async fn get_administration(&self) -> Result<Administration, Error> {
         self.0.follow_committee().await?;
         (self.0.call_majority(GetAdministration, Schedule::BULK)).await
+    }
+}
+
+/// Returns an order that states something of `administration` which does not follow from `ordered`.
+fn find_unsigned_operation(
+    ordered: &OrderedState,
+    administration: &Administration,
+) -> Option<Operation> {
+    ordered.chain.get_charter()?;
+    let (found, signed) = (&administration.roster.exclusions, &ordered.exclusions);
+    let keys = &found.revoked_keys - &signed.revoked_keys;
+    if !keys.is_empty() {
+        return Some(Operation::RestateRevokedKeys(keys));
+    }
+    match (ordered.round_limit, administration.round_limit) {
+        (None, Some(0)) => Some(Operation::Pause),
+        (None, round_limit @ Some(_)) => Some(Operation::Resume { round_limit }),
+        _ => (found.drained_nodes.difference(&signed.drained_nodes).next())
+            .map(|&node| Operation::Drain(node)),
     }
 }

@@ -324,7 +324,19 @@ impl Session {
         &self,
         round: Option<u64>,
     ) -> Result<(ModelState, Vec<Endpoint>), Error> {
-        let info = self.get_round().await?;
+        // Any coordinator that has the certificate of a given round serves it, without a majority too.
+        let read_certified = async {
+            tokio::time::sleep(Schedule::BULK.hedge_delay).await;
+            let ended = self.await_certificate(round.filter(|&round| round > 0)?, None, None);
+            ended.await.ok()
+        };
+        let info = tokio::select! {
+            biased;
+            info = self.get_round() => info?,
+            Some(ended) = Box::pin(read_certified) => {
+                return Ok((ended.certificate.statement.state, ended.sources));
+            }
+        };
         let ended_round = info
             .latest_certificate
             .as_ref()

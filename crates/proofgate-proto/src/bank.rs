@@ -50,7 +50,7 @@ define_rpcs! {
     Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, 2 * MAX_STATEMENT_BYTES;
     ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;
-    ReadProof -> Bytes, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
+    ReadProof -> Bytes, [Bank, Operator, Coordinator], SMALL_MESSAGE_BYTES, 16 * MIB;
 }
 
 /// Asks a coordinator for the current round. This is a linearizable read.

@@ -8,7 +8,7 @@ use proofgate_core::{
     Endorsed, NodeRegistry, RoundSettings, Signed,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
-    state::{OperationRecord, Order, Restart, Roster, Transcript},
+    state::{ClusterState, OperationRecord, Order, Restart, Roster, Transcript},
 };
 
 use crate::{
@@ -30,6 +30,7 @@ define_rpcs! {
     GetRoundDetail -> Option<RoundDetail>, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
+    GetRetained -> Retained, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
     ReadTranscript -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
@@ -70,7 +71,8 @@ pub enum OrderOutcome {
 pub struct SignCharter(pub Charter);
 
 /// Stores the initial model on a majority of coordinators, then logs the order that names it. The
-/// model and the optimizer state follow as chunks, in their canonical encodings.
+/// model and the optimizer state follow as chunks, in their canonical encodings. Without any chunk, the
+/// coordinator takes the stored blobs, and answers `InvalidArgument` if there are none.
 #[derive(Clone, Debug)]
 pub struct LoadModel(pub Arc<Signed<Order>>);
 
@@ -112,6 +114,44 @@ pub struct Administration {
     pub registry: Arc<NodeRegistry>,
     /// Every operator action, oldest first.
     pub operations: Vec<Arc<OperationRecord>>,
+    /// Whether no order has set the settings. The first one then selects the current default optimizer.
+    pub lacks_ordered_settings: bool,
+    /// The number of rounds that may still open; `None` is unlimited.
+    pub round_limit: Option<u64>,
+}
+
+impl From<&ClusterState> for Administration {
+    fn from(state: &ClusterState) -> Self {
+        let chain = &state.operator_chain;
+        Self {
+            // Until round 1, the order to resume will select the default optimizer.
+            settings: match state.get_next_round_number() {
+                1 => state.get_operator_settings(),
+                _ => state.settings.clone(),
+            },
+            roster: state.roster.clone(),
+            sizes: state.resolve_next_sizes(),
+            registry: state.registry.clone(),
+            operations: state.list_operation_records(),
+            lacks_ordered_settings: chain.get_charter().is_some() && !chain.has_settings(),
+            round_limit: state.round_limit,
+        }
+    }
+}
+
+/// Asks one coordinator what it retains. It answers without a majority too.
+#[derive(Clone, Debug)]
+pub struct GetRetained;
+
+/// What one coordinator retains.
+#[derive(Clone, Debug)]
+pub struct Retained {
+    /// Its signed statements, without receipts, and with only the latest certificate.
+    pub transcript: Transcript,
+    /// The hashes of the public blobs that it stores.
+    pub stored_blobs: Vec<Digest>,
+    /// The restorable rounds whose model and optimizer state it stores.
+    pub stored_rounds: Vec<u64>,
 }
 
 /// Asks one coordinator for the encoding of its own applied state. It needs no leader.

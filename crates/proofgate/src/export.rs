@@ -1,185 +1,200 @@
 //! Exports what a consortium keeps beyond the cluster's retention, and needs to start a new cluster.
 
 mod layout;
+mod read;
+mod rounds;
 mod verify;
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
-use anyhow::{Context, ensure};
-use bytes::Bytes;
-use proofgate_client::{Error, Operator, Session};
-use proofgate_core::{BlobRef, Certificate, Digest, Refusal, Signed, encoding, state::Order};
-use proofgate_proto::operator::Administration;
-use proofgate_transport::Endpoint;
+use anyhow::{bail, ensure};
+use proofgate_client::{Operator, RetainedData, Session, audit};
+use proofgate_core::{
+    Consortium, Digest, Principal, Signed, encoding,
+    state::{OperationRecord, Order, Roster},
+};
+pub use read::{read_exported_model, read_restore_point};
 pub use verify::verify_export;
 
-use self::layout::{ExportDirectory, FORMAT_VERSION, Index, ORDERS_VERSION};
-use crate::{
-    files::{read_bytes, write_file},
-    output::print_line,
-    sizes_file::format_sizes,
-};
+use self::{layout::*, rounds::RoundFiles};
+use crate::{output::print_line, sizes_file::format_sizes};
 
-/// Writes the export to `path`. `docs/operator-guide.md` lists its files.
-pub async fn export_cluster(operator: &Operator, path: &Path) -> anyhow::Result<()> {
+/// Writes the export to `path`. `docs/operator-guide.md` lists its files. If anything is missing, it
+/// writes all the rest and then fails. Until it has all files, the previous export is untouched.
+pub async fn export_cluster(
+    operator: &Operator,
+    consortium: &Consortium,
+    path: &Path,
+) -> anyhow::Result<()> {
     let (session, directory) = (operator.get_session(), ExportDirectory(path));
-    let cluster_id = session.get_committees().get_latest().cluster_id;
-    let (mut model_rounds, mut audit_rounds) = list_exported_rounds(directory, cluster_id)?;
-
-    let sources = session.get_round().await?.sources;
-    let certificates = session
-        .list_certificates(1, session.get_ended_round())
-        .await?;
-    let (administration, orders) = read_administration(operator).await?;
-    let settings = &administration.settings;
-    let statements = certificates.iter().rev().map(|signed| &signed.statement);
-    // After an aborted round, the model of the latest round is an earlier one, or the initial one.
-    if let Some(latest) = statements.clone().next() {
-        export_model(session, &sources, latest, directory).await?;
-        model_rounds.insert(latest.round);
-    }
-    let published = statements.filter(|statement| statement.get_publication().is_some());
-    let restorable_rounds = operator.get_status().await?.restorable_rounds;
-    for (index, certificate) in published.enumerate() {
-        let is_recent = index < settings.retained_rounds as usize;
-        let round = certificate.round;
-        if (is_recent || restorable_rounds.contains(&round))
-            && is_retained(export_model(session, &sources, certificate, directory).await)?
-        {
-            model_rounds.insert(round);
-        }
-        let bundle = export_bundle(session, certificate, settings.retain_proofs, directory);
-        if is_recent && is_retained(bundle.await)? {
-            audit_rounds.insert(round);
+    let _lock = directory.lock_directory()?;
+    directory.check_version()?;
+    directory.move_committed_files()?;
+    let orders = directory.read_orders().unwrap_or_default();
+    let previous = read_previous_index(session, consortium, directory, &orders)?;
+    let known = (previous.as_ref()).map_or_else(Vec::new, |index| index.certificates.clone());
+    let mut retained = operator.read_retained(known, &orders).await?;
+    let mut files = RoundFiles::new(session, consortium, directory, previous.as_ref());
+    let mut omissions = files.export_rounds(&retained).await?;
+    if !omissions.is_empty() && retained.quorum_error.is_none() && !files.has_timed_out {
+        // A round may have expired during its download.
+        let orders = retained.chain.get_orders().to_vec();
+        retained = (operator.read_retained(retained.certificates, &orders)).await?;
+        let earlier = std::mem::replace(&mut omissions, files.export_rounds(&retained).await?);
+        for (round, omission) in earlier {
+            if !retained.announcements.contains_key(&round) {
+                tracing::warn!(
+                    "round {round} has expired during the export, which lacks {omission}"
+                );
+            }
         }
     }
-
-    write_file(&directory.get_settings_path(), toml::to_string(settings)?)?;
-    let roster = serde_json::to_vec_pretty(&administration.roster)?;
-    write_file(&directory.get_roster_path(), roster)?;
-    let sizes_path = directory.get_sizes_path();
-    match &administration.sizes {
-        Some(sizes) => write_file(&sizes_path, format_sizes(sizes, &administration.roster))?,
-        None if sizes_path.exists() => std::fs::remove_file(&sizes_path)
-            .with_context(|| format!("cannot remove {}", sizes_path.display()))?,
-        None => {}
+    let mut omissions = Vec::from_iter(omissions.into_iter().map(|(_, omission)| omission));
+    if let Some(error) = &retained.quorum_error {
+        omissions.push(format!(
+            "any round after round {}, and any later order: no majority of coordinators has confirmed that there is none ({error})",
+            retained.certificates.len()
+        ));
+        complete_administration(&mut retained, consortium, directory);
     }
-    let operations = serde_json::to_vec_pretty(&administration.operations)?;
-    write_file(&path.join("operations.json"), operations)?;
-    let orders = encoding::encode_versioned(ORDERS_VERSION, &orders);
-    write_file(&directory.get_orders_path(), orders)?;
-    let index = Index {
-        format_version: FORMAT_VERSION,
-        cluster_id,
-        committee_changes: session.get_committees().get_changes_after(0).to_vec(),
-        certificates,
+
+    let (model_rounds, audit_rounds, mut hashes) = files.finish_rounds(&retained)?;
+    hashes.extend(stage_administration(&retained, directory)?);
+    let mut index = Index {
+        format_version: 1,
+        cluster_id: consortium.cluster_id,
+        committee_changes: retained.committees.get_changes_after(0).to_vec(),
+        certificates: retained.certificates,
         model_rounds,
         audit_rounds,
+        manifest: None,
     };
-    write_file(&directory.get_index_path(), serde_json::to_vec(&index)?)?;
+    let identity = session.get_identity();
+    if retained.chain.get_key(identity.get_principal()) == Some(identity.get_public_key()) {
+        let manifest = Manifest {
+            index: index.compute_digest(),
+            files: hashes,
+            omissions: omissions.clone(),
+        };
+        let signed = Signed::sign(
+            manifest,
+            identity.get_principal(),
+            identity.get_signing_key(),
+        );
+        (index.format_version, index.manifest) = (FORMAT_VERSION, Some(signed));
+    }
+    directory.commit_index(&index)?;
     print_line(format_args!(
         "exported the certificates up to round {} to {}, which holds {} models and {} audit bundles",
         index.certificates.len(),
         path.display(),
         index.model_rounds.len(),
         index.audit_rounds.len()
-    ))
-}
-
-/// Reads the model and the optimizer state after `round` from the export at `path`.
-pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]> {
-    let [model, optimizer_state] = ExportDirectory(path).get_model_paths(round);
-    Ok([
-        read_bytes(&model)?.into(),
-        read_bytes(&optimizer_state)?.into(),
-    ])
-}
-
-/// Returns the rounds whose models, and those whose bundles, remain of an earlier export.
-fn list_exported_rounds(
-    directory: ExportDirectory,
-    cluster_id: Digest,
-) -> anyhow::Result<(BTreeSet<u64>, BTreeSet<u64>)> {
-    if !directory.get_index_path().exists() {
-        return Ok(Default::default());
-    }
-    let index = directory.read_index()?;
-    // Round numbers repeat across clusters, so a second cluster would overwrite the models of the first.
-    ensure!(
-        index.cluster_id == cluster_id,
-        "{} is an export of cluster {}; export cluster {cluster_id} to another directory",
-        directory.get_index_path().display(),
-        index.cluster_id
-    );
-    let certificates = || index.certificates.iter().map(|signed| &signed.statement);
-    let with_model = certificates().filter(|certificate| directory.has_model(certificate));
-    let rounds = certificates().map(|certificate| certificate.round);
-    Ok((
-        with_model.map(|certificate| certificate.round).collect(),
-        (rounds.filter(|&round| directory.get_bundle_path(round).exists())).collect(),
-    ))
-}
-
-/// Returns the settings and the roster, with the orders that they follow from.
-async fn read_administration(
-    operator: &Operator,
-) -> anyhow::Result<(Administration, Vec<Arc<Signed<Order>>>)> {
-    let mut administration = operator.get_administration().await?;
-    loop {
-        let orders = operator.get_session().list_orders().await?;
-        let previous = std::mem::replace(&mut administration, operator.get_administration().await?);
-        if previous.operations == administration.operations {
-            return Ok((administration, orders));
-        }
-    }
-}
-
-/// Returns false if `result` says that a round has expired, which it can during the export.
-fn is_retained(result: anyhow::Result<()>) -> anyhow::Result<bool> {
-    match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
-        Some(Error::NotFound(_) | Error::Refused(Refusal::Expired { .. })) => Ok(false),
-        _ => result.map(|()| true),
-    }
-}
-
-async fn export_model(
-    session: &Session,
-    sources: &[Endpoint],
-    certificate: &Certificate,
-    directory: ExportDirectory<'_>,
-) -> anyhow::Result<()> {
-    let files = directory.list_model_files(certificate);
-    let is_intact = |(path, blob): &(_, BlobRef)| {
-        read_bytes(Path::new(path)).is_ok_and(|bytes| BlobRef::compute(&bytes) == *blob)
-    };
-    for (path, blob) in files.filter(|file| !is_intact(file)) {
-        write_file(&path, session.download(sources, blob).await?)?;
+    ))?;
+    if !omissions.is_empty() {
+        bail!(
+            "the export is usable, but incomplete; the next one adds what has become available. It lacks:\n- {}",
+            omissions.join("\n- ")
+        );
     }
     Ok(())
 }
 
-/// With `include_proofs`, the bundle has the proofs if the round ran with `retain_proofs` too.
-async fn export_bundle(
+/// Returns the index of the export with `orders` that `directory` holds, unless it is damaged.
+fn read_previous_index(
     session: &Session,
-    certificate: &Certificate,
-    include_proofs: bool,
-    directory: ExportDirectory<'_>,
-) -> anyhow::Result<()> {
-    let (round, path) = (
-        certificate.round,
-        directory.get_bundle_path(certificate.round),
+    consortium: &Consortium,
+    directory: ExportDirectory,
+    orders: &[Arc<Signed<Order>>],
+) -> anyhow::Result<Option<Index>> {
+    let index = directory.read_json::<Index>(INDEX_FILE).ok();
+    // Round numbers repeat across clusters, so a second cluster would overwrite the models of the first.
+    let found = (index.as_ref().map(|index| index.cluster_id))
+        .or(orders.first().map(|order| order.statement.cluster_id));
+    let expected = consortium.cluster_id;
+    ensure!(
+        found.is_none_or(|found| found == expected),
+        "{} is an export of cluster {}; export cluster {expected} to another directory",
+        directory.get_path(INDEX_FILE).display(),
+        found.unwrap_or_default()
     );
-    if path.exists() {
-        return Ok(());
-    }
-    let bundle = match session
-        .fetch_audit_bundle(Some(round), include_proofs)
-        .await
-    {
-        Err(Error::NotFound(_)) if include_proofs => {
-            session.fetch_audit_bundle(Some(round), false).await?
-        }
-        bundle => bundle?,
+    let is_intact = |index: &Index| {
+        let is_own = (index.manifest.as_ref()).is_some_and(|manifest| {
+            manifest
+                .verify(session.get_identity().get_public_key())
+                .is_ok()
+                && manifest.statement.index == index.compute_digest()
+        });
+        let (changes, certificates) = (&index.committee_changes, &index.certificates);
+        is_own || audit::verify_certificates(consortium, changes, certificates).is_ok()
     };
-    write_file(&path, bundle.encode())
+    let index = index.filter(is_intact);
+    if let Some(index) = &index {
+        session.learn_committees(&index.committee_changes)?;
+    }
+    Ok(index)
+}
+
+/// Adds what no order states to an administration that is derived from orders alone: the replaced
+/// coordinators, and the refused actions and unsigned revocations in the previous export.
+fn complete_administration(
+    retained: &mut RetainedData,
+    consortium: &Consortium,
+    directory: ExportDirectory,
+) {
+    let administration = &mut retained.administration;
+    let exclusions = &mut Arc::make_mut(&mut administration.roster).exclusions;
+    let latest = retained.committees.get_latest();
+    let members = retained
+        .committees
+        .list_committees()
+        .flat_map(|it| &it.members);
+    let leavers = members.filter(|member| latest.find_member(member.id).is_none());
+    (exclusions.revoked_principals).extend(leavers.map(|member| Principal::from(member.id)));
+    if let Ok(previous) = directory.read_json::<Roster>(ROSTER_FILE)
+        && consortium.get_founding_charter().is_none()
+    {
+        (exclusions.revoked_keys).extend(previous.exclusions.revoked_keys);
+    }
+    let mut records: Vec<Arc<OperationRecord>> =
+        directory.read_json(OPERATIONS_FILE).unwrap_or_default();
+    let known_ids = BTreeSet::from_iter(records.iter().map(|record| record.id));
+    (administration.operations).retain(|record| !known_ids.contains(&record.id));
+    records.append(&mut administration.operations);
+    administration.operations = records;
+}
+
+/// Stages the orders and what follows from them, and returns the hash of each file.
+fn stage_administration(
+    retained: &RetainedData,
+    directory: ExportDirectory,
+) -> anyhow::Result<Vec<(String, Digest)>> {
+    let administration = &retained.administration;
+    let orders = retained.chain.get_orders().to_vec();
+    let mut files = vec![
+        (
+            ORDERS_FILE,
+            encoding::encode_versioned(ORDERS_VERSION, &orders),
+        ),
+        (
+            SETTINGS_FILE,
+            toml::to_string(&administration.settings)?.into(),
+        ),
+        (
+            ROSTER_FILE,
+            serde_json::to_vec_pretty(&administration.roster)?,
+        ),
+        (
+            OPERATIONS_FILE,
+            serde_json::to_vec_pretty(&administration.operations)?,
+        ),
+    ];
+    for (name, contents) in &files {
+        directory.stage_file(name, contents)?;
+    }
+    let sizes = (administration.sizes.as_ref()).map(|it| format_sizes(it, &administration.roster));
+    directory.stage_sizes(sizes.as_deref())?;
+    files.extend(sizes.map(|sizes| (SIZES_FILE, sizes.into())));
+    let hash_file = |(name, contents): (&str, Vec<u8>)| (name.into(), Digest::compute(&contents));
+    Ok(files.into_iter().map(hash_file).collect())
 }

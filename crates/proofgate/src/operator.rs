@@ -2,6 +2,7 @@
 
 mod configure;
 mod models;
+mod restore;
 
 use std::{
     collections::BTreeSet,
@@ -32,6 +33,8 @@ use crate::{
     sizes_file::read_sizes,
 };
 
+const RESTATE_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Args)]
 pub struct OperatorOptions {
     #[command(subcommand)]
@@ -44,6 +47,8 @@ pub struct OperatorOptions {
 enum OperatorCommand {
     /// Begin training in a new cluster: configure, enroll, load-model and resume
     Start(StartOptions),
+    /// Continue training in a new cluster from an export of a lost one: its latest model, its settings, its sizes and its checkpoint policy
+    Restore(restore::RestoreOptions),
     /// Set the initial model, or replace the model between two rounds. It may have other tensors
     LoadModel(models::LoadModelOptions),
     /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
@@ -98,7 +103,7 @@ enum OperatorCommand {
     },
     /// Save the certificate chain, the retained models and audit bundles, the settings, the roster and the log
     Export {
-        /// The directory to write. Models and bundles that it already has are not fetched again
+        /// The directory to write. Models and bundles that it already has are not fetched again. The exit status is 1 if anything is missing
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },
@@ -198,12 +203,19 @@ impl OperatorOptions {
         let operator = Operator::from_session(self.client.open_session()?)?;
         match self.command {
             OperatorCommand::Start(options) => options.run(&operator).await,
+            OperatorCommand::Restore(options) => options.run(&operator, &self.client).await,
             OperatorCommand::LoadModel(options) => options.run(&operator).await,
             OperatorCommand::Rollback(options) => options.run(&operator).await,
             OperatorCommand::Checkpoints(options) => options.run(&operator).await,
             OperatorCommand::Configure(options) => options.run(&operator).await,
             OperatorCommand::Action(action) => {
                 let operation = action.into_operation(&operator, &self.client).await?;
+                if matches!(operation, Operation::Resume { .. })
+                    && let Some([old, new]) = operator.complete_upgrade().await?
+                {
+                    let differences = configure::describe_differences(&old, &new)?;
+                    differences.iter().try_for_each(print_line)?;
+                }
                 operator.operate(operation.clone()).await?;
                 match operation {
                     Operation::Enroll(banks) => {
@@ -222,6 +234,11 @@ impl OperatorOptions {
                 }
             }
             OperatorCommand::Upgrade { floor, sites } => {
+                if operator.restate_version_1().await? {
+                    return print_line(
+                        "done: the cluster was upgraded before; orders now restate the revocations, the drains and the pause of release 0.1",
+                    );
+                }
                 let mut nodes = Vec::new();
                 for (site, path) in sites {
                     nodes.extend(read_registrations(&operator, site, &[path])?);
@@ -243,6 +260,13 @@ impl OperatorOptions {
                 coordinator,
                 non_member,
             } => {
+                // The evicted coordinator may lead, and ignore orders.
+                let restate = tokio::time::timeout(RESTATE_TIMEOUT, operator.restate_version_1());
+                if !restate.await.is_ok_and(|result| result.is_ok()) {
+                    tracing::warn!(
+                        "cannot check that orders restate the revocations, the drains and the pause of release 0.1; check `proofgate operator roster` afterwards"
+                    );
+                }
                 let settled = match non_member {
                     true => operator.evict_non_member(coordinator).await?,
                     false => operator.evict_coordinator(coordinator).await?,
@@ -287,7 +311,10 @@ impl OperatorOptions {
                     records.iter().try_for_each(|record| print_record(record))
                 }
             }
-            OperatorCommand::Export { output } => export_cluster(&operator, &output).await,
+            OperatorCommand::Export { output } => {
+                let consortium = load_consortium(&self.client.load_config()?.consortium)?;
+                export_cluster(&operator, &consortium, &output).await
+            }
         }
     }
 }

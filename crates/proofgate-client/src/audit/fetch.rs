@@ -1,11 +1,17 @@
 //! Downloads the audit bundle of a round.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofgate_core::{
-    Announcement, Charter, Endorsed, Header, Participants, RoundResult, Signed,
+    Announcement, Charter, Endorsed, Header, Participants, Publication, RoundResult, Signed,
     state::{Operation, Order},
 };
 use proofgate_proof::Parameters;
@@ -24,6 +30,8 @@ const LIST_ORDERS: ListOrders = ListOrders {
 const CONCURRENT_PROOF_COUNT: usize = 4;
 const PROOF_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
+/// If the nodes that answer lack a proof, the others are awaited for this long.
+const UNREACHABLE_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Session {
     /// Downloads the bundle of an ended and retained `round`; `None` is the latest.
@@ -48,22 +56,14 @@ impl Session {
             .last()
             .map(|certificate| &certificate.statement.result)
         {
-            let base = announcement.statement.base;
-            let participants = self.download(&sources, publication.participants).await?;
-            let proofs = match include_proofs {
-                true => Some(
-                    self.fetch_proofs(&announcement.statement, &participants, &sources)
-                        .await?,
-                ),
-                false => None,
-            };
-            data = Some(PublishedData {
-                participants,
-                aggregate: self.download(&sources, publication.aggregate).await?,
-                base_model: self.download(&sources, base.model).await?,
-                base_optimizer_state: self.download(&sources, base.optimizer_state).await?,
-                proofs,
-            });
+            let announcement = &announcement.statement;
+            let mut fetched =
+                (self.fetch_published_data(announcement, publication, &sources)).await?;
+            if include_proofs {
+                let proofs = self.fetch_proofs(announcement, &fetched.participants, &sources);
+                fetched.proofs = Some(proofs.await?);
+            }
+            data = Some(fetched);
         }
         let committee_changes = self.get_committees().get_changes_after(0).to_vec();
         Ok(AuditBundle {
@@ -72,6 +72,23 @@ impl Session {
             certificates,
             announcement,
             publication: data,
+        })
+    }
+
+    /// Downloads the inputs of a round's server step, without the proofs.
+    pub async fn fetch_published_data(
+        &self,
+        announcement: &Announcement,
+        publication: &Publication,
+        sources: &[Endpoint],
+    ) -> Result<PublishedData, Error> {
+        let base = announcement.base;
+        Ok(PublishedData {
+            participants: self.download(sources, publication.participants).await?,
+            aggregate: self.download(sources, publication.aggregate).await?,
+            base_model: self.download(sources, base.model).await?,
+            base_optimizer_state: self.download(sources, base.optimizer_state).await?,
+            proofs: None,
         })
     }
 
@@ -101,7 +118,8 @@ impl Session {
         Ok(chains.iter().find_map(find_charter))
     }
 
-    async fn fetch_proofs(
+    /// Downloads the proof of each of the encoded `participants`, and checks it against its header.
+    pub async fn fetch_proofs(
         &self,
         announcement: &Announcement,
         participants: &[u8],
@@ -121,7 +139,7 @@ impl Session {
         fetches.buffered(CONCURRENT_PROOF_COUNT).try_collect().await
     }
 
-    /// Asks every source in turn, until one has the proof or all have answered that they lack it.
+    /// Asks every source in turn, until one has the proof or all that are up have answered that they lack it.
     async fn fetch_proof(
         &self,
         header: &Header,
@@ -132,9 +150,9 @@ impl Session {
             round: header.round,
             submission: header.compute_id(),
         };
-        let mut failure_count = 0;
+        let (start, mut failure_count) = (Instant::now(), 0);
         loop {
-            let (request, is_retryable) = (&request, &parking_lot::Mutex::new(false));
+            let (request, lacking_count) = (&request, &AtomicUsize::new(0));
             let read_proof = |index: usize| async move {
                 let bytes = self
                     .0
@@ -142,8 +160,9 @@ impl Session {
                     .call(&sources[index], request.clone(), PROOF_TIMEOUT)
                     .await;
                 let bytes = bytes.inspect_err(|status| {
-                    if !matches!(status.code(), Code::NotFound | Code::Unimplemented) {
-                        *is_retryable.lock() = true;
+                    if matches!(status.code(), Code::NotFound | Code::Unimplemented) {
+                        lacking_count.fetch_add(1, Relaxed);
+                    } else {
                         self.record_cause(format!(
                             "cannot read the proof of bank {}: {}",
                             header.bank,
@@ -151,18 +170,22 @@ impl Session {
                         ));
                     }
                 })?;
-                header
-                    .open_proof(parameters, &bytes)
-                    .map_err(|refusal| Status::data_loss(refusal.to_string()))?;
+                header.open_proof(parameters, &bytes).map_err(|refusal| {
+                    lacking_count.fetch_add(1, Relaxed);
+                    Status::data_loss(refusal.to_string())
+                })?;
                 Ok(bytes)
             };
             let attempts = (0..sources.len()).map(read_proof);
             if let Ok(mut proofs) = call_hedged(attempts, 1, PROOF_HEDGE_DELAY).await {
                 return Ok(proofs.remove(0));
             }
-            if !*is_retryable.lock() {
+            let (lacking_count, source_count) = (lacking_count.load(Relaxed), sources.len());
+            if lacking_count == source_count
+                || (lacking_count > 0 && start.elapsed() >= UNREACHABLE_HOLDER_TIMEOUT)
+            {
                 return Err(Error::NotFound(format!(
-                    "no node stores the proof of bank {} in round {}; proofs are kept only for rounds that run with retain_proofs = true",
+                    "no node stores the proof of bank {} in round {} ({lacking_count} of {source_count} have answered); proofs are kept for the retained rounds that ran with retain_proofs = true",
                     header.bank, header.round
                 )));
             }

@@ -7,4 +7,6 @@ mod verify;
 
 pub use bundle::{AuditBundle, PublishedData};
 pub use error::AuditError;
-pub use verify::{AuditReport, verify, verify_certificates, verify_replacements};
+pub use verify::{
+    AuditReport, verify, verify_certificates, verify_replacements, verify_with_certificates,
+};

@@ -49,8 +49,18 @@ pub fn verify(
     bundle: &AuditBundle,
     receipt: Option<&Receipt>,
 ) -> Result<AuditReport, AuditError> {
-    let committees =
-        verify_certificates(consortium, &bundle.committee_changes, &bundle.certificates)?;
+    verify_with_certificates(consortium, bundle, receipt, &[])
+}
+
+/// Does the same as [`verify`], but does not check the signatures of the `verified` certificates again.
+pub fn verify_with_certificates(
+    consortium: &Consortium,
+    bundle: &AuditBundle,
+    receipt: Option<&Receipt>,
+    verified: &[Arc<Endorsed<Certificate>>],
+) -> Result<AuditReport, AuditError> {
+    let (changes, certificates) = (&bundle.committee_changes, &bundle.certificates);
+    let committees = verify_new_certificates(consortium, changes, certificates, verified)?;
     let certificate = verify_announcement(&committees, bundle)?;
     let (round, announcement) = (certificate.round, &bundle.announcement.statement);
     if let Some(receipt) = receipt {
@@ -210,6 +220,15 @@ pub fn verify_certificates(
     committee_changes: &[Endorsed<Committee>],
     certificates: &[Arc<Endorsed<Certificate>>],
 ) -> Result<CommitteeChain, AuditError> {
+    verify_new_certificates(consortium, committee_changes, certificates, &[])
+}
+
+fn verify_new_certificates(
+    consortium: &Consortium,
+    committee_changes: &[Endorsed<Committee>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    verified: &[Arc<Endorsed<Certificate>>],
+) -> Result<CommitteeChain, AuditError> {
     let mut committees = CommitteeChain::new(consortium);
     for change in consortium.committee_changes.iter().chain(committee_changes) {
         let version = change.statement.version;
@@ -217,7 +236,17 @@ pub fn verify_certificates(
             .extend(change.clone())
             .map_err(|cause| AuditError::InvalidCommitteeChange { version, cause })?;
     }
-    let mut last = None::<&Certificate>;
+    // The last one is always checked, since its committee must be among those of the caller.
+    let pairs = certificates
+        .iter()
+        .zip(verified)
+        .take(certificates.len().saturating_sub(1));
+    let (known, certificates) = certificates.split_at(
+        pairs
+            .take_while(|(found, verified)| found == verified)
+            .count(),
+    );
+    let mut last = known.last().map(|signed| &signed.statement);
     for certificate in certificates {
         let Certificate {
             round,

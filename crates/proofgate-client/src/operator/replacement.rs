@@ -1,8 +1,8 @@
 //! Replaces the model of a cluster whose rounds have begun.
 
 use proofgate_core::{
-    BlobRef, Digest, ModelState,
-    state::{ModelChange, Operation, Phase},
+    BlobRef, ModelState,
+    state::{ModelChange, Operation, OperationError, Phase},
 };
 use proofgate_model::{Model, OptimizerState};
 
@@ -16,6 +16,13 @@ pub enum ReplacementProgress {
     Certified(u64),
     /// This round is in progress. The next one replaces the model.
     AwaitsRound(u64),
+}
+
+/// A change of the model, with the index of its order in the operators' chain.
+#[derive(Clone, Copy)]
+struct OrderedChange {
+    change: ModelChange,
+    order_index: u64,
 }
 
 impl Operator {
@@ -40,7 +47,11 @@ impl Operator {
         round: u64,
         files: Option<[bytes::Bytes; 2]>,
     ) -> Result<ReplacementProgress, Error> {
-        let (state, sources) = self.0.get_model_state(Some(round)).await?;
+        let (state, sources) = match self.get_ordered_state().await?.initial_model {
+            // The announcement of round 1 names it too, but expires.
+            Some((state, _)) if round == 0 => (state, self.0.get_round().await?.sources),
+            _ => self.0.get_model_state(Some(round)).await?,
+        };
         let files = match files {
             Some(files) => files,
             None => [
@@ -65,21 +76,22 @@ impl Operator {
         let change = self
             .order_change(state, Some(round), &model, &optimizer_state)
             .await?;
-        let progress = self.follow_change(change).await?;
-        let ReplacementProgress::AwaitsRound(current) = progress else {
-            return Ok(progress);
-        };
-        let abort = Operation::Abort {
-            round: current,
-            reason: format!("the model is rolled back to round {round}"),
-        };
-        match self.operate(abort).await {
-            // The round may have ended meanwhile, or a coordinator may have signed its model.
-            Ok(()) | Err(Error::OperationRefused(_)) => {}
-            Err(error) => return Err(error),
+        loop {
+            let progress = self.follow_change(change).await?;
+            let ReplacementProgress::AwaitsRound(current) = progress else {
+                return Ok(progress);
+            };
+            let abort = Operation::Abort {
+                round: current,
+                reason: format!("the model is rolled back to round {round}"),
+            };
+            match self.operate(abort).await {
+                // The round may have ended meanwhile, or a coordinator may have signed its model.
+                Ok(()) | Err(Error::OperationRefused(_)) => {}
+                Err(error) => return Err(error),
+            }
+            self.0.await_certificate(current, None, None).await?;
         }
-        self.0.await_certificate(current, None, None).await?;
-        self.follow_change(change).await
     }
 
     async fn order_change(
@@ -88,8 +100,11 @@ impl Operator {
         source_round: Option<u64>,
         model: &Model,
         optimizer_state: &OptimizerState,
-    ) -> Result<ModelChange, Error> {
-        self.0.follow_committee().await?;
+    ) -> Result<OrderedChange, Error> {
+        // No round could open and carry out the order, which would take effect at the next enrollment.
+        if self.get_administration().await?.roster.banks.is_empty() {
+            return Err(Error::OperationRefused(OperationError::NoBank.to_string()));
+        }
         let change = ModelChange {
             state,
             dimension: model.get_dimension() as u64,
@@ -97,12 +112,27 @@ impl Operator {
             ended_round: self.0.get_ended_round(),
         };
         let operation = Operation::ReplaceModel(change);
-        self.send_model(operation, model, optimizer_state).await?;
-        Ok(change)
+        let id = self.send_model(operation, model, optimizer_state).await?;
+        let chain = self.get_ordered_state().await?.chain;
+        let position = (chain.get_orders().iter()).position(|order| order.statement.id == id);
+        let order_index = position.ok_or_else(|| {
+            Error::Inconsistent(format!(
+                "the operators' chain lacks the confirmed order {id}"
+            ))
+        })?;
+        Ok(OrderedChange {
+            change,
+            order_index: order_index as u64,
+        })
     }
 
-    /// Waits until `change` is certified, or waits for a round that takes updates.
-    async fn follow_change(&self, change: ModelChange) -> Result<ReplacementProgress, Error> {
+    /// Waits until `ordered` is certified, or waits for a round that takes updates. The certificate of an
+    /// earlier order does not count, even if it names the same model.
+    async fn follow_change(&self, ordered: OrderedChange) -> Result<ReplacementProgress, Error> {
+        let OrderedChange {
+            change,
+            order_index,
+        } = ordered;
         let follow = async {
             let mut poll_count = 0;
             loop {
@@ -112,26 +142,27 @@ impl Operator {
                     .0
                     .list_certificates(change.ended_round + 1, last_round)
                     .await?;
-                let latest = (certificates.iter().map(|signed| &signed.statement))
-                    .rfind(|certificate| certificate.get_replacement().is_some());
+                let replacing = (certificates.iter().map(|signed| &signed.statement)).find(|it| {
+                    (it.get_replacement()).is_some_and(|found| found.order_index >= order_index)
+                });
                 let current = info
                     .current
                     .filter(|current| current.phase != Phase::Aborted);
-                match (latest, current) {
-                    (Some(latest), _) if latest.state == change.state => {
-                        return Ok(ReplacementProgress::Certified(latest.round));
+                match (replacing, current) {
+                    (Some(certificate), _) if certificate.state == change.state => {
+                        return Ok(ReplacementProgress::Certified(certificate.round));
                     }
-                    (Some(latest), _) if !self.is_ordered(change.state.model.hash).await? => {
+                    (Some(certificate), _) => {
                         return Err(Error::OperationRefused(format!(
                             "another order has replaced the model in round {}",
-                            latest.round
+                            certificate.round
                         )));
                     }
-                    (_, Some(current)) => {
+                    (None, Some(current)) => {
                         let round = current.announcement.statement.round;
                         return Ok(ReplacementProgress::AwaitsRound(round));
                     }
-                    _ => {}
+                    (None, None) => {}
                 }
                 (self.0).record_cause(
                     "the order is logged, and its certificate is not signed yet".into(),
@@ -142,11 +173,5 @@ impl Operator {
         };
         let timeout = Some(self.0.0.timeouts.request);
         self.0.run_with_timeout("request", timeout, follow).await
-    }
-
-    /// Returns whether the model with `hash` is the current one, or is ordered to replace it.
-    async fn is_ordered(&self, hash: Digest) -> Result<bool, Error> {
-        let status = self.get_status().await?;
-        Ok(status.ordered_model_hash.or(status.model_hash) == Some(hash))
     }
 }

@@ -494,23 +494,30 @@ impl Driver {
     }
 
     /// Returns the order that pins the key of each member whose own order is lost. Its last copy can be at
-    /// the member that it has replaced, which is not asked.
+    /// the member that it has replaced, which is not asked. After an upgrade from version 1, it also pins the
+    /// site of each replacement, which the order to evict would otherwise change.
     fn register_members(&self) -> Option<Operation> {
         let (committees, registry) = (&self.state.committees, &self.state.registry);
         let latest = committees.get_latest();
-        let previous = committees
-            .list_committees()
-            .nth(latest.version.checked_sub(1)? as usize)?;
+        let previous = (latest.version.checked_sub(1))
+            .and_then(|version| committees.list_committees().nth(version as usize));
         let members = latest.members.iter().enumerate();
         let unregistered =
             members.filter(|(_, member)| registry.get_key(member.id.into()).is_none());
-        let nodes = Vec::from_iter(unregistered.map(|(index, member)| {
-            let replaced = previous.members.get(index).map(|old| old.id);
+        let mut nodes = Vec::from_iter(unregistered.map(|(index, member)| {
+            let replaced = previous
+                .and_then(|it| it.members.get(index))
+                .map(|old| old.id);
             (
                 member.id.into(),
                 registry.derive_registration(member, replaced),
             )
         }));
+        if self.consortium.get_founding_charter().is_none() {
+            nodes.extend(registry.list_nodes().filter(|(node, entry)| {
+                node.role == crate::Role::Coordinator && entry.site.0 != node.id
+            }));
+        }
         (!nodes.is_empty()).then_some(Operation::Register(nodes))
     }
 

@@ -34,18 +34,14 @@ impl CheckpointPolicy {
         crate::settings::check_number("the number of checkpoints", self.count, 0..=1_000)
     }
 
-    /// Returns whether the round of `announcement` is the first published one of an interval. The
+    /// Returns whether the round of `announcement` is in a later interval than `earlier_round`. The
     /// intervals count from round 0, so replicas agree whichever rounds they have applied themselves.
-    pub(super) fn is_checkpoint(
-        &self,
-        announcement: &Announcement,
-        previous_published: u64,
-    ) -> bool {
+    pub(super) fn is_checkpoint(&self, announcement: &Announcement, earlier_round: u64) -> bool {
         let compute_index = |round: u64| {
             u128::from(round) * u128::from(announcement.duration_ms)
                 / self.interval.as_millis().max(1)
         };
-        compute_index(announcement.round) > compute_index(previous_published)
+        compute_index(announcement.round) > compute_index(earlier_round)
     }
 }
 

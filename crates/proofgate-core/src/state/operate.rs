@@ -1,9 +1,12 @@
 //! Applies the operators' orders to the state.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use super::{
-    Enrollment, Exclusions, OperationError, Roster,
+    Enrollment, Exclusions, OperationError, Phase, Roster,
     changes::Changes,
     cluster_state::ClusterState,
     operation::{MAX_REASON_BYTES, Operation},
@@ -79,6 +82,14 @@ impl ClusterState {
                 self.check_feasible(&self.settings, model, &self.roster)?;
             }
             Operation::SetCheckpoints(policy) => policy.validate()?,
+            Operation::RecordRefusal { cause, .. } => {
+                return Err(OperationError::RecordedRefusal(cause));
+            }
+            Operation::RestateRevokedKeys(keys) => {
+                if let Some(&key) = keys.difference(&self.roster.exclusions.revoked_keys).next() {
+                    return Err(OperationError::KeyNotRevoked(key));
+                }
+            }
             Operation::Pause => self.round_limit = Some(0),
             Operation::Resume { .. } if self.model.is_none() => {
                 return Err(OperationError::NoModel);
@@ -326,6 +337,35 @@ impl ClusterState {
         let change_count =
             self.operations.len() as u64 + u64::from(self.committees.get_latest().version);
         (u64::from(self.get_epoch()) << 32) + change_count + 1
+    }
+
+    /// Returns whether an ordered abort of round `number` has ended it, or `None` until the signers have voted.
+    pub fn find_abort_result(&self, number: u64) -> Option<bool> {
+        match self.get_round(number) {
+            Ok(round) if round.abort_request.is_some() => None,
+            Ok(round) => Some(round.phase == Phase::Aborted),
+            Err(_) => Some((self.get_certificate(number)?.statement.get_publication()).is_none()),
+        }
+    }
+
+    /// Lists the operator actions. An abort is logged before the signers vote, and has an error here if they dismissed it.
+    pub fn list_operation_records(&self) -> Vec<Arc<OperationRecord>> {
+        let orders = self.operator_chain.get_orders().iter();
+        let dismissed =
+            BTreeMap::from_iter(orders.filter_map(|order| match order.statement.operation {
+                Operation::Abort { round, .. } if self.find_abort_result(round) == Some(false) => {
+                    Some((order.statement.id, OperationError::AbortDismissed(round)))
+                }
+                _ => None,
+            }));
+        let add_error = |record: &Arc<OperationRecord>| match dismissed.get(&record.id) {
+            Some(error) => Arc::new(OperationRecord {
+                error: Some(error.to_string()),
+                ..OperationRecord::clone(record)
+            }),
+            None => record.clone(),
+        };
+        self.operations.iter().map(add_error).collect()
     }
 
     /// Returns the least `min_participants` that `round` may have.

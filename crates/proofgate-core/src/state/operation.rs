@@ -1,6 +1,6 @@
 //! The operator's actions.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,16 @@ pub enum Operation {
     /// Revokes a coordinator that is in no committee, and cancels the change that would add it. It has no effect
     /// on one that the signers have admitted, even if a leader has withheld their signatures until after this order.
     RevokeNonMember(CoordinatorId),
+    /// Records an order that coordinators have refused without logging it. It has the id of that order,
+    /// which then can never take effect. It is refused too, so it is in no chain.
+    RecordRefusal {
+        /// What the order asked.
+        description: String,
+        /// Why it was refused.
+        cause: String,
+    },
+    /// Signs the revocations of keys that version 1 has made, so that an eviction keeps them.
+    RestateRevokedKeys(BTreeSet<PublicKey>),
 }
 
 impl Operation {
@@ -162,6 +172,10 @@ impl fmt::Display for Operation {
             ),
             Self::ReplaceModel(change) => change.fmt(formatter),
             Self::SetCheckpoints(policy) => write!(formatter, "keep {policy}"),
+            Self::RecordRefusal { description, .. } => formatter.write_str(description),
+            Self::RestateRevokedKeys(keys) => {
+                write!(formatter, "restate the revocation of {} keys", keys.len())
+            }
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {

@@ -49,6 +49,12 @@ pub enum OperationError {
     AlreadyRegistered(Principal),
     #[error("{node} is at site {site}; its site can change only while no round is in progress")]
     SiteInUse { node: Principal, site: SiteId },
+    #[error("key {0} is not revoked")]
+    KeyNotRevoked(PublicKey),
+    #[error("{0}")]
+    RecordedRefusal(String),
+    #[error("round {0} was not aborted: a coordinator has already signed its model")]
+    AbortDismissed(u64),
     #[error("{0} is not a node")]
     NotANode(Principal),
     #[error("{0} cannot revoke itself")]

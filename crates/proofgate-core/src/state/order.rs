@@ -6,7 +6,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::Operation;
-use crate::{Charter, Digest, Principal, PublicKey, Signed, Statement, Violation};
+use crate::{
+    Announcement, Charter, Digest, Principal, PublicKey, RoundSettings, Signed, Statement,
+    Violation,
+};
 
 /// What an operator signs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +78,13 @@ impl OperatorChain {
         }
     }
 
+    /// Returns the chain of `orders` without checking them, for a reader that has had them verified.
+    pub fn from_unverified(orders: Vec<Arc<Signed<Order>>>) -> Self {
+        let mut chain = Self::default();
+        orders.into_iter().for_each(|order| chain.push(order));
+        chain
+    }
+
     /// Returns the charter, unless the cluster is of version 1 and awaits its upgrade.
     pub fn get_charter(&self) -> Option<&Charter> {
         self.charter.as_ref()
@@ -88,6 +98,32 @@ impl OperatorChain {
     /// Returns the orders that took effect, oldest first.
     pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
         &self.orders
+    }
+
+    /// Returns whether an order has set the settings.
+    pub fn has_settings(&self) -> bool {
+        self.orders
+            .iter()
+            .any(|order| get_settings(order).is_some())
+    }
+
+    /// Returns the settings of the round of `announcement`, and then all later ones. `None` means that
+    /// it names no order of this chain, as a round of version 1 does.
+    pub fn list_settings_since(&self, announcement: &Announcement) -> Option<Vec<RoundSettings>> {
+        let head = announcement.operator_chain?;
+        let order_count = match head == self.head {
+            true => self.orders.len(),
+            false => (self.orders.iter()).rposition(|order| order.statement.previous == head)?,
+        };
+        let (earlier, later) = self.orders.split_at(order_count);
+        let own = earlier.iter().rev().find_map(|order| get_settings(order));
+        let mut settings = vec![own.cloned().unwrap_or_else(RoundSettings::create_initial)];
+        settings.extend(
+            later
+                .iter()
+                .filter_map(|order| get_settings(order).cloned()),
+        );
+        Some(settings)
     }
 
     /// Returns the pinned key of `operator`, who may since have been revoked.
@@ -150,5 +186,13 @@ impl OperatorChain {
         }
         self.head = order.statement.compute_digest();
         self.orders.push(order);
+    }
+}
+
+fn get_settings(order: &Signed<Order>) -> Option<&RoundSettings> {
+    match &order.statement.operation {
+        Operation::Configure(settings) => Some(settings),
+        Operation::Upgrade(upgrade) => Some(&upgrade.settings),
+        _ => None,
     }
 }

@@ -22,7 +22,7 @@ pub struct OrderedState {
     /// Every key that a bank has been given, revoked ones included.
     pub issued_keys: BTreeSet<(BankId, PublicKey)>,
     /// The exclusions that orders have made. Replaced coordinators are not among them, and neither
-    /// are the keys that version 1 revoked or the nodes that it drained.
+    /// are the keys that version 1 revoked or the nodes that it drained, until an order restates them.
     pub exclusions: Exclusions,
     /// The key and the site of every node.
     pub registry: NodeRegistry,
@@ -76,9 +76,13 @@ impl OrderedState {
                     .revoked_principals
                     .contains(&signer)
                 || order.statement.operation == Operation::Revoke(signer)
+                || matches!(order.statement.operation, Operation::RecordRefusal { .. })
                 || is_upgrade == ordered_state.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });
+            }
+            if is_upgrade {
+                ordered_state.registry = derive_upgraded_registry(committees, orders);
             }
             ordered_state.apply(order.statement.operation.clone(), committees);
             ordered_state.chain.push(order.clone());
@@ -129,10 +133,6 @@ impl OrderedState {
             Operation::Resume { round_limit } => self.round_limit = round_limit,
             Operation::Register(nodes) => self.registry.extend(nodes),
             Operation::Upgrade(upgrade) => {
-                let members = committees
-                    .list_committees()
-                    .flat_map(|entry| &entry.members);
-                self.registry = members.collect();
                 self.registry.extend(upgrade.nodes);
                 self.issued_keys.extend(&upgrade.banks);
                 self.banks = upgrade.banks.into_iter().collect();
@@ -140,7 +140,9 @@ impl OrderedState {
                 self.settings = upgrade.settings;
                 self.round_limit = None;
             }
+            Operation::RestateRevokedKeys(keys) => exclusions.revoked_keys.extend(keys),
             Operation::Abort { .. }
+            | Operation::RecordRefusal { .. }
             | Operation::ReplaceModel(_)
             | Operation::SetCheckpoints(_)
             | Operation::SetSizes(_)
@@ -153,4 +155,26 @@ impl OrderedState {
         self.registry.extend([(new.id.into(), registration)]);
         self.succession = (old, Some(new));
     }
+}
+
+/// Returns the coordinators at the upgrade from version 1, each at the site with its own id. A newcomer gets its
+/// site from its order instead. Release 0.3 made no such exception, and signed the result in each eviction, so
+/// the newcomers before the latest one are included. An eviction pins their sites first.
+fn derive_upgraded_registry(
+    committees: &CommitteeChain,
+    orders: &[Arc<Signed<Order>>],
+) -> NodeRegistry {
+    let operations = orders.iter().rev().map(|order| &order.statement.operation);
+    let since_eviction =
+        operations.take_while(|operation| !matches!(operation, Operation::Evict(_)));
+    let newcomers = BTreeSet::from_iter(since_eviction.filter_map(|operation| match operation {
+        Operation::ReplaceCoordinator { new, .. } | Operation::AddCoordinator(new) => Some(new.id),
+        _ => None,
+    }));
+    let members = committees
+        .list_committees()
+        .flat_map(|entry| &entry.members);
+    members
+        .filter(|member| !newcomers.contains(&member.id))
+        .collect()
 }

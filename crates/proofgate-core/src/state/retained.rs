@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    ClusterState, Operation, Phase, Round,
+    ClusterState, Operation, OperatorChain, Phase, Round,
     checkpoint_policy::{CheckpointPolicy, DEFAULT_CHECKPOINT_BYTES},
 };
 use crate::{Announcement, BlobRef, Certificate, Endorsed, Refusal, Statement};
@@ -63,15 +63,11 @@ impl ClusterState {
 
     /// Returns the policy that an operator has set last, if any.
     pub fn find_checkpoint_policy(&self) -> Option<CheckpointPolicy> {
-        let mut orders = self.operator_chain.get_orders().iter().rev();
-        orders.find_map(|order| match order.statement.operation {
-            Operation::SetCheckpoints(policy) => Some(policy),
-            _ => None,
-        })
+        self.operator_chain.list_checkpoint_policies().next()
     }
 
     /// Splits the retained announcements into those of checkpoints and those with audit data.
-    pub(crate) fn split_announcements(&self) -> (&[SignedAnnouncement], &[SignedAnnouncement]) {
+    pub fn split_announcements(&self) -> (&[SignedAnnouncement], &[SignedAnnouncement]) {
         let limit = self.settings.retained_rounds as usize;
         let recent_count = limit.saturating_sub(self.list_archived_publications().count());
         let announcements = &self.retained_announcements;
@@ -128,20 +124,33 @@ impl ClusterState {
         self.retained_announcements = announcements;
     }
 
-    /// Returns the rounds among `candidates`, which are newest first, that the policy keeps.
+    /// Returns the rounds among `candidates`, which are newest first, that the policy keeps: in each of
+    /// its intervals, the oldest one that this or an earlier policy has made a checkpoint. The first
+    /// published round of an interval may have been deleted before the policy was set.
     fn select_checkpoints<'a>(
         &self,
         candidates: impl Iterator<Item = &'a Announcement>,
     ) -> Vec<u64> {
         let ordered = self.find_checkpoint_policy();
         let policy = ordered.unwrap_or_default();
-        let checkpoints = candidates.filter_map(|announcement| {
+        let policies = Vec::from_iter(
+            self.operator_chain
+                .list_checkpoint_policies()
+                .chain([Default::default()]),
+        );
+        let eligible = Vec::from_iter(candidates.filter_map(|announcement| {
             let certificate = &self.get_certificate(announcement.round)?.statement;
             certificate.get_publication()?;
             let previous = self.list_publications(announcement.round - 1).next();
             let previous = previous.map_or(0, |previous| previous.round);
-            policy
-                .is_checkpoint(announcement, previous)
+            (policies.iter())
+                .any(|policy| policy.is_checkpoint(announcement, previous))
+                .then_some((announcement, certificate))
+        }));
+        let checkpoints = eligible.iter().enumerate().filter_map(|(index, entry)| {
+            let &(announcement, certificate) = entry;
+            (eligible.get(index + 1))
+                .is_none_or(|(older, _)| policy.is_checkpoint(announcement, older.round))
                 .then_some(certificate)
         });
         let mut total_bytes = 0u64;
@@ -180,6 +189,17 @@ impl ClusterState {
         let certificate = self.get_certificate(announcement.statement.round);
         certificate.is_some_and(|certificate| certificate.statement.announcement == digest)
             && self.committees.verify_announcement(announcement).is_ok()
+    }
+}
+
+impl OperatorChain {
+    /// Lists the checkpoint policies that operators have set, newest first.
+    pub fn list_checkpoint_policies(&self) -> impl Iterator<Item = CheckpointPolicy> {
+        let orders = self.get_orders().iter().rev();
+        orders.filter_map(|order| match order.statement.operation {
+            Operation::SetCheckpoints(policy) => Some(policy),
+            _ => None,
+        })
     }
 }
 

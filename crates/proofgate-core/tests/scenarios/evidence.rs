@@ -402,3 +402,28 @@ fn repeated_submission_with_many_false_findings_is_decided_once() {
     assert_eq!(changes.violations, []);
     assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
 }
+
+/// Release 0.2 had no limit on the size of a command. Only a coordinator with modified code logged such a one.
+#[test]
+#[should_panic(expected = "known issue: an oversized decision of release 0.2 is skipped on replay")]
+fn known_issue_padded_decision_of_release_0_2_is_replayed() {
+    let (mut cluster, proof, submission) = start_with_submission(ProofKind::Valid(0));
+    cluster.store(&submission);
+    let decisions = create_decisions(&cluster.state, &[(proof, get_id(&submission))]);
+    let verdict = Verdict {
+        submission: get_id(&cluster.prepare_valid(1)),
+        source: get_verifier(2),
+        finding: Finding::Refused(Refusal::InvalidProof {
+            detail: "x".repeat(9 << 20),
+        }),
+    };
+    let padding = sign_verdicts(cluster.get_round(), get_verifier(2), vec![verdict]);
+    cluster.apply(alter_evidence(&decisions, |evidence| {
+        evidence.verdicts.push(padding)
+    }));
+    assert_eq!(
+        cluster.get_round().ledger.get_accepted_count(),
+        1,
+        "known issue: an oversized decision of release 0.2 is skipped on replay"
+    );
+}

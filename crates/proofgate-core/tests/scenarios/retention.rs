@@ -152,3 +152,52 @@ fn snapshot_archives_no_round_without_a_signed_announcement() {
     let error = snapshot.check_snapshot(&consortium, &own).unwrap_err();
     assert!(error.to_string().contains("retained rounds"), "{error}");
 }
+
+#[test]
+fn another_interval_keeps_one_existing_checkpoint_of_each_interval() {
+    for (interval_hours, expected) in [
+        (3, &[4, 8, 12, 16, 18, 19][..]),
+        (7, &[4, 8, 16, 19]),
+        (100, &[4, 19]),
+    ] {
+        let (consortium, hour) = (create_consortium(3), Duration::from_secs(3_600));
+        let mut cluster = Cluster::configure(&consortium);
+        let settings = RoundSettings {
+            duration: hour,
+            retained_rounds: 1,
+            ..create_settings()
+        };
+        let create_policy = |hour_count| {
+            Operation::SetCheckpoints(CheckpointPolicy {
+                count: 100,
+                interval: hour_count * hour,
+            })
+        };
+        cluster.operate(Operation::Configure(settings)).unwrap();
+        cluster.operate(create_policy(4)).unwrap();
+        cluster.advance();
+        end_rounds(&mut cluster, &"p".repeat(18));
+        cluster.operate(create_policy(interval_hours)).unwrap();
+        end_rounds(&mut cluster, "p");
+        let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
+        for state in [&cluster.state, &restored] {
+            assert_eq!(Vec::from_iter(state.list_restorable_rounds()), expected);
+            state.verify_evidence(&consortium).unwrap();
+        }
+    }
+}
+
+/// Version 1 revoked keys without an order.
+#[test]
+fn eviction_keeps_restated_revocations() {
+    let mut cluster = Cluster::start();
+    let keys = std::collections::BTreeSet::from([PublicKey([7; 32])]);
+    let restatement = Operation::RestateRevokedKeys(keys.clone());
+    cluster.operate(restatement.clone()).unwrap_err();
+    Arc::make_mut(&mut cluster.state.roster)
+        .exclusions
+        .revoked_keys = keys.clone();
+    cluster.operate(restatement).unwrap();
+    let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
+    assert_eq!(restored.roster.exclusions.revoked_keys, keys);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
-    derive_parameters, timeouts::compute_body_window,
+    derive_parameters, encoding, timeouts::compute_body_window,
 };
 use proofgate_proto::{
     bank::{
@@ -30,6 +30,9 @@ use crate::{
     node::to_retry,
     raft::{AppliedState, Replica},
 };
+
+/// A response may have 4 MiB, which a full page of certificates with long reports exceeds.
+const MAX_CERTIFICATE_PAGE_BYTES: usize = 3 * proofgate_proto::MIB;
 
 pub(super) struct BankApi {
     pub replica: Arc<Replica>,
@@ -167,17 +170,23 @@ async fn list_certificates(
     _: Peer,
     request: ListCertificates,
 ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
+    let read_page = || {
+        let (state, mut page_bytes) = (api.applied.read(), 0);
+        let later =
+            (state.certificates.iter()).skip(request.first_round.saturating_sub(1) as usize);
+        let page = later.take(MAX_CERTIFICATE_COUNT).take_while(|certificate| {
+            page_bytes += encoding::encode(certificate).len();
+            page_bytes <= MAX_CERTIFICATE_PAGE_BYTES
+        });
+        Vec::from_iter(page.cloned())
+    };
+    // A certificate is final, so only the absence of one needs a majority.
+    let page = read_page();
+    if !page.is_empty() {
+        return Ok(page);
+    }
     api.round_reads.catch_up().await?;
-    let skipped_count = request.first_round.saturating_sub(1) as usize;
-    Ok(api
-        .applied
-        .read()
-        .certificates
-        .iter()
-        .skip(skipped_count)
-        .take(MAX_CERTIFICATE_COUNT)
-        .cloned()
-        .collect())
+    Ok(read_page())
 }
 
 async fn await_certificate(

@@ -21,9 +21,12 @@ mod intake;
 mod keys;
 mod leader;
 mod mask_sums;
+mod model_orders;
 mod model_parts;
 mod operator_api;
+mod proof_copies;
 mod rejoin;
+mod retained;
 mod revocation;
 mod round_reads;
 mod signing;
@@ -53,6 +56,7 @@ use self::{
     leader::{Leadership, LocalCoordinator},
     mask_sums::MaskSums,
     operator_api::OperatorApi,
+    proof_copies::ProofCopier,
     rejoin::{Rejoiner, check_own_keys},
     revocation::RevocationApi,
     round_reads::RoundReads,
@@ -152,13 +156,14 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().watch_log_writes());
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
+    tasks.spawn(retained::sync_certificates(replica.clone()));
     tasks.spawn(history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),
         leader_connection.clone(),
         finalizer.audit_failures.subscribe(),
     ));
-    start_member_tasks(components, &mut tasks);
+    start_member_tasks(components, &ingest, &mut tasks);
     let router = Router::new()
         .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
             holder.check_claims(peer.principal, request)
@@ -189,8 +194,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Starts what each member does by itself: it keeps its vote, offers subset keys, and verifies if no verifier does.
-fn start_member_tasks(components: &Components, tasks: &mut Tasks) {
+/// Starts what each member does by itself: it keeps its vote and the retained proofs, offers subset keys, and verifies if no verifier does.
+fn start_member_tasks(components: &Components, ingest: &Ingest, tasks: &mut Tasks) {
     let Components {
         node,
         replica,
@@ -200,7 +205,10 @@ fn start_member_tasks(components: &Components, tasks: &mut Tasks) {
         ..
     } = components;
     let applied = &replica.applied;
+    let proofs = ProofCopier::new(node, applied, leader_connection, blobs, &ingest.store);
+    tasks.spawn(proofs.clone().maintain_proofs());
     let rejoiner = Arc::new(Rejoiner {
+        proofs,
         node: node.clone(),
         replica: replica.clone(),
         applied: applied.clone(),

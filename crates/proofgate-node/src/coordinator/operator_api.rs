@@ -2,23 +2,20 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use proofgate_core::{
-    BankSizes, BlobRef, Charter, CoordinatorId, Digest, MIN_VERDICT_SITES, Signed, Violation,
-    state::{ClusterState, Command, ModelChange, Operation, Order, Phase},
+    BankSizes, Charter, CoordinatorId, Digest, MIN_VERDICT_SITES, Signed, Violation,
+    state::{Command, Operation, OperationError, Order},
     timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
 };
-use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
-    MAX_BLOB_BYTES,
     bank::ListOrders,
     operator::{
         Administration, FindOrder, GetAdministration, GetChainHead, GetRoundDetail, GetStatus,
-        ListBankOutcomes, ListRevokedCoordinators, LoadModel, Operate, OrderOutcome, SignCharter,
+        ListBankOutcomes, ListRevokedCoordinators, Operate, OrderOutcome, SignCharter,
     },
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
-use proofgate_transport::{ChunkReader, Peer, Router, Status};
+use proofgate_transport::{Peer, Router, Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{blobs::BlobStore, status::StatusReporter};
@@ -156,6 +153,16 @@ async fn operate(
     if is_new && let Err(error) = (api.check_availability(&order.statement.operation)).await {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
+    // Release 0.2 drops the settings that it does not know, and signs the rest.
+    if let Operation::Configure(settings) = &order.statement.operation
+        && is_new
+        && settings.training.version.is_none()
+        && api.applied.read().settings.training.version.is_some()
+    {
+        return Ok(OrderOutcome::Refused(
+            "the settings have no training.version, as from release 0.2, which would reset the later settings; upgrade proofgate".into(),
+        ));
+    }
     let floor = api.node.consortium.get_class_floor();
     // The signers would announce no further round.
     if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
@@ -197,103 +204,19 @@ async fn wait_for_exclusions(api: &OperatorApi) {
 
 /// Waits for the signers' vote, which the abort of a complete accepted set needs.
 async fn wait_for_abort(api: &OperatorApi, number: u64) -> Result<OrderOutcome, Status> {
-    let find_outcome = |state: &ClusterState| match state.get_round(number) {
-        Ok(round) if round.abort_request.is_some() => None,
-        Ok(round) => Some(round.phase == Phase::Aborted),
-        Err(_) => Some(
-            state
-                .get_certificate(number)?
-                .statement
-                .get_publication()
-                .is_none(),
-        ),
-    };
-    Ok(match api.applied.wait_for(find_outcome).await {
+    let is_aborted = api
+        .applied
+        .wait_for(|state| state.find_abort_result(number));
+    Ok(match is_aborted.await {
         true => OrderOutcome::Applied,
-        false => OrderOutcome::Refused(format!(
-            "round {number} was not aborted: a coordinator has already signed its model"
-        )),
+        false => OrderOutcome::Refused(OperationError::AbortDismissed(number).to_string()),
     })
 }
 
-async fn load_model(
-    api: Arc<OperatorApi>,
-    _: Peer,
-    LoadModel(order): LoadModel,
-    mut chunks: ChunkReader,
+pub(super) async fn log_order(
+    api: &OperatorApi,
+    order: Arc<Signed<Order>>,
 ) -> Result<OrderOutcome, Status> {
-    let (Operation::LoadModel { state, dimension }
-    | Operation::ReplaceModel(ModelChange {
-        state, dimension, ..
-    })) = order.statement.operation
-    else {
-        return Err(Status::invalid_argument(
-            "expected an order to load a model",
-        ));
-    };
-    let model_bytes = receive_blob(&mut chunks, state.model).await?;
-    let state_bytes = receive_blob(&mut chunks, state.optimizer_state).await?;
-    let (model, optimizer_state) = (model_bytes.clone(), state_bytes.clone());
-    let decode = move || {
-        Operation::from_model(
-            &Model::decode(model)?,
-            &OptimizerState::decode(optimizer_state)?,
-        )
-    };
-    // A rollback restores the norms that were certified with the model, and that its bytes do not hold.
-    let mut loaded = state;
-    if let Operation::ReplaceModel(ModelChange {
-        source_round: Some(_),
-        ..
-    }) = order.statement.operation
-    {
-        (loaded.profile.weights, loaded.profile.statistics) = (None, None);
-    }
-    let expected = Operation::LoadModel {
-        state: loaded,
-        dimension,
-    };
-    match run_blocking(decode).await {
-        Ok(operation) if operation == expected => {}
-        Ok(operation) => {
-            return Err(Status::invalid_argument(format!(
-                "expected an order to {operation}"
-            )));
-        }
-        Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
-    }
-    tokio::try_join!(
-        api.blobs.replicate_blob(model_bytes),
-        api.blobs.replicate_blob(state_bytes)
-    )?;
-    api.replica.catch_up().await?;
-    log_order(&api, order).await
-}
-
-/// Reads the chunks of `blob`, without checking their hash.
-async fn receive_blob(chunks: &mut ChunkReader, blob: BlobRef) -> Result<Bytes, Status> {
-    let describe = |defect| {
-        Status::invalid_argument(format!(
-            "blob {} of {} bytes {defect}",
-            blob.hash, blob.length
-        ))
-    };
-    if blob.length > MAX_BLOB_BYTES as u64 {
-        return Err(describe(format!(
-            "exceeds the limit of {MAX_BLOB_BYTES} bytes"
-        )));
-    }
-    let mut bytes = Vec::with_capacity(blob.length as usize);
-    while (bytes.len() as u64) < blob.length {
-        let chunk = chunks.read_chunk().await?;
-        bytes.extend_from_slice(
-            &chunk.ok_or_else(|| describe(format!("ends after {}", bytes.len())))?,
-        );
-    }
-    Ok(bytes.into())
-}
-
-async fn log_order(api: &OperatorApi, order: Arc<Signed<Order>>) -> Result<OrderOutcome, Status> {
     let (id, operator) = (order.statement.id, order.signer);
     let command = Command::from_order(order);
     let checked = api.applied.read().check_command(&command);
@@ -321,18 +244,11 @@ async fn get_administration(
     _: GetAdministration,
 ) -> Result<Administration, Status> {
     api.replica.catch_up().await?;
-    let state = api.applied.read();
-    let mut settings = state.get_operator_settings();
+    let mut administration = Administration::from(&*api.applied.read());
     if crate::failpoint::trigger("false_settings") {
-        settings.retained_rounds = 1;
+        administration.settings.retained_rounds = 1;
     }
-    Ok(Administration {
-        settings,
-        roster: state.roster.clone(),
-        sizes: state.resolve_next_sizes(),
-        registry: state.registry.clone(),
-        operations: state.operations.clone(),
-    })
+    Ok(administration)
 }
 
 /// Why an action would stop the cluster.
@@ -363,7 +279,8 @@ impl OperatorApi {
             .route(self, list_orders)
             .route(self, sign_charter)
             .route(self, operate)
-            .route_upload(self, load_model)
+            .route_upload(self, super::model_orders::load_model)
+            .route(self, super::retained::get_retained)
             .route(self, get_administration)
             .route(self, list_revoked_coordinators)
             .route(self, get_status)

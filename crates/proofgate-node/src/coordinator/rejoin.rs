@@ -1,4 +1,4 @@
-//! Gets a coordinator with a new disk its vote: first the log, then the model, then the promotion.
+//! Gets a coordinator with a new disk its vote: first the log, then the models and the proofs, then the promotion.
 //! Stops a coordinator that has lost its vote for good.
 
 use std::{sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use proofgate_core::{
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::{blobs::BlobStore, signing::LocalSigner};
+use super::{blobs::BlobStore, proof_copies::ProofCopier, signing::LocalSigner};
 use crate::{
     failpoint,
     leader_connection::{LeaderConnection, ReceivedView},
@@ -32,6 +32,7 @@ pub(super) struct Rejoiner {
     pub leader_connection: Arc<LeaderConnection>,
     pub signer: LocalSigner,
     pub blobs: Arc<BlobStore>,
+    pub proofs: Arc<ProofCopier>,
 }
 
 pub(super) async fn handle_committee_changes(
@@ -147,7 +148,9 @@ impl Rejoiner {
         if has_log && is_newcomer && !is_awaited {
             return Ok(());
         }
-        let has_caught_up = has_log && self.blobs.restore_blobs().await.is_ok();
+        let has_caught_up = has_log
+            && self.blobs.restore_blobs().await.is_ok()
+            && self.proofs.restore_proofs().await.is_ok();
         let result = if has_caught_up && is_awaited {
             failpoint::wait_while_armed("report_ready").await;
             let cluster_id = self.node.consortium.cluster_id;

@@ -84,7 +84,7 @@ pub(crate) struct Ingest {
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     address: Option<String>,
-    store: Arc<BodyStore>,
+    pub store: Arc<BodyStore>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
     pub claim_client: Arc<ClaimClient>,

@@ -232,6 +232,24 @@ impl Replica {
     async fn purge_entries_before_upgrade(&self) {
         let find_charter = |state: &ClusterState| state.operator_chain.get_charter().map(drop);
         self.applied.wait_for(find_charter).await;
+        self.purge_applied_entries().await;
+    }
+
+    /// Replaces the first snapshot after an eviction by release 0.2. It proposes the committee without the evicted
+    /// member, which no order supports in later releases, so no coordinator would install it.
+    async fn replace_snapshot_of_release_0_2(&self) {
+        let restart = super::load_restart(&self.node).ok().flatten();
+        let state = restart.and_then(|restart| ClusterState::decode(restart.state).ok());
+        if state.is_some_and(|state| state.next_committee.is_some())
+            && self.get_snapshot_index() <= 1
+        {
+            let is_settled = |state: &ClusterState| state.next_committee.is_none().then_some(());
+            self.applied.wait_for(is_settled).await;
+            self.purge_applied_entries().await;
+        }
+    }
+
+    async fn purge_applied_entries(&self) {
         let index = self.applied.get_index();
         while self.get_snapshot_index() < index {
             _ = self.raft.trigger().snapshot().await;
@@ -250,6 +268,7 @@ impl Replica {
         if self.node.consortium.get_founding_charter().is_none() {
             self.purge_entries_before_upgrade().await;
         }
+        self.replace_snapshot_of_release_0_2().await;
         let mut certified = 0;
         loop {
             certified = self

@@ -1,91 +1,275 @@
 //! The files of an export.
+//!
+//! An export writes new files to `.staging/`, and its index there last. That commits it: from then on the
+//! staged files count instead of those that they replace. It then moves them into place, the index last.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, ensure};
-use proofgate_core::{BlobRef, Certificate, Committee, Digest, Endorsed};
-use serde::{Deserialize, Serialize};
+use proofgate_core::{
+    BlobRef, Certificate, Committee, Digest, Endorsed, ModelState, Signed, Statement, encoding,
+    state::Order,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::files::read_bytes;
+use crate::files::{read_bytes, write_file};
 
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no manifest. An operator whose key is not pinned still writes it.
+pub const FORMAT_VERSION: u32 = 2;
 pub const ORDERS_VERSION: u8 = 1;
 
-/// The contents of `certificates.json`, which an export writes last.
-#[derive(Serialize, Deserialize)]
+pub const INDEX_FILE: &str = "certificates.json";
+pub const ORDERS_FILE: &str = "orders.bin";
+pub const SETTINGS_FILE: &str = "settings.toml";
+pub const ROSTER_FILE: &str = "roster.json";
+pub const SIZES_FILE: &str = "sizes.csv";
+pub const OPERATIONS_FILE: &str = "operations.json";
+pub const MODELS_DIRECTORY: &str = "models";
+pub const AUDITS_DIRECTORY: &str = "audits";
+const STAGING_DIRECTORY: &str = ".staging";
+/// A staged file with this name stands for the removal of [`SIZES_FILE`].
+const NO_SIZES_FILE: &str = "no-sizes";
+
+/// The contents of [`INDEX_FILE`].
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Index {
     pub format_version: u32,
     pub cluster_id: Digest,
     pub committee_changes: Vec<Endorsed<Committee>>,
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
-    /// The rounds that have files in `models/`. Releases before 0.3 did not list them.
+    /// The ended rounds that have files in `models/`. Releases before 0.3 did not list them.
     #[serde(default)]
     pub model_rounds: BTreeSet<u64>,
     /// The rounds that have a file in `audits/`.
     #[serde(default)]
     pub audit_rounds: BTreeSet<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifest: Option<Signed<Manifest>>,
+}
+
+/// What the exporting operator signs. It covers what no other signature does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    /// [`Index::compute_digest`].
+    pub index: Digest,
+    /// The hash of each file but the certified models, by name.
+    pub files: BTreeMap<String, Digest>,
+    /// What the export reported as missing.
+    pub omissions: Vec<String>,
+}
+
+impl Statement for Manifest {
+    const DOMAIN: &'static str = "proofgate/export/v1";
+}
+
+impl Index {
+    /// Returns the digest of everything but the manifest.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute(&encoding::encode(&(
+            self.cluster_id,
+            &self.committee_changes,
+            &self.certificates,
+            &self.model_rounds,
+            &self.audit_rounds,
+        )))
+    }
+
+    pub fn find_certificate(&self, round: u64) -> Option<&Certificate> {
+        let signed = self.certificates.get(round.checked_sub(1)? as usize)?;
+        Some(&signed.statement)
+    }
+}
+
+pub fn get_bundle_name(round: u64) -> String {
+    format!("{AUDITS_DIRECTORY}/{round}.audit")
+}
+
+/// Returns the names of the model and the optimizer state after `round`.
+pub fn get_model_names(round: u64) -> [String; 2] {
+    ["safetensors", "optimizer"].map(|extension| format!("{MODELS_DIRECTORY}/{round}.{extension}"))
+}
+
+/// Lists those names, each with its contents in `state`.
+pub fn list_model_files(round: u64, state: ModelState) -> impl Iterator<Item = (String, BlobRef)> {
+    get_model_names(round).into_iter().zip(state.list_blobs())
+}
+
+/// Lists the rounds after which the files in `directory` are named.
+pub fn list_rounds(directory: &Path) -> anyhow::Result<BTreeSet<u64>> {
+    let parse_round = |path: PathBuf| path.file_stem()?.to_str()?.parse().ok();
+    Ok((list_paths(directory)?.into_iter().filter_map(parse_round)).collect())
+}
+
+fn list_paths(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
+    let entries = fs::read_dir(directory).and_then(|entries| {
+        let paths = entries.map(|entry| Ok(entry?.path()));
+        paths.collect()
+    });
+    entries.with_context(|| format!("cannot read {}", directory.display()))
 }
 
 #[derive(Clone, Copy)]
 pub struct ExportDirectory<'a>(pub &'a Path);
 
 impl ExportDirectory<'_> {
-    pub fn get_index_path(self) -> PathBuf {
-        self.0.join("certificates.json")
+    /// Returns the path of the file `name` of the latest committed export.
+    pub fn get_path(self, name: &str) -> PathBuf {
+        let staged = self.get_staged_path(name);
+        let is_removed = name == SIZES_FILE && self.get_staged_path(NO_SIZES_FILE).exists();
+        match self.is_committed() && (staged.exists() || is_removed) {
+            true => staged,
+            false => self.0.join(name),
+        }
     }
 
-    pub fn get_orders_path(self) -> PathBuf {
-        self.0.join("orders.bin")
+    pub fn get_staged_path(self, name: &str) -> PathBuf {
+        self.0.join(STAGING_DIRECTORY).join(name)
     }
 
-    pub fn get_settings_path(self) -> PathBuf {
-        self.0.join("settings.toml")
+    fn is_committed(self) -> bool {
+        self.get_staged_path(INDEX_FILE).exists()
     }
 
-    pub fn get_roster_path(self) -> PathBuf {
-        self.0.join("roster.json")
+    pub fn read_file(self, name: &str) -> anyhow::Result<Vec<u8>> {
+        read_bytes(&self.get_path(name))
     }
 
-    pub fn get_sizes_path(self) -> PathBuf {
-        self.0.join("sizes.csv")
+    pub fn read_json<T: DeserializeOwned>(self, name: &str) -> anyhow::Result<T> {
+        serde_json::from_slice(&self.read_file(name)?)
+            .with_context(|| self.get_path(name).display().to_string())
     }
 
-    pub fn get_bundle_path(self, round: u64) -> PathBuf {
-        self.0.join(format!("audits/{round}.audit"))
+    pub fn read_orders(self) -> anyhow::Result<Vec<Arc<Signed<Order>>>> {
+        encoding::decode_versioned(ORDERS_VERSION, &self.read_file(ORDERS_FILE)?)
+            .with_context(|| self.get_path(ORDERS_FILE).display().to_string())
     }
 
-    /// Returns the paths of the model and the optimizer state after `round`.
-    pub fn get_model_paths(self, round: u64) -> [PathBuf; 2] {
-        ["safetensors", "optimizer"]
-            .map(|extension| self.0.join(format!("models/{round}.{extension}")))
-    }
-
-    /// Lists those paths for the round of `certificate`, each with its certified contents.
-    pub fn list_model_files(
-        self,
-        certificate: &Certificate,
-    ) -> impl Iterator<Item = (PathBuf, BlobRef)> {
-        (self.get_model_paths(certificate.round).into_iter()).zip(certificate.state.list_blobs())
-    }
-
-    pub fn has_model(self, certificate: &Certificate) -> bool {
-        (self.get_model_paths(certificate.round).iter()).all(|path| path.exists())
+    /// Fails if the index is that of a later release. A damaged one passes.
+    pub fn check_version(self) -> anyhow::Result<()> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format_version: u32,
+        }
+        let found = self
+            .read_json(INDEX_FILE)
+            .map_or(1, |it: Versioned| it.format_version);
+        ensure!(
+            (1..=FORMAT_VERSION).contains(&found),
+            "{} has format_version {found}; this release reads versions 1 to {FORMAT_VERSION}",
+            self.get_path(INDEX_FILE).display(),
+        );
+        Ok(())
     }
 
     pub fn read_index(self) -> anyhow::Result<Index> {
-        let path = self.get_index_path();
-        let index: Index = serde_json::from_slice(&read_bytes(&path)?)
-            .with_context(|| path.display().to_string())?;
-        ensure!(
-            index.format_version == FORMAT_VERSION,
-            "{} has format_version {}; this release reads version {FORMAT_VERSION}",
-            path.display(),
-            index.format_version
-        );
-        Ok(index)
+        self.check_version()?;
+        self.read_json(INDEX_FILE)
     }
+
+    /// Waits until no other export writes here. A file system without locks is used without one.
+    pub fn lock_directory(self) -> anyhow::Result<File> {
+        let file = fs::create_dir_all(self.0).and_then(|()| File::open(self.0));
+        let file = file.with_context(|| format!("cannot write {}", self.0.display()))?;
+        _ = file.lock();
+        Ok(file)
+    }
+
+    pub fn stage_file(self, name: &str, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+        write_file(&self.get_staged_path(name), contents)
+    }
+
+    /// Stages [`SIZES_FILE`], or its removal.
+    pub fn stage_sizes(self, sizes: Option<&str>) -> anyhow::Result<()> {
+        let (staged, removed) = match sizes {
+            Some(_) => (SIZES_FILE, NO_SIZES_FILE),
+            None => (NO_SIZES_FILE, SIZES_FILE),
+        };
+        remove_file(&self.get_staged_path(removed))?;
+        self.stage_file(staged, sizes.unwrap_or_default())
+    }
+
+    /// Deletes the staged models and bundles for whose names `is_kept` does not hold.
+    pub fn retain_staged(self, is_kept: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+        for directory in [MODELS_DIRECTORY, AUDITS_DIRECTORY] {
+            for path in list_paths(&self.get_staged_path(directory))? {
+                let file_name = path.file_name().unwrap_or_default().display();
+                if !is_kept(&format!("{directory}/{file_name}")) {
+                    remove_file(&path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the staged files and `index` the export, all at once.
+    pub fn commit_index(self, index: &Index) -> anyhow::Result<()> {
+        sync_directories(&self.get_staged_path(""))?;
+        self.stage_file(INDEX_FILE, serde_json::to_vec(index)?)?;
+        sync_directories(&self.get_staged_path(""))?;
+        self.move_committed_files()
+    }
+
+    /// Moves the files of a committed export into place, if there is one.
+    pub fn move_committed_files(self) -> anyhow::Result<()> {
+        if !self.is_committed() {
+            return Ok(());
+        }
+        let staging = self.get_staged_path("");
+        let move_file = |staged: &Path| -> anyhow::Result<()> {
+            let path = self.0.join(staged.strip_prefix(&staging)?);
+            let directory = path.parent().context("the path has no file name")?;
+            (fs::create_dir_all(directory).and_then(|()| fs::rename(staged, &path)))
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        let names = [
+            ORDERS_FILE,
+            SETTINGS_FILE,
+            ROSTER_FILE,
+            SIZES_FILE,
+            OPERATIONS_FILE,
+        ];
+        let paths = [
+            list_paths(&staging.join(MODELS_DIRECTORY))?,
+            list_paths(&staging.join(AUDITS_DIRECTORY))?,
+            names.map(|name| staging.join(name)).into(),
+        ];
+        for path in paths.concat().iter().filter(|path| path.exists()) {
+            move_file(path)?;
+        }
+        if staging.join(NO_SIZES_FILE).exists() {
+            remove_file(&self.0.join(SIZES_FILE))?;
+        }
+        sync_directories(self.0)?;
+        move_file(&staging.join(INDEX_FILE))?;
+        sync_directories(self.0)?;
+        fs::remove_dir_all(&staging).with_context(|| format!("cannot remove {}", staging.display()))
+    }
+}
+
+fn remove_file(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Makes the names in `root` and its two directories durable, where the file system can.
+fn sync_directories(root: &Path) -> anyhow::Result<()> {
+    use std::io::ErrorKind::{InvalidInput, NotFound, Unsupported};
+    for name in [MODELS_DIRECTORY, AUDITS_DIRECTORY, ""] {
+        let path = root.join(name);
+        match File::open(&path).and_then(|directory| directory.sync_all()) {
+            Err(error) if [NotFound, InvalidInput, Unsupported].contains(&error.kind()) => {}
+            result => result.with_context(|| format!("cannot sync {}", path.display()))?,
+        }
+    }
+    Ok(())
 }

@@ -1,19 +1,19 @@
 //! Verifies an export offline.
 
-use std::{collections::BTreeSet, fs, path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle};
 use proofgate_core::{
-    BlobRef, Certificate, CommitteeChain, Consortium, RoundSettings, Signed, encoding,
-    state::{ClusterState, Order, OrderedState, Roster},
+    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, Principal, Role, RoundSettings,
+    state::{ClusterState, OperatorChain, OrderedState, Roster},
 };
 use proofgate_proto::read_toml;
 
-use super::layout::{ExportDirectory, Index, ORDERS_VERSION};
-use crate::{files::read_bytes, output::print_line, sizes_file::format_sizes};
+use super::{layout::*, read::find_initial_state};
+use crate::{output::print_line, sizes_file::format_sizes};
 
-/// Checks every file of the export at `path` that a signature covers, and prints what was verified.
+/// Checks every file of the export at `path`, and prints what was verified and what is missing.
 pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()> {
     let directory = ExportDirectory(path);
     let index = directory.read_index()?;
@@ -23,152 +23,295 @@ pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()>
         index.cluster_id,
         consortium.cluster_id
     );
+    ensure!(
+        index.manifest.is_some() == (index.format_version > 1),
+        "{INDEX_FILE} has format_version {}, which does not match the presence of its manifest",
+        index.format_version
+    );
     let committees =
         audit::verify_certificates(consortium, &index.committee_changes, &index.certificates)?;
-    let mut lines = vec![format!(
-        "verified: the chain of certificates up to round {}",
-        index.certificates.len()
-    )];
-
-    let mut model_rounds = list_rounds(&path.join("models"))?;
-    model_rounds.extend(&index.model_rounds);
-    model_rounds.extend(index.certificates.last().map(|last| last.statement.round));
-    for &round in &model_rounds {
-        verify_model(directory, get_certificate(&index, round)?)?;
-    }
-    lines.push(format!(
-        "verified: {} models and their optimizer states are the certified ones",
-        model_rounds.len()
-    ));
-
-    let mut audit_rounds = list_rounds(&path.join("audits"))?;
-    audit_rounds.extend(&index.audit_rounds);
-    for &round in &audit_rounds {
-        let path = directory.get_bundle_path(round);
-        verify_bundle(consortium, &path, get_certificate(&index, round)?)
-            .with_context(|| format!("the audit of {} failed", path.display()))?;
-    }
-    let certificates = index.certificates.iter();
-    let published = certificates.filter(|signed| signed.statement.get_publication().is_some());
-    lines.push(format!(
-        "verified: the audits of {} of the {} published rounds",
-        audit_rounds.len(),
-        published.count()
-    ));
-
-    // Releases before 0.3 exported no orders, and did not list the models.
-    let has_orders = directory.get_orders_path().exists() || !index.model_rounds.is_empty();
-    let order_count = match has_orders {
-        true => verify_orders(consortium, &committees, &index, directory)?,
-        false => 0,
+    let ordered = replay_orders(consortium, &committees, &index, directory)?;
+    let mut verifier = Verifier {
+        consortium,
+        directory,
+        index: &index,
+        chain: ordered.as_ref().map(|ordered| &ordered.chain),
+        lines: vec![format!(
+            "verified: the chain of certificates up to round {}",
+            index.certificates.len()
+        )],
     };
-    lines.push(match order_count {
-        0 => "not checked: the settings and the roster (the export has no signed order)".into(),
-        count => format!(
-            "verified: the settings and the roster follow from {count} signed orders of the operators"
+    verifier.verify_models()?;
+    verifier.verify_bundles()?;
+    match &ordered {
+        Some(ordered) => verifier.verify_administration(&committees, ordered)?,
+        None => verifier.lines.push(
+            "not checked: the settings and the roster (the export has no signed order)".into(),
         ),
-    });
-    lines.iter().try_for_each(print_line)
-}
-
-/// Lists the rounds after which the files in `directory` are named.
-fn list_rounds(directory: &Path) -> anyhow::Result<BTreeSet<u64>> {
-    if !directory.exists() {
-        return Ok(BTreeSet::new());
     }
-    let entries = fs::read_dir(directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries = entries.with_context(|| format!("cannot read {}", directory.display()))?;
-    let parse_round = |entry: fs::DirEntry| entry.path().file_stem()?.to_str()?.parse().ok();
-    Ok(entries.into_iter().filter_map(parse_round).collect())
+    verifier.verify_manifest(ordered.as_ref())?;
+    verifier.lines.iter().try_for_each(print_line)
 }
 
-fn get_certificate(index: &Index, round: u64) -> anyhow::Result<&Certificate> {
-    let signed =
-        (round.checked_sub(1)).and_then(|position| index.certificates.get(position as usize));
-    let signed = signed.with_context(|| {
-        format!("it has a file of round {round}, but no certificate; run the export again")
-    })?;
-    Ok(&signed.statement)
-}
-
-fn verify_model(directory: ExportDirectory, certificate: &Certificate) -> anyhow::Result<()> {
-    for (path, expected) in directory.list_model_files(certificate) {
-        let found = BlobRef::compute(&read_bytes(&path)?);
-        ensure!(
-            found == expected,
-            "{} has the hash {}, but the certified hash is {}",
-            path.display(),
-            found.hash,
-            expected.hash
-        );
-    }
-    Ok(())
-}
-
-fn verify_bundle(
-    consortium: &Consortium,
-    path: &Path,
-    expected: &Certificate,
-) -> anyhow::Result<()> {
-    let bundle = AuditBundle::decode(&read_bytes(path)?)?;
-    audit::verify(consortium, &bundle, None)?;
-    ensure!(
-        (bundle.certificates.last()).is_some_and(|last| last.statement == *expected),
-        "it does not end with the exported certificate of round {}",
-        expected.round
-    );
-    Ok(())
-}
-
-/// Returns the number of orders.
-fn verify_orders(
+/// Verifies the orders. Returns `None` for an export of a release before 0.3, or of a cluster of version 1.
+fn replay_orders(
     consortium: &Consortium,
     committees: &CommitteeChain,
     index: &Index,
     directory: ExportDirectory,
-) -> anyhow::Result<usize> {
-    let path = directory.get_orders_path();
-    let orders: Vec<Arc<Signed<Order>>> =
-        encoding::decode_versioned(ORDERS_VERSION, &read_bytes(&path)?)
-            .with_context(|| path.display().to_string())?;
-    // A cluster of version 1 has no order until its upgrade.
-    if orders.is_empty() {
-        return Ok(0);
+) -> anyhow::Result<Option<OrderedState>> {
+    let path = directory.get_path(ORDERS_FILE);
+    // Releases before 0.3 exported no orders, and did not list the models.
+    if !path.exists() && index.model_rounds.is_empty() && index.manifest.is_none() {
+        return Ok(None);
     }
+    let orders = directory.read_orders()?;
+    let first_round = consortium
+        .get_charter()
+        .map_or(u64::MAX, |it| it.first_round);
+    ensure!(
+        !orders.is_empty() || (index.certificates.len() as u64) < first_round.max(1),
+        "{} has no order, although rounds have run under orders",
+        path.display()
+    );
     let ordered = OrderedState::replay(consortium, committees, &orders)
         .with_context(|| format!("the operators' chain in {} is invalid", path.display()))?;
     audit::verify_replacements(&orders, &index.certificates)?;
-    let path = directory.get_settings_path();
-    let mut state = ClusterState::new(consortium);
-    (state.settings, state.operator_chain) = (ordered.settings, ordered.chain.clone());
-    let mut expected = state.get_operator_settings();
-    // A file without a version means the latest rules, whereas an order of release 0.2 has none.
-    let found: RoundSettings = read_toml(&path)?;
-    expected.training.version = expected.training.version.or(found.training.version);
-    ensure!(
-        found == expected,
-        "{} does not follow from the operators' chain",
-        path.display()
-    );
-    let path = directory.get_roster_path();
-    let roster: Roster =
-        serde_json::from_slice(&read_bytes(&path)?).with_context(|| path.display().to_string())?;
-    let (found, revoked) = (&roster.exclusions, &ordered.exclusions);
-    ensure!(
-        roster.list_keys().eq(ordered.banks)
-            && found.revoked_keys.is_superset(&revoked.revoked_keys)
-            && (found.revoked_principals).is_superset(&revoked.revoked_principals),
-        "{} does not follow from the operators' chain",
-        path.display()
-    );
-    let path = directory.get_sizes_path();
-    state.roster = roster.into();
-    let expected =
-        (state.resolve_next_sizes()).map(|sizes| format_sizes(&sizes, &state.roster).into_bytes());
-    ensure!(
-        path.exists().then(|| read_bytes(&path)).transpose()? == expected,
-        "{} does not follow from the operators' chain",
-        path.display()
-    );
-    Ok(orders.len())
+    Ok(ordered.chain.get_charter().is_some().then_some(ordered))
+}
+
+struct Verifier<'a> {
+    consortium: &'a Consortium,
+    directory: ExportDirectory<'a>,
+    index: &'a Index,
+    chain: Option<&'a OperatorChain>,
+    lines: Vec<String>,
+}
+
+impl Verifier<'_> {
+    /// Lists the ended rounds that have a file in the directory `name`.
+    fn list_ended_rounds(&mut self, name: &str) -> anyhow::Result<BTreeSet<u64>> {
+        let mut rounds = list_rounds(&self.directory.0.join(name))?;
+        for round in rounds.split_off(&(self.index.certificates.len() as u64 + 1)) {
+            // Earlier releases wrote such files before the index, and may have been interrupted.
+            ensure!(
+                self.index.manifest.is_none(),
+                "{name}/ has a file of round {round}, but the export has no certificate of it"
+            );
+            (self.lines).push(format!(
+                "not checked: the files of round {round} in {name}/, which have no certificate; do not use them"
+            ));
+        }
+        Ok(rounds)
+    }
+
+    fn verify_models(&mut self) -> anyhow::Result<()> {
+        let (index, directory) = (self.index, self.directory);
+        let mut listed = index.model_rounds.clone();
+        // Releases before 0.3 did not list the latest model, which every export of theirs has.
+        let latest = index
+            .certificates
+            .last()
+            .filter(|_| self.chain.is_none() || listed.is_empty());
+        listed.extend(
+            latest
+                .filter(|_| index.manifest.is_none())
+                .map(|it| it.statement.round),
+        );
+        let mut model_count = 0;
+        for round in &self.list_ended_rounds(MODELS_DIRECTORY)? | &listed {
+            let state = match round {
+                0 => find_initial_state(self.chain.map_or(&[], |it| it.get_orders()), directory),
+                _ => index
+                    .find_certificate(round)
+                    .map(|certificate| certificate.state),
+            };
+            // Only the manifest covers the initial model of version 1, once its first bundle is deleted.
+            if round == 0 && state.is_none() {
+                continue;
+            }
+            let state = state.with_context(|| format!("it has no certificate of round {round}"))?;
+            let mut file_count = 0;
+            for (name, expected) in list_model_files(round, state) {
+                let path = directory.get_path(&name);
+                if !listed.contains(&round) && !path.exists() {
+                    continue;
+                }
+                let found = BlobRef::compute(&directory.read_file(&name)?);
+                ensure!(
+                    found == expected,
+                    "{} has the hash {}, but the certified hash is {}",
+                    path.display(),
+                    found.hash,
+                    expected.hash
+                );
+                file_count += 1;
+            }
+            match (round, file_count) {
+                (0, 2) => self.lines.push("verified: the initial model".into()),
+                (_, 2) => model_count += 1,
+                _ => (self.lines).push(format!(
+                    "missing: one of the two files of round {round} in models/"
+                )),
+            }
+        }
+        self.lines.push(format!(
+            "verified: {model_count} models and their optimizer states are the certified ones"
+        ));
+        Ok(())
+    }
+
+    fn verify_bundles(&mut self) -> anyhow::Result<()> {
+        let rounds = &self.list_ended_rounds(AUDITS_DIRECTORY)? | &self.index.audit_rounds;
+        let mut rounds_without_proofs = Vec::new();
+        for &round in &rounds {
+            let path = self.directory.get_path(&get_bundle_name(round));
+            let lacks_proofs = (self.verify_bundle(round))
+                .with_context(|| format!("the audit of {} failed", path.display()))?;
+            rounds_without_proofs.extend(lacks_proofs.then_some(round));
+        }
+        let certificates = self.index.certificates.iter();
+        let published = certificates.filter(|signed| signed.statement.get_publication().is_some());
+        self.lines.push(format!(
+            "verified: the audits of {} of the {} published rounds",
+            rounds.len(),
+            published.count()
+        ));
+        for round in rounds_without_proofs {
+            (self.lines).push(format!(
+                "missing: the proofs of round {round}, which ran with retain_proofs"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the bundle lacks proofs that its round has retained.
+    fn verify_bundle(&self, round: u64) -> anyhow::Result<bool> {
+        let bundle = AuditBundle::decode(&self.directory.read_file(&get_bundle_name(round))?)?;
+        audit::verify_with_certificates(self.consortium, &bundle, None, &self.index.certificates)?;
+        ensure!(
+            bundle.certificates.last().map(|it| &it.statement)
+                == self.index.find_certificate(round),
+            "it does not end with the exported certificate of round {round}"
+        );
+        let announcement = &bundle.announcement.statement;
+        let Some(chain) = self.chain.filter(|_| announcement.operator_chain.is_some()) else {
+            return Ok(false);
+        };
+        let settings = chain.list_settings_since(announcement).with_context(|| {
+            format!(
+                "{ORDERS_FILE} is older than round {round}: it lacks an order that the round names"
+            )
+        })?;
+        Ok(settings[0].retain_proofs
+            && bundle.publication.is_some_and(|data| data.proofs.is_none()))
+    }
+
+    fn verify_administration(
+        &mut self,
+        committees: &CommitteeChain,
+        ordered: &OrderedState,
+    ) -> anyhow::Result<()> {
+        let directory = self.directory;
+        let describe = |name| {
+            let path = directory.get_path(name);
+            format!(
+                "{} does not follow from the operators' chain",
+                path.display()
+            )
+        };
+        let mut state = ClusterState::new(self.consortium);
+        (state.settings, state.operator_chain) = (ordered.settings.clone(), ordered.chain.clone());
+        let found: RoundSettings = read_toml(&directory.get_path(SETTINGS_FILE))?;
+        // A file without a version means the latest rules, whereas an order of release 0.2 has none.
+        let is_expected = |mut expected: RoundSettings| {
+            expected.training.version = expected.training.version.or(found.training.version);
+            found == expected
+        };
+        ensure!(
+            is_expected(state.get_operator_settings()) || is_expected(state.settings.clone()),
+            describe(SETTINGS_FILE)
+        );
+
+        let roster: Roster = directory.read_json(ROSTER_FILE)?;
+        let (found, signed) = (&roster.exclusions, &ordered.exclusions);
+        let has_left = |principal: &Principal| {
+            let id = CoordinatorId(principal.id);
+            principal.role == Role::Coordinator
+                && committees.has_member(id)
+                && committees.get_latest().find_member(id).is_none()
+        };
+        // Version 1 has revoked keys and drained nodes without an order.
+        let has_unsigned_past = self.consortium.get_founding_charter().is_none();
+        ensure!(
+            roster.list_keys().eq(ordered.banks.clone())
+                && roster
+                    .list_keys()
+                    .all(|(_, key)| !found.revoked_keys.contains(&key))
+                && found.revoked_keys.is_superset(&signed.revoked_keys)
+                && found.drained_nodes.is_superset(&signed.drained_nodes)
+                && (found.revoked_principals).is_superset(&signed.revoked_principals)
+                && (found
+                    .revoked_principals
+                    .difference(&signed.revoked_principals))
+                .all(has_left)
+                && (has_unsigned_past
+                    || (found.revoked_keys == signed.revoked_keys
+                        && found.drained_nodes == signed.drained_nodes)),
+            describe(ROSTER_FILE)
+        );
+
+        // Sizes are signed after an upgrade, so the charter's floor applies to them.
+        let floor = state.get_participant_floor(u64::MAX);
+        let min_participants =
+            (state.settings).resolve_min_participants(roster.banks.len() as u32, floor);
+        let sizes = ordered
+            .chain
+            .find_sizes()
+            .map(|it| it.scale_floor(min_participants, &state.settings.training));
+        let found = directory
+            .get_path(SIZES_FILE)
+            .exists()
+            .then(|| directory.read_file(SIZES_FILE));
+        ensure!(
+            found.transpose()? == sizes.map(|sizes| format_sizes(&sizes, &roster).into_bytes()),
+            describe(SIZES_FILE)
+        );
+        self.lines.push(format!(
+            "verified: the settings and the roster follow from {} signed orders of the operators",
+            ordered.chain.get_orders().len()
+        ));
+        Ok(())
+    }
+
+    fn verify_manifest(&mut self, ordered: Option<&OrderedState>) -> anyhow::Result<()> {
+        let Some(signed) = &self.index.manifest else {
+            self.lines.push(format!(
+                "not checked: {OPERATIONS_FILE}, and that no file is older than the others (no operator has signed this export)"
+            ));
+            return Ok(());
+        };
+        let (signer, manifest) = (signed.signer, &signed.statement);
+        let is_signed = ordered.is_some_and(|ordered| {
+            ordered.chain.verify(signed).is_ok()
+                && !ordered.exclusions.revoked_principals.contains(&signer)
+        });
+        ensure!(
+            is_signed && manifest.index == self.index.compute_digest(),
+            "{INDEX_FILE} is not as {signer} has signed it"
+        );
+        for (name, &expected) in &manifest.files {
+            ensure!(
+                Digest::compute(&self.directory.read_file(name)?) == expected,
+                "{} is not as {signer} has exported it",
+                self.directory.get_path(name).display()
+            );
+        }
+        (self.lines).push(format!(
+            "verified: every file is as {signer} has exported it"
+        ));
+        let describe = |omission: &String| format!("missing: {}", omission.escape_debug());
+        self.lines.extend(manifest.omissions.iter().map(describe));
+        Ok(())
+    }
 }

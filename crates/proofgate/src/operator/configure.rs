@@ -1,7 +1,6 @@
 //! Changes single settings. It works on their TOML form, so it needs no list of the settings.
 
 use std::{
-    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
 };
@@ -10,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
 use proofgate_core::RoundSettings;
+use proofgate_model::RULES_VERSION;
 use proofgate_proto::read_toml;
 use toml::{Table, Value};
 
@@ -39,31 +39,31 @@ impl ConfigureOptions {
 
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let changes = self.read_changes()?;
-        let old = operator.get_administration().await?.settings;
-        let merge = |old: &RoundSettings| {
-            let new = merge_settings(old, &self.unset_keys, changes.clone())?;
-            anyhow::Ok((describe_differences(old, &new)?, new))
+        let merge = |old: RoundSettings| {
+            merge_settings(&old, &self.unset_keys, changes.clone())
+                .map_err(|error| Error::OperationRefused(format!("{error:#}")))
         };
-        let differences = RefCell::new(merge(&old)?.0);
-        if !self.dry_run {
-            let change = |current: RoundSettings| {
-                let (found, new) = merge(&current)
-                    .map_err(|error| Error::OperationRefused(format!("{error:#}")))?;
-                // A retry may find this order already applied.
-                if !found.is_empty() {
-                    differences.replace(found);
-                }
-                Ok(new)
-            };
-            match operator.change_settings(change).await {
-                Err(error @ Error::OperationRefused(_)) => bail!(
-                    "{error}\nnothing has changed. A key that the file lacks keeps its value; --unset KEY returns it to its default"
-                ),
-                result => result?,
-            }
-        }
-        let differences = differences.into_inner();
+        let result = match self.dry_run {
+            true => operator.preview_settings(merge).await,
+            false => operator.change_settings(merge).await,
+        };
+        let [old, new] = match result {
+            Err(error @ Error::OperationRefused(_)) => bail!(
+                "{error}\nnothing has changed. A key that the file lacks keeps its value; --unset KEY returns it to its default"
+            ),
+            result => result?,
+        };
+        let differences = describe_differences(&old, &new)?;
         differences.iter().try_for_each(print_line)?;
+        if let Some(version) = new
+            .training
+            .version
+            .filter(|&version| version < RULES_VERSION)
+        {
+            tracing::info!(
+                "training.version is {version}; set it to {RULES_VERSION} for the latest rules, once every bank has upgraded"
+            );
+        }
         print_line(match (differences.is_empty(), self.dry_run) {
             (true, _) => "done: configure; no setting changes",
             (false, true) => "dry run: nothing has changed",
@@ -146,7 +146,10 @@ fn list_values(table: &Table) -> BTreeMap<Vec<String>, String> {
 }
 
 /// Returns one line for each key whose value differs.
-fn describe_differences(old: &RoundSettings, new: &RoundSettings) -> anyhow::Result<Vec<String>> {
+pub fn describe_differences(
+    old: &RoundSettings,
+    new: &RoundSettings,
+) -> anyhow::Result<Vec<String>> {
     let old = list_values(&Table::try_from(old)?);
     let new = list_values(&Table::try_from(new)?);
     let paths = BTreeSet::from_iter(old.keys().chain(new.keys()));

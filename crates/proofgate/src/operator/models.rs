@@ -124,6 +124,11 @@ impl RollbackOptions {
         let round = self.round;
         let files = (self.export.as_deref()).map(|path| read_exported_model(path, round));
         match operator.roll_back(round, files.transpose()?).await {
+            Err(Error::Refused(Refusal::Expired { .. })) if round == 0 && self.export.is_some() => {
+                bail!(
+                    "no order names the initial model, which release 0.1 has loaded; run `proofgate audit verify-export`, and then `proofgate operator load-model` with models/0.safetensors of the export"
+                )
+            }
             Err(Error::NotFound(_) | Error::Refused(Refusal::Expired { .. }))
                 if round <= operator.get_session().get_ended_round() =>
             {
@@ -142,31 +147,30 @@ fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::R
             format!("done: {description}; round {round} certifies it, and the next round trains it")
         }
         ReplacementProgress::AwaitsRound(round) => format!(
-            "ordered: {description}, once round {round} has ended; `proofgate operator abort {round}` ends it now"
+            "ordered: {description}, once round {round} has ended; `proofgate operator abort {round} --reason TEXT` ends it now"
         ),
     })
 }
 
 impl CheckpointOptions {
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
-        let status = operator.get_status().await?;
-        let policy = status.checkpoint_policy.unwrap_or_default();
         if self.count.is_some() || self.interval.is_some() {
-            let read_operation = || async {
-                let policy = (operator.get_status().await?.checkpoint_policy).unwrap_or_default();
+            let create_operation = || async {
+                let chain = operator.get_ordered_state().await?.chain;
+                let policy = chain.list_checkpoint_policies().next().unwrap_or_default();
                 Ok(Operation::SetCheckpoints(CheckpointPolicy {
                     count: self.count.unwrap_or(policy.count),
                     interval: self.interval.unwrap_or(policy.interval),
                 }))
             };
-            operator.operate_on_head(read_operation).await?;
-            let operation = read_operation().await?;
+            let operation = operator.operate_on_head(create_operation).await?;
             return print_line(format_args!("done: {operation}"));
         }
+        let policy = (operator.get_status().await?.checkpoint_policy).unwrap_or_default();
         print_line(format_args!(
             "besides the retained rounds, the cluster keeps {policy}"
         ))?;
-        for &round in status.restorable_rounds.iter().rev() {
+        for round in operator.list_restorable_rounds().await?.into_iter().rev() {
             let mut parts = vec![format!("round {round}")];
             if let Some(round) = operator.get_round_detail(round).await?.map(|it| it.status) {
                 parts.extend(round.times.ended_unix_ms.map(format_time));

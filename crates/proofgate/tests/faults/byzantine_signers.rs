@@ -316,6 +316,14 @@ async fn abort_is_refused_once_a_coordinator_has_signed_the_model() {
         cluster.disarm_failpoint(other, "result_stored");
     }
     round.expect_publication().await;
+    let records = cluster
+        .operator
+        .get_administration()
+        .await
+        .unwrap()
+        .operations;
+    let recorded = records.last().unwrap().error.clone().unwrap_or_default();
+    assert!(recorded.contains("already signed its model"), "{records:?}");
 }
 
 #[tokio::test]

@@ -1,6 +1,9 @@
 //! Opens the stored data of every release. `tests/fixtures/create.sh` wrote the archives.
 
-use proofgate_core::{BankId, Charter, OperatorKey, Principal, Role, state::Operation};
+use proofgate_core::{
+    BankId, Charter, CoordinatorId, OperatorKey, Principal, Role, Signed, encoding,
+    state::{Operation, Order},
+};
 use proofgate_model::{OptimizerState, RULES_VERSION};
 use proofgate_proto::{get_endpoint, load_consortium, operator::SignCharter};
 use proofgate_sim::{ClusterDirectory, LocalCluster};
@@ -13,7 +16,7 @@ use crate::support::{
     read_model, wait_until,
 };
 
-fn extract_fixture(version: u32) -> (tempfile::TempDir, Shell) {
+fn extract_fixture(version: impl std::fmt::Display) -> (tempfile::TempDir, Shell) {
     let directory = tempfile::tempdir().unwrap();
     let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
     Shell::new(directory.path())
@@ -196,7 +199,7 @@ async fn the_guide_upgrades_a_cluster_of_version_1_in_the_middle_of_a_round() {
     };
     tokio::join!(submit(1), submit(2));
     await_certificate(4).await;
-    for (round, order_count) in [(1, 0), (3, 0), (4, 4)] {
+    for (round, order_count) in [(1, 0), (3, 0), (4, 5)] {
         operator.run_script(&format!(
             "proofgate audit fetch --round {round} --output ../fetched.audit"
         ));
@@ -335,6 +338,11 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
     let operator = shell.with_variable("PROOFGATE_CONFIG", "operator/operator.toml");
     let checkpoints = operator.run_script("proofgate operator checkpoints");
     assert_contains(&checkpoints, "6 checkpoints, one per 24s");
+    // The log also replays into checkpoints that release 0.3 has deleted.
+    let listed = checkpoints
+        .lines()
+        .filter_map(|line| line.strip_prefix("round ")?.split(' ').next());
+    assert_eq!(Vec::from_iter(listed), ["12", "11", "9", "7"]);
     let roster = operator.run_script("proofgate operator roster");
     for expected in [
         "size 60000, weight 9",
@@ -358,4 +366,105 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
         proofgate audit verify-export export
         cmp export/models/7.safetensors export/models/13.safetensors",
     );
+}
+
+/// Release 0.3 signed no manifest, and wrote models before the index.
+#[test]
+fn an_unsigned_export_must_follow_from_its_orders() {
+    let (_directory, shell) = extract_fixture(3);
+    let verify_copy = |change: &str| {
+        format!(
+            "rm -rf copy; cp -r export copy; (cd copy; {change}); proofgate audit verify-export copy"
+        )
+    };
+    let interrupted = shell.run_script(&verify_copy(
+        "cp models/11.safetensors models/12.safetensors",
+    ));
+    assert_contains(&interrupted, "not checked: the files of round 12");
+    let orders = std::fs::read(shell.directory.join("export/orders.bin")).unwrap();
+    let mut orders: Vec<Signed<Order>> = encoding::decode_versioned(1, &orders).unwrap();
+    orders.pop();
+    shell.write_file("older.bin", encoding::encode_versioned(1, &orders));
+    for (change, expected) in [
+        ("cp ../older.bin orders.bin", "is older than round 11"),
+        (
+            r"printf '\001\000' > orders.bin; rm roster.json",
+            "has no order",
+        ),
+        (
+            r#"sed -i 's/"coordinator-4"/&, "verifier-2"/' roster.json"#,
+            "roster.json does not follow",
+        ),
+        (
+            r#"sed -i 's/"drained_nodes": \[/&"verifier-2"/' roster.json"#,
+            "roster.json does not follow",
+        ),
+    ] {
+        shell.expect_error(&verify_copy(change), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_eviction_keeps_the_pause_of_version_1() {
+    let (_directory, shell) = extract_fixture(1);
+    let cluster = open_fixture_cluster(&shell).await;
+    let operator = cluster.start().await.unwrap();
+    let certified = operator.get_session().await_certificate(3, None, None);
+    tokio::time::timeout(TIMEOUT, certified)
+        .await
+        .unwrap()
+        .unwrap();
+    operator.evict_coordinator(CoordinatorId(3)).await.unwrap();
+    cluster.kill_node(Principal::new(Role::Coordinator, 3));
+    assert_eq!(
+        operator.get_administration().await.unwrap().round_limit,
+        Some(0)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replacement_keeps_its_site_in_a_cluster_of_version_1() {
+    let (_directory, shell) = extract_fixture(1);
+    let cluster = open_fixture_cluster(&shell).await;
+    let operator = cluster.start().await.unwrap();
+    let (newcomer, member) = cluster.add_node(Role::Coordinator).unwrap();
+    cluster.start_node(newcomer).unwrap();
+    let (old, new) = (CoordinatorId(3), member.unwrap());
+    (operator
+        .operate(Operation::ReplaceCoordinator { old, new })
+        .await)
+        .unwrap();
+    wait_until("the leaver is revoked", async || {
+        let administration = operator.get_administration().await.unwrap();
+        administration.roster.is_revoked(old.into())
+    })
+    .await;
+    cluster.kill_node(old.into());
+    // A snapshot is valid only if its registry follows from the orders.
+    let registry = operator.get_administration().await.unwrap().registry;
+    assert_eq!(registry.get_site(newcomer), Some(proofgate_core::SiteId(3)));
+    assert_eq!(
+        operator.get_ordered_state().await.unwrap().registry,
+        *registry
+    );
+    operator.evict_coordinator(CoordinatorId(1)).await.unwrap();
+    cluster.kill_node(Principal::new(Role::Coordinator, 1));
+    assert_eq!(
+        operator.get_administration().await.unwrap().registry,
+        registry
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_disk_is_refilled_after_an_eviction_by_release_0_2() {
+    let (_directory, shell) = extract_fixture("2-evicted");
+    let cluster = open_fixture_cluster(&shell).await;
+    let operator = cluster.start().await.unwrap();
+    let [first, second] = [1, 2].map(|id| Principal::new(Role::Coordinator, id));
+    cluster.wipe_node(first).unwrap();
+    cluster.start_node(first).unwrap();
+    let is_ready = async || (cluster.get_status(first).await).is_ok_and(|status| status.is_ready);
+    wait_until("the empty coordinator has rejoined", is_ready).await;
+    cluster.kill_node(second);
+    operator.operate(Operation::Pause).await.unwrap();
 }

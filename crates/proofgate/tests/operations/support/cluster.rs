@@ -66,6 +66,11 @@ impl TestCluster {
             ingest_nodes,
             ..Topology::default()
         };
+        Self::from_topology(topology, settings)
+    }
+
+    /// Lays out the nodes of `topology`. No process runs yet.
+    pub fn from_topology(topology: Topology, settings: RoundSettings) -> Self {
         let specification =
             ClusterSpecification::new(topology, BANK_COUNT, DIMENSION, settings).unwrap();
         let cluster = LocalCluster::create_temporary(BINARY, &specification).unwrap();

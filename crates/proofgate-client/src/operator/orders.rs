@@ -1,0 +1,302 @@
+//! Signs an order, and sends it until it has taken effect once, or is refused.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use proofgate_core::{
+    Digest, Signed,
+    state::{Operation, Order},
+};
+use proofgate_model::{Model, OptimizerState};
+use proofgate_proto::operator::{FindOrder, GetChainHead, LoadModel, Operate, OrderOutcome};
+use proofgate_transport::{Code, Endpoint, Status, call_hedged, split_into_chunks};
+use tokio::time::{Instant, sleep};
+
+use super::Operator;
+use crate::{Error, failover::Schedule, observation::Request};
+
+/// A coordinator checks a model, and stores it on a majority, at least this fast.
+const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
+/// An upload that sends less than this in `timeouts.request` has stalled. Keepalives send far less.
+const MIN_PROGRESS_BYTES: u64 = 16 << 10;
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// An upload is limited by its progress instead.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
+const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
+
+/// The orders of one command. They share an id, so at most one of them is logged.
+struct OrderAttempts {
+    id: Digest,
+    signed: Vec<Arc<Signed<Order>>>,
+}
+
+impl OrderAttempts {
+    fn new() -> Self {
+        Self {
+            id: Digest(rand::random()),
+            signed: Vec::new(),
+        }
+    }
+}
+
+impl Operator {
+    /// Applies an operation that depends on the cluster's state, and returns it. `create_operation` runs
+    /// again whenever another order comes first, so that the operation does not undo that order.
+    pub async fn operate_on_head<F: Future<Output = Result<Operation, Error>>>(
+        &self,
+        create_operation: impl Fn() -> F,
+    ) -> Result<Operation, Error> {
+        let mut attempts = OrderAttempts::new();
+        let send = self.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
+        let result = send.await;
+        self.finish_order(attempts, result).await
+    }
+
+    /// Signs `operation` for the head of the chain, and again whenever another order comes first.
+    pub(super) async fn send_order(&self, operation: Operation) -> Result<(), Error> {
+        let create_operation = || std::future::ready(Ok(operation.clone()));
+        self.operate_on_head(create_operation).await.map(drop)
+    }
+
+    /// Does the same as [`Self::send_order`], and returns the id of the order. The blobs that `operation`
+    /// names are uploaded only if the cluster lacks them, and to one coordinator at a time.
+    pub(super) async fn send_model(
+        &self,
+        operation: Operation,
+        model: &Model,
+        optimizer_state: &OptimizerState,
+    ) -> Result<Digest, Error> {
+        let blobs = [model.as_bytes().clone(), optimizer_state.as_bytes().clone()];
+        let length: usize = blobs.iter().map(Bytes::len).sum();
+        let store_time = Duration::from_secs_f64(length as f64 / MIN_STORE_BYTES_PER_SECOND);
+        let schedule = Schedule {
+            wait: store_time,
+            attachments: &[Bytes::new()],
+            ..Schedule::BULK
+        };
+        let create_operation = || std::future::ready(Ok(operation.clone()));
+        let mut targets = self.0.list_coordinators(None).into_iter();
+        let (mut attempts, mut upload_error) = (OrderAttempts::new(), None);
+        let result = loop {
+            let send = self.send_attempts(&mut attempts, create_operation, schedule, LoadModel);
+            let error = match send.await {
+                Err(
+                    error @ Error::Rejected {
+                        code: Code::InvalidArgument,
+                        ..
+                    },
+                ) => error,
+                result => break result,
+            };
+            let Some((_, target)) = targets.next() else {
+                break Err(upload_error.unwrap_or(error));
+            };
+            let order = attempts.signed.last().expect("an order was rejected");
+            match self.upload_model(&target, order, &blobs, store_time).await {
+                // The next attempt confirms the outcome, or signs the order for a later head.
+                Ok(OrderOutcome::Applied | OrderOutcome::Superseded) => {}
+                Ok(OrderOutcome::Refused(cause)) => {
+                    upload_error = Some(Error::OperationRefused(cause))
+                }
+                Err(status) => upload_error = Some(self.0.convert_rejection(&status)),
+            }
+        };
+        let id = attempts.id;
+        self.finish_order(attempts, result).await.map(|_| id)
+    }
+
+    /// Sends `order` with `blobs`. It may take any time, as long as it advances.
+    async fn upload_model(
+        &self,
+        target: &Endpoint,
+        order: &Arc<Signed<Order>>,
+        blobs: &[Bytes; 2],
+        store_time: Duration,
+    ) -> Result<OrderOutcome, Status> {
+        let (client, timeout) = (self.0.get_client(), self.0.0.timeouts.request);
+        let length: u64 = blobs.iter().map(|blob| blob.len() as u64).sum();
+        let wait_for_stall = async {
+            let initial_bytes = client.get_byte_counts().0;
+            let (mut sent_bytes, mut advanced_at) = (0, Instant::now());
+            loop {
+                sleep(PROGRESS_CHECK_INTERVAL).await;
+                let byte_count = client.get_byte_counts().0 - initial_bytes;
+                if byte_count >= sent_bytes + MIN_PROGRESS_BYTES {
+                    (sent_bytes, advanced_at) = (byte_count, Instant::now());
+                }
+                // The socket's buffer still holds the last bytes, and the coordinator then stores the model.
+                let allowance = match byte_count >= length {
+                    true => Schedule::BULK.attempt_timeout + store_time,
+                    false => Duration::ZERO,
+                };
+                if advanced_at.elapsed() >= timeout.saturating_add(allowance) {
+                    return Status::deadline_exceeded(format!(
+                        "the upload of {length} bytes to {target} has stalled after {byte_count}"
+                    ));
+                }
+            }
+        };
+        let chunks = stream::iter(blobs.clone()).flat_map(split_into_chunks);
+        let upload = client.upload(target, LoadModel(order.clone()), chunks, UPLOAD_TIMEOUT);
+        tokio::select! {
+            result = Box::pin(upload) => result,
+            status = wait_for_stall => Err(status),
+        }
+    }
+
+    /// Returns the applied operation. Coordinators refuse some orders before they log them, so a refusal
+    /// is logged here, unless the log has the order already.
+    async fn finish_order(
+        &self,
+        mut attempts: OrderAttempts,
+        result: Result<(), Error>,
+    ) -> Result<Operation, Error> {
+        let Some(last) = attempts.signed.last().cloned() else {
+            return Err(result.expect_err("no order was signed"));
+        };
+        let operation = last.statement.operation.clone();
+        let cause = match result {
+            Ok(()) => return Ok(operation),
+            // An abort that the signers dismiss is in the chain.
+            Err(Error::OperationRefused(cause))
+                if !matches!(operation, Operation::Abort { .. }) =>
+            {
+                cause
+            }
+            Err(Error::Timeout {
+                setting,
+                timeout,
+                last_cause,
+            }) => {
+                return Err(Error::Timeout {
+                    setting,
+                    timeout,
+                    last_cause: format!(
+                        "{last_cause}. The order may still take effect; `proofgate operator log` shows whether it has"
+                    ),
+                });
+            }
+            Err(error) => return Err(error),
+        };
+        let record = Operation::RecordRefusal {
+            description: operation.to_string(),
+            cause: cause.clone(),
+        };
+        let create_record = || std::future::ready(Ok(record.clone()));
+        match (self.send_attempts(&mut attempts, create_record, Schedule::BULK, Operate)).await {
+            // A third coordinator has logged the order itself first.
+            Ok(()) => Ok(operation),
+            Err(_) => Err(Error::OperationRefused(cause)),
+        }
+    }
+
+    /// Sends an order until a majority has applied it or two coordinators have refused it. No answer of one
+    /// coordinator ends it, since an evicted one could then keep its seat from being filled.
+    async fn send_attempts<
+        R: Request<Response = OrderOutcome>,
+        F: Future<Output = Result<Operation, Error>>,
+    >(
+        &self,
+        attempts: &mut OrderAttempts,
+        create_operation: impl Fn() -> F,
+        schedule: Schedule<'_>,
+        create_request: impl Fn(Arc<Signed<Order>>) -> R,
+    ) -> Result<(), Error> {
+        let send = async {
+            let mut refusing_coordinator = None;
+            let mut order = self.sign_order(attempts, &create_operation).await?;
+            loop {
+                let request = create_request(order.clone());
+                match (self.0.call_coordinators(request, schedule, |_| Ok(()))).await? {
+                    OrderOutcome::Applied => {
+                        // A lying leader can give each coordinator another of the orders with this id.
+                        // Those with the same head hold the same order.
+                        let head = match attempts.signed.len() {
+                            1 => None,
+                            _ => self.get_chain_head().await?,
+                        };
+                        if self.confirm_order(attempts.id, head).await {
+                            return Ok(());
+                        }
+                    }
+                    OrderOutcome::Refused(cause) => {
+                        let sender = self.0.list_coordinators(None)[0].1.principal;
+                        if *refusing_coordinator.get_or_insert(sender) != sender {
+                            return Err(Error::OperationRefused(cause));
+                        }
+                        (self.0).record_cause(format!("only {sender} has refused it: {cause}"))
+                    }
+                    // Only now is the operation derived again: the state may otherwise include its effect.
+                    OrderOutcome::Superseded => {
+                        self.0.record_cause("another order came first".into());
+                        order = self.sign_order(attempts, &create_operation).await?;
+                    }
+                }
+                self.0.skip_preferred_coordinator();
+            }
+        };
+        let timeout = self.0.0.timeouts.request.saturating_add(schedule.wait);
+        (self.0.run_with_timeout("request", Some(timeout), send)).await
+    }
+
+    /// Reads the head of the chain, and then signs the result of `create_operation` for it.
+    async fn sign_order<F: Future<Output = Result<Operation, Error>>>(
+        &self,
+        attempts: &mut OrderAttempts,
+        create_operation: impl Fn() -> F,
+    ) -> Result<Arc<Signed<Order>>, Error> {
+        let head = self.get_chain_head().await?;
+        let operation = create_operation().await?;
+        if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
+            return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
+        }
+        let order = Order {
+            cluster_id: self.0.get_committees().get_latest().cluster_id,
+            id: attempts.id,
+            previous: head.unwrap_or_default(),
+            unix_time_s: (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_secs(),
+            operation,
+        };
+        let identity = self.0.get_identity();
+        let order = Signed::sign(order, identity.get_principal(), identity.get_signing_key());
+        attempts.signed.push(Arc::new(order));
+        Ok(attempts.signed[attempts.signed.len() - 1].clone())
+    }
+
+    /// Returns whether a majority has applied the order with `id`, and has `expected_head` if that is given.
+    /// Every other majority then has a member that signs no later round without it.
+    async fn confirm_order(&self, id: Digest, expected_head: Option<Digest>) -> bool {
+        let coordinators = self.0.list_coordinators(None);
+        let Schedule {
+            attempt_timeout,
+            hedge_delay,
+            ..
+        } = Schedule::IMMEDIATE;
+        let confirm = async |endpoint| {
+            let client = self.0.get_client();
+            let is_applied = (client.call(endpoint, FindOrder(id), attempt_timeout)).await?
+                && (expected_head.is_none()
+                    || client.call(endpoint, GetChainHead, attempt_timeout).await?
+                        == expected_head);
+            is_applied
+                .then_some(())
+                .ok_or_else(|| Status::not_found(format!("{endpoint} has not applied it")))
+        };
+        let attempts: Vec<_> = coordinators
+            .iter()
+            .map(|(_, endpoint)| confirm(endpoint))
+            .collect();
+        let confirmed = call_hedged(attempts, coordinators.len() / 2 + 1, hedge_delay).await;
+        let record = |status: &Status| {
+            self.0.record_cause(format!(
+                "no majority confirms the order: {}",
+                status.message()
+            ))
+        };
+        confirmed.inspect_err(record).is_ok()
+    }
+}

@@ -1,0 +1,227 @@
+//! Reads what the coordinators retain: from a majority, or else from those that are left.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, Principal,
+    Signed, Statement,
+    state::{ClusterState, OperatorChain, Order, Transcript},
+};
+use proofgate_proto::operator::{Administration, GetRetained, Retained};
+use proofgate_transport::Endpoint;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Operator;
+use crate::{
+    Error, Session,
+    chain::is_successor,
+    failover::{compute_backoff, is_permanent},
+};
+
+/// Once a majority has answered, each other coordinator is awaited for this long.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The verified statements of a cluster, and the blobs that it can still serve.
+pub struct RetainedData {
+    /// The committees.
+    pub committees: Arc<CommitteeChain>,
+    /// The certificates from round 1 on.
+    pub certificates: Vec<Arc<Endorsed<Certificate>>>,
+    /// The operators' chain.
+    pub chain: OperatorChain,
+    /// What follows from it, and the record of operator actions.
+    pub administration: Administration,
+    /// The announcements of the retained ended rounds and of the checkpoints, by round.
+    pub announcements: BTreeMap<u64, Arc<Endorsed<Announcement>>>,
+    /// The nodes that serve blobs and proofs, best first.
+    pub sources: Vec<Endpoint>,
+    /// Why no majority has confirmed that this is the latest state, if none has.
+    pub quorum_error: Option<Error>,
+    stored_blobs: BTreeSet<Digest>,
+}
+
+impl RetainedData {
+    /// Returns whether a coordinator that has answered stores `blob`.
+    pub fn is_stored(&self, blob: BlobRef) -> bool {
+        self.stored_blobs.contains(&blob.hash)
+    }
+}
+
+impl Session {
+    /// Verifies `changes`, and adds them to the known committees.
+    pub fn learn_committees(&self, changes: &[Endorsed<Committee>]) -> Result<(), Error> {
+        (self.0.chain.lock().extend_committees(changes))
+            .map_err(|cause| Error::Inconsistent(cause.to_string()))
+    }
+}
+
+impl Operator {
+    /// Lists the rounds whose models can be restored without an export, oldest first.
+    pub async fn list_restorable_rounds(&self) -> Result<Vec<u64>, Error> {
+        let mut rounds = self.get_status().await?.restorable_rounds;
+        let answers = self.collect_retained(1, MINORITY_TIMEOUT).await?;
+        // A log of an earlier release may list rounds whose files that release has deleted.
+        rounds.retain(|round| (answers.iter()).any(|(_, it)| it.stored_rounds.contains(round)));
+        Ok(rounds)
+    }
+
+    /// Reads the retained data. If no majority answers within `timeouts.request`, it is that of the
+    /// coordinators that do. `certificates` and `orders` are those of an earlier call, and are kept.
+    pub async fn read_retained(
+        &self,
+        mut certificates: Vec<Arc<Endorsed<Certificate>>>,
+        orders: &[Arc<Signed<Order>>],
+    ) -> Result<RetainedData, Error> {
+        let (answers, sources, confirmed) = match self.read_confirmed().await {
+            Ok((answers, sources, confirmed)) => (answers, sources, Ok(confirmed)),
+            Err(error @ Error::Timeout { .. }) => {
+                let answers = self.collect_retained(1, self.0.0.timeouts.request).await?;
+                let sources = Vec::from_iter(answers.iter().map(|(source, _)| source.clone()));
+                (answers, sources, Err(error))
+            }
+            Err(error) => return Err(error),
+        };
+        let committees = self.0.get_committees();
+        let get_ended_round = |retained: &Retained| {
+            let latest = retained.transcript.certificates.last();
+            let latest = latest.filter(|latest| committees.verify_certificate(latest).is_ok());
+            latest.map_or(0, |latest| latest.statement.round)
+        };
+        let ended_round = (answers.iter().map(|(_, it)| get_ended_round(it))).max();
+        let first_round = certificates.len() as u64 + 1;
+        let later = (self
+            .0
+            .list_certificates(first_round, ended_round.unwrap_or(0)))
+        .await?;
+        if let Some(next) = later.first().map(|signed| &signed.statement)
+            && let known = certificates.last().map(|signed| &signed.statement)
+            && !is_successor(next.round, next.previous_certificate, known)
+        {
+            return Err(Error::Inconsistent(format!(
+                "the certificate of round {first_round} does not follow the one that is known"
+            )));
+        }
+        certificates.extend(later);
+
+        let transcripts = || answers.iter().map(|(_, retained)| &retained.transcript);
+        let is_certified = |signed: &&Arc<Endorsed<Announcement>>| {
+            let index = signed.statement.round.checked_sub(1);
+            let certificate = index.and_then(|index| certificates.get(index as usize));
+            certificate
+                .is_some_and(|it| it.statement.announcement == signed.statement.compute_digest())
+                && committees.verify_announcement(signed).is_ok()
+        };
+        let announcements = (transcripts().flat_map(|it| &it.announcements))
+            .filter(is_certified)
+            .map(|signed| (signed.statement.round, signed.clone()))
+            .collect();
+        let ((chain, administration), quorum_error) = match confirmed {
+            Ok(confirmed) => (confirmed, None),
+            Err(error) => {
+                let known = Transcript {
+                    committee_changes: committees.get_changes_after(0).to_vec(),
+                    orders: orders.to_vec(),
+                    ..Transcript::default()
+                };
+                let transcripts = Vec::from_iter(transcripts().chain([&known]));
+                let mut state = ClusterState::restore(&self.0.0.consortium, &transcripts);
+                state.certificates = certificates.clone();
+                let administration = Administration::from(&state);
+                ((state.operator_chain, administration), Some(error))
+            }
+        };
+        Ok(RetainedData {
+            stored_blobs: (answers.into_iter().flat_map(|(_, it)| it.stored_blobs)).collect(),
+            committees,
+            certificates,
+            chain,
+            administration,
+            announcements,
+            sources,
+            quorum_error,
+        })
+    }
+
+    /// Returns the answers of a majority, the sources, and a chain that is at least as recent as the answers.
+    async fn read_confirmed(
+        &self,
+    ) -> Result<
+        (
+            Vec<(Endpoint, Retained)>,
+            Vec<Endpoint>,
+            (OperatorChain, Administration),
+        ),
+        Error,
+    > {
+        // A majority has applied every earlier entry once it has answered this.
+        let mut administration = self.get_administration().await?;
+        let majority = Committee::compute_majority(self.0.list_coordinators(None).len());
+        let answers = self.collect_retained(majority, MINORITY_TIMEOUT).await?;
+        loop {
+            let chain = self.get_ordered_state().await?.chain;
+            let previous = std::mem::replace(&mut administration, self.get_administration().await?);
+            if previous.operations == administration.operations {
+                let sources = self.0.get_round().await?.sources;
+                return Ok((answers, sources, (chain, administration)));
+            }
+        }
+    }
+
+    /// Returns the answers of at least `required_count` members, and learns the committee changes in them.
+    /// Each other member is then awaited until it fails, or for `minority_timeout`.
+    async fn collect_retained(
+        &self,
+        required_count: usize,
+        minority_timeout: Duration,
+    ) -> Result<Vec<(Endpoint, Retained)>, Error> {
+        let timeout = self.0.0.timeouts.request;
+        let mut answers = BTreeMap::<Principal, _>::new();
+        'committees: loop {
+            let version = self.0.get_committees().get_latest().version;
+            let members = self.0.list_coordinators(None);
+            let polls = members.iter().map(|(_, member)| {
+                let poll = move |attempt_count: Option<u32>| async move {
+                    let attempt_count = attempt_count?;
+                    if let Some(failure_count) = attempt_count.checked_sub(1) {
+                        sleep(compute_backoff(failure_count)).await;
+                    }
+                    let result = self.0.get_client().call(member, GetRetained, timeout).await;
+                    let is_retried = result.as_ref().is_err_and(|status| !is_permanent(status));
+                    Some(((member, result), is_retried.then_some(attempt_count + 1)))
+                };
+                stream::unfold(Some(0), poll).boxed()
+            });
+            let (mut results, mut heard) = (stream::select_all(polls), BTreeSet::new());
+            let (mut deadline, mut has_enough) = (Instant::now() + timeout, false);
+            while !(has_enough && heard.len() == members.len())
+                && let Ok(Some((member, result))) = timeout_at(deadline, results.next()).await
+            {
+                heard.insert(member.principal);
+                match result {
+                    Ok(retained) => {
+                        let changes = &retained.transcript.committee_changes;
+                        if self.0.learn_committees(changes).is_ok() {
+                            answers.insert(member.principal, (member.clone(), retained));
+                        }
+                    }
+                    Err(status) => self.0.record_cause(status.message().to_owned()),
+                }
+                if self.0.get_committees().get_latest().version > version {
+                    continue 'committees;
+                }
+                if !has_enough && answers.len() >= required_count {
+                    (deadline, has_enough) = (Instant::now() + minority_timeout, true);
+                }
+            }
+            return match answers.len() >= required_count {
+                true => Ok(answers.into_values().collect()),
+                false => Err(self.0.describe_timeout("request", timeout)),
+            };
+        }
+    }
+}

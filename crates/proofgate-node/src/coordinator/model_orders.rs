@@ -1,0 +1,133 @@
+//! Stores the model that an order names on a majority, and then logs the order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proofgate_core::{
+    BlobRef, ModelState,
+    state::{ModelChange, Operation},
+};
+use proofgate_model::{Model, OptimizerState};
+use proofgate_proto::{
+    MAX_BLOB_BYTES,
+    operator::{LoadModel, OrderOutcome},
+};
+use proofgate_transport::{ChunkReader, Peer, Status};
+
+use super::operator_api::{OperatorApi, log_order};
+use crate::node::run_blocking;
+
+pub(super) async fn load_model(
+    api: Arc<OperatorApi>,
+    _: Peer,
+    LoadModel(order): LoadModel,
+    mut chunks: ChunkReader,
+) -> Result<OrderOutcome, Status> {
+    let (state, dimension, source_round) = match order.statement.operation {
+        Operation::LoadModel { state, dimension } => (state, dimension, None),
+        Operation::ReplaceModel(ModelChange {
+            state,
+            dimension,
+            source_round,
+            ..
+        }) => (state, dimension, source_round),
+        _ => {
+            return Err(Status::invalid_argument(
+                "expected an order to load a model",
+            ));
+        }
+    };
+    api.replica.catch_up().await?;
+    if api
+        .applied
+        .read()
+        .find_operation(order.statement.id)
+        .is_some()
+    {
+        return log_order(&api, order).await;
+    }
+    let [model_bytes, state_bytes] = match chunks.read_chunk().await? {
+        Some(first_chunk) => [
+            receive_blob(first_chunk, &mut chunks, state.model).await?,
+            receive_blob(Bytes::new(), &mut chunks, state.optimizer_state).await?,
+        ],
+        None if state
+            .list_blobs()
+            .iter()
+            .all(|&blob| api.blobs.has_blob(blob)) =>
+        {
+            [
+                api.blobs.get_blob(state.model).await?,
+                api.blobs.get_blob(state.optimizer_state).await?,
+            ]
+        }
+        None => {
+            return Err(Status::invalid_argument(format!(
+                "expected the bytes of model {}, which this coordinator does not store",
+                state.model.hash
+            )));
+        }
+    };
+    let (model, optimizer_state) = (model_bytes.clone(), state_bytes.clone());
+    let decode = move || {
+        let model = Model::decode(model)?;
+        let state = ModelState::from_model(&model, &OptimizerState::decode(optimizer_state)?)?;
+        Ok::<_, proofgate_model::ModelError>((state, model.get_dimension() as u64))
+    };
+    let (mut expected, expected_dimension) = match run_blocking(decode).await {
+        Ok(decoded) => decoded,
+        Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
+    };
+    // A rollback restores the profile that was certified with the model, which its bytes do not determine.
+    if let Some(round) = source_round {
+        let certified = api
+            .applied
+            .read()
+            .get_certificate(round)
+            .map(|it| it.statement.state);
+        expected.profile = certified.unwrap_or(state).profile;
+    }
+    if (expected, expected_dimension) != (state, dimension) {
+        let operation = Operation::LoadModel {
+            state: expected,
+            dimension: expected_dimension,
+        };
+        return Err(Status::invalid_argument(format!(
+            "expected an order to {operation}"
+        )));
+    }
+    tokio::try_join!(
+        api.blobs.replicate_blob(model_bytes),
+        api.blobs.replicate_blob(state_bytes)
+    )?;
+    api.replica.catch_up().await?;
+    log_order(&api, order).await
+}
+
+/// Reads the chunks of `blob` that follow `start`, without checking their hash.
+async fn receive_blob(
+    start: Bytes,
+    chunks: &mut ChunkReader,
+    blob: BlobRef,
+) -> Result<Bytes, Status> {
+    let describe = |defect| {
+        Status::invalid_argument(format!(
+            "blob {} of {} bytes {defect}",
+            blob.hash, blob.length
+        ))
+    };
+    if blob.length > MAX_BLOB_BYTES as u64 {
+        return Err(describe(format!(
+            "exceeds the limit of {MAX_BLOB_BYTES} bytes"
+        )));
+    }
+    let mut bytes = Vec::with_capacity(blob.length as usize);
+    bytes.extend_from_slice(&start);
+    while (bytes.len() as u64) < blob.length {
+        let chunk = chunks.read_chunk().await?;
+        bytes.extend_from_slice(
+            &chunk.ok_or_else(|| describe(format!("ends after {}", bytes.len())))?,
+        );
+    }
+    Ok(bytes.into())
+}

@@ -1,0 +1,61 @@
+//! Tells an operator what this coordinator retains. It needs no majority: what it says is either
+//! signed, or about its own disk.
+
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+
+use proofgate_core::state::Transcript;
+use proofgate_proto::operator::{GetRetained, Retained};
+use proofgate_transport::{Peer, Status};
+
+use super::operator_api::OperatorApi;
+use crate::{node::run_blocking, raft::Replica};
+
+/// Makes each certificate part of the state that a restart replays. Without a majority, nobody would tell
+/// this coordinator again that its last entries are committed.
+pub(super) async fn sync_certificates(replica: Arc<Replica>) -> Infallible {
+    let mut synced_count = replica.applied.read().certificates.len() as u64;
+    loop {
+        let certified = (replica.applied).wait_for_round_numbers(|it| it.certified > synced_count);
+        synced_count = certified.await.certified;
+        // A failure of the log stops the coordinator by itself.
+        _ = replica.sync_applied().await;
+    }
+}
+
+pub(super) async fn get_retained(
+    api: Arc<OperatorApi>,
+    _: Peer,
+    _: GetRetained,
+) -> Result<Retained, Status> {
+    let (mut transcript, public_blobs, restorable) = {
+        let state = api.applied.read();
+        let find_state = |round| Some((round, state.get_certificate(round)?.statement.state));
+        (
+            state.to_transcript(false),
+            Vec::from_iter(state.list_public_blobs()),
+            Vec::from_iter(state.list_restorable_rounds().filter_map(find_state)),
+        )
+    };
+    let list_stored = move || {
+        let stored = public_blobs
+            .into_iter()
+            .filter(|&blob| api.blobs.has_blob(blob));
+        BTreeSet::from_iter(stored.map(|blob| blob.hash))
+    };
+    let stored = run_blocking(list_stored).await;
+    let stored_rounds = restorable.into_iter().filter_map(|(round, state)| {
+        (state
+            .list_blobs()
+            .iter()
+            .all(|blob| stored.contains(&blob.hash)))
+        .then_some(round)
+    });
+    Ok(Retained {
+        transcript: Transcript {
+            certificates: Vec::from_iter(transcript.certificates.pop()),
+            ..transcript
+        },
+        stored_rounds: stored_rounds.collect(),
+        stored_blobs: stored.into_iter().collect(),
+    })
+}

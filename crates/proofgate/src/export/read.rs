@@ -1,0 +1,96 @@
+//! Reads what a rollback or a restore needs from an export.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use proofgate_client::audit::AuditBundle;
+use proofgate_core::{
+    BankSizes, BlobRef, ModelState, RoundSettings, Signed,
+    state::{CheckpointPolicy, Operation, OperatorChain, Order, Roster},
+};
+use proofgate_proto::read_toml;
+
+use super::layout::*;
+
+/// What a new cluster continues with.
+pub struct RestorePoint {
+    pub round: u64,
+    /// The encoded model and optimizer state after `round`.
+    pub files: [Bytes; 2],
+    pub settings: RoundSettings,
+    pub roster: Roster,
+    pub sizes: Option<BankSizes>,
+    pub checkpoint_policy: Option<CheckpointPolicy>,
+}
+
+/// Reads the model and the optimizer state after `round` from the export at `path`.
+pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]> {
+    let (directory, [model, optimizer_state]) = (ExportDirectory(path), get_model_names(round));
+    // Earlier releases exported the initial model only as the base of round 1.
+    if round == 0
+        && !directory.get_path(&model).exists()
+        && let Some(data) = read_first_bundle(directory).and_then(|bundle| bundle.publication)
+    {
+        return Ok([data.base_model, data.base_optimizer_state]);
+    }
+    Ok([
+        directory.read_file(&model)?.into(),
+        directory.read_file(&optimizer_state)?.into(),
+    ])
+}
+
+/// Reads the model after `round`, or else the latest one, and what operators had ordered. It checks the
+/// model against the index, and no signature.
+pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<RestorePoint> {
+    let directory = ExportDirectory(path);
+    let index = directory.read_index()?;
+    // Releases before 0.3 exported no orders.
+    let orders = match directory.get_path(ORDERS_FILE).exists() || !index.model_rounds.is_empty() {
+        true => directory.read_orders()?,
+        false => Vec::new(),
+    };
+    let round = round.unwrap_or(index.certificates.len() as u64);
+    let state = match round {
+        0 => find_initial_state(&orders, directory),
+        _ => index
+            .find_certificate(round)
+            .map(|certificate| certificate.state),
+    };
+    let state = state.with_context(|| format!("it has no certificate of round {round}"))?;
+    let files = read_exported_model(path, round).with_context(|| {
+        format!("it lacks the model of round {round}; --round selects another one in models/")
+    })?;
+    ensure!(
+        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs(),
+        "the files of round {round} are not the certified ones"
+    );
+    let chain = OperatorChain::from_unverified(orders);
+    Ok(RestorePoint {
+        round,
+        files,
+        settings: read_toml(&directory.get_path(SETTINGS_FILE))?,
+        roster: directory.read_json(ROSTER_FILE)?,
+        sizes: chain.find_sizes(),
+        checkpoint_policy: chain.list_checkpoint_policies().next(),
+    })
+}
+
+/// Returns the initial model, as its order names it or, if version 1 has loaded it, the bundle of round 1.
+pub(super) fn find_initial_state(
+    orders: &[Arc<Signed<Order>>],
+    directory: ExportDirectory,
+) -> Option<ModelState> {
+    let ordered = orders
+        .iter()
+        .rev()
+        .find_map(|order| match order.statement.operation {
+            Operation::LoadModel { state, .. } => Some(state),
+            _ => None,
+        });
+    ordered.or_else(|| Some(read_first_bundle(directory)?.announcement.statement.base))
+}
+
+fn read_first_bundle(directory: ExportDirectory) -> Option<AuditBundle> {
+    AuditBundle::decode(&directory.read_file(&get_bundle_name(1)).ok()?).ok()
+}

@@ -1,0 +1,342 @@
+//! Stages the models and the audit bundles that an export lacks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use proofgate_client::{
+    Error, RetainedData, Session,
+    audit::{self, AuditBundle},
+};
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
+};
+
+use super::{layout::*, read::find_initial_state};
+use crate::files::read_bytes;
+
+/// A round, and a description of its data that is missing.
+pub type Omission = (u64, String);
+
+/// The rounds with a model, those with a bundle, and the hashes of the files that no certificate names.
+pub type RoundListing = (BTreeSet<u64>, BTreeSet<u64>, BTreeMap<String, Digest>);
+
+pub struct RoundFiles<'a> {
+    session: &'a Session,
+    consortium: &'a Consortium,
+    directory: ExportDirectory<'a>,
+    /// The hashes in the previous manifest.
+    known_hashes: BTreeMap<String, Digest>,
+    /// The hashes of the files that this export has checked, staged or not.
+    checked_hashes: BTreeMap<String, Digest>,
+    /// Whether the coordinators have stopped answering, so that each further download would time out.
+    pub has_timed_out: bool,
+}
+
+impl<'a> RoundFiles<'a> {
+    pub fn new(
+        session: &'a Session,
+        consortium: &'a Consortium,
+        directory: ExportDirectory<'a>,
+        previous: Option<&Index>,
+    ) -> Self {
+        let manifest = previous.and_then(|index| index.manifest.as_ref());
+        Self {
+            session,
+            consortium,
+            directory,
+            known_hashes: manifest.map_or_else(BTreeMap::new, |it| it.statement.files.clone()),
+            checked_hashes: BTreeMap::new(),
+            has_timed_out: false,
+        }
+    }
+
+    /// Stages what the cluster retains and the export lacks: the latest model first, and the bundles last.
+    /// It fails only if it cannot write.
+    pub async fn export_rounds(
+        &mut self,
+        retained: &RetainedData,
+    ) -> anyhow::Result<Vec<Omission>> {
+        let statements = (retained.certificates.iter().rev()).map(|signed| &signed.statement);
+        let published = statements
+            .clone()
+            .filter(|it| it.get_publication().is_some());
+        let mut rounds = Vec::new();
+        for (age, certificate) in published.enumerate() {
+            let announcement = retained.announcements.get(&certificate.round);
+            rounds.extend(
+                announcement.map(|it| (certificate, it, is_due(retained, &it.statement, age))),
+            );
+        }
+        // After an aborted round, the model of the latest round is an earlier one, or the initial one.
+        let latest = statements
+            .clone()
+            .next()
+            .map(|it| (it.round, it.state, true));
+        let first = retained
+            .announcements
+            .get(&1)
+            .map(|signed| signed.statement.base);
+        let initial = find_initial_state(retained.chain.get_orders(), self.directory).or(first);
+        let models = (latest.into_iter())
+            .chain((rounds.iter()).map(|&(it, _, is_due)| (it.round, it.state, is_due)))
+            .chain(initial.map(|state| (0, state, retained.certificates.is_empty())));
+        let mut omissions = BTreeSet::new();
+        for (round, state, is_due) in models {
+            let is_stored = state
+                .list_blobs()
+                .iter()
+                .all(|&blob| retained.is_stored(blob));
+            if let Err(error) = self.export_model(retained, round, state, is_due).await?
+                && (is_due || is_stored)
+            {
+                omissions.insert((round, format!("the model of round {round}: {error}")));
+            }
+        }
+        for (certificate, announcement, is_due) in rounds {
+            let omission =
+                (self.export_bundle(retained, certificate, announcement, is_due)).await?;
+            omissions.extend(omission.map(|omission| (certificate.round, omission)));
+        }
+        Ok(omissions.into_iter().collect())
+    }
+
+    /// Lists what the export will hold, and deletes the staged files that are not part of it.
+    pub fn finish_rounds(mut self, retained: &RetainedData) -> anyhow::Result<RoundListing> {
+        let directory = self.directory;
+        let find_certificate = |round: u64| {
+            let signed = retained.certificates.get(round.checked_sub(1)? as usize)?;
+            Some(&signed.statement)
+        };
+        // An interrupted export may have staged a round that has since expired.
+        for round in list_rounds(&directory.get_staged_path(MODELS_DIRECTORY))? {
+            let files = find_certificate(round).map(|it| list_model_files(round, it.state));
+            for (name, blob) in files.into_iter().flatten() {
+                self.check_model_file(&name, blob);
+            }
+        }
+        for round in list_rounds(&directory.get_staged_path(AUDITS_DIRECTORY))? {
+            if let Some(certificate) = find_certificate(round)
+                && !self.checked_hashes.contains_key(&get_bundle_name(round))
+            {
+                self.read_bundle(retained, certificate);
+            }
+        }
+        directory.retain_staged(|name| self.checked_hashes.contains_key(name))?;
+
+        let exists = |name: &String| {
+            self.checked_hashes.contains_key(name) || directory.get_path(name).exists()
+        };
+        let list_ended = |name| -> anyhow::Result<BTreeSet<u64>> {
+            let mut rounds = list_rounds(&directory.0.join(name))?;
+            rounds.extend(list_rounds(&directory.get_staged_path(name))?);
+            rounds.retain(|&round| find_certificate(round).is_some());
+            Ok(rounds)
+        };
+        let mut model_rounds = list_ended(MODELS_DIRECTORY)?;
+        model_rounds.retain(|&round| get_model_names(round).iter().all(exists));
+        let mut audit_rounds = list_ended(AUDITS_DIRECTORY)?;
+        audit_rounds.retain(|&round| exists(&get_bundle_name(round)));
+        let initial_names = get_model_names(0).into_iter().filter(exists);
+        let mut hashes = BTreeMap::new();
+        for name in (audit_rounds.iter().copied().map(get_bundle_name)).chain(initial_names) {
+            let hash = match (self.checked_hashes.get(&name)).or(self.known_hashes.get(&name)) {
+                Some(&hash) => hash,
+                None => Digest::compute(&directory.read_file(&name)?),
+            };
+            hashes.insert(name, hash);
+        }
+        Ok((model_rounds, audit_rounds, hashes))
+    }
+
+    /// Returns the contents of the staged and of the exported file `name`, as far as they can be read.
+    /// A staged file is deleted once the caller asks for the next, so that it replaces nothing.
+    fn list_copies(&self, name: &str) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let (staged, exported) = (
+            self.directory.get_staged_path(name),
+            self.directory.get_path(name),
+        );
+        let first = read_bytes(&staged).ok();
+        first.into_iter().chain(
+            std::iter::once_with(move || {
+                _ = std::fs::remove_file(staged);
+                read_bytes(&exported).ok()
+            })
+            .flatten(),
+        )
+    }
+
+    /// Returns whether the export has `blob` as the file `name`.
+    fn check_model_file(&mut self, name: &str, blob: BlobRef) -> bool {
+        if !self.checked_hashes.contains_key(name)
+            && let Some(bytes) = (self.list_copies(name)).find(|it| BlobRef::compute(it) == blob)
+        {
+            self.checked_hashes
+                .insert(name.to_owned(), Digest::compute(&bytes));
+        }
+        self.checked_hashes.contains_key(name)
+    }
+
+    /// Returns the bundle that the export has of the round of `certificate`, if it is intact.
+    fn read_bundle(
+        &mut self,
+        retained: &RetainedData,
+        certificate: &Certificate,
+    ) -> Option<AuditBundle> {
+        let name = get_bundle_name(certificate.round);
+        let expected = (self.checked_hashes.get(&name)).or(self.known_hashes.get(&name));
+        let (hash, bundle) = self.list_copies(&name).find_map(|bytes| {
+            let (hash, bundle) = (Digest::compute(&bytes), AuditBundle::decode(&bytes).ok()?);
+            let verified = &retained.certificates;
+            let is_intact = bundle.certificates.last()?.statement == *certificate
+                && (expected == Some(&hash)
+                    || audit::verify_with_certificates(self.consortium, &bundle, None, verified)
+                        .is_ok());
+            is_intact.then_some((hash, bundle))
+        })?;
+        self.checked_hashes.insert(name, hash);
+        Some(bundle)
+    }
+
+    fn stage_file(&mut self, name: String, bytes: &[u8]) -> anyhow::Result<()> {
+        self.directory.stage_file(&name, bytes)?;
+        self.checked_hashes.insert(name, Digest::compute(bytes));
+        Ok(())
+    }
+
+    /// Runs `download` unless it would fail slowly. What is due is requested even if nobody has listed it.
+    async fn run_download<T>(
+        &mut self,
+        retained: &RetainedData,
+        blobs: &[BlobRef],
+        is_due: bool,
+        download: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        if self.has_timed_out {
+            return Err(Error::NotFound("an earlier download has timed out".into()));
+        }
+        if let Some(blob) = blobs.iter().find(|&&blob| !retained.is_stored(blob))
+            && !(is_due && retained.quorum_error.is_none())
+        {
+            let message = format!("no coordinator that answers stores blob {}", blob.hash);
+            return Err(Error::NotFound(message));
+        }
+        let result = download.await;
+        self.has_timed_out = matches!(result, Err(Error::Timeout { .. }));
+        result
+    }
+
+    /// The outer error is that of a write, and the inner one that of a download.
+    async fn export_model(
+        &mut self,
+        retained: &RetainedData,
+        round: u64,
+        state: ModelState,
+        is_due: bool,
+    ) -> anyhow::Result<Result<(), Error>> {
+        for (name, blob) in list_model_files(round, state) {
+            if self.check_model_file(&name, blob) {
+                continue;
+            }
+            let download = self.session.download(&retained.sources, blob);
+            match self.run_download(retained, &[blob], is_due, download).await {
+                Ok(bytes) => self.stage_file(name, &bytes)?,
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Stages the bundle of a published round, unless the export has it with all that the cluster keeps.
+    /// Returns what is missing of it.
+    async fn export_bundle(
+        &mut self,
+        retained: &RetainedData,
+        certificate: &Certificate,
+        announcement: &Arc<Endorsed<Announcement>>,
+        is_due: bool,
+    ) -> anyhow::Result<Option<String>> {
+        let (session, round, statement) =
+            (self.session, certificate.round, &announcement.statement);
+        let publication = certificate
+            .get_publication()
+            .expect("the round is published");
+        let [model, optimizer_state] = statement.base.list_blobs();
+        let blobs = [
+            publication.participants,
+            publication.aggregate,
+            model,
+            optimizer_state,
+        ];
+        let is_stored = blobs.iter().all(|&blob| retained.is_stored(blob));
+        // A checkpoint has no audit data.
+        if !is_due && !is_stored {
+            return Ok(None);
+        }
+        let existing = self
+            .read_bundle(retained, certificate)
+            .and_then(|it| it.publication);
+        let is_new = existing.is_none();
+        let mut data = match existing {
+            Some(data) => data,
+            None => {
+                let download =
+                    session.fetch_published_data(statement, publication, &retained.sources);
+                match self.run_download(retained, &blobs, is_due, download).await {
+                    Ok(data) => data,
+                    Err(error) => {
+                        return Ok(Some(format!("the audit bundle of round {round}: {error}")));
+                    }
+                }
+            }
+        };
+        // No order has the settings of a round of version 1.
+        let settings = retained.chain.list_settings_since(statement);
+        let needs_proofs =
+            data.proofs.is_none() && settings.as_ref().is_none_or(|it| it[0].retain_proofs);
+        let mut omission = None;
+        if needs_proofs {
+            let download = session.fetch_proofs(statement, &data.participants, &retained.sources);
+            let result = match self.has_timed_out {
+                true => Err(Error::NotFound("an earlier download has timed out".into())),
+                false => download.await,
+            };
+            match result {
+                Ok(proofs) => data.proofs = Some(proofs),
+                Err(error) if is_due => {
+                    omission = Some(format!("the proofs of round {round}: {error}"))
+                }
+                Err(error) if settings.is_some() => {
+                    tracing::warn!("the proofs of round {round} may have expired: {error}")
+                }
+                Err(_) => {}
+            }
+        }
+        if is_new || (needs_proofs && data.proofs.is_some()) {
+            let bundle = AuditBundle {
+                committee_changes: retained.committees.get_changes_after(0).to_vec(),
+                orders: retained.chain.get_orders().to_vec(),
+                certificates: retained.certificates[..round as usize].to_vec(),
+                announcement: announcement.clone(),
+                publication: Some(data),
+            };
+            self.stage_file(get_bundle_name(round), &bundle.encode())?;
+        }
+        Ok(omission)
+    }
+}
+
+/// Returns whether every setting since the round of `announcement` has retained all of its data. `age` is
+/// the number of later published rounds. Any other round is exported as far as the cluster still has it.
+fn is_due(retained: &RetainedData, announcement: &Announcement, age: usize) -> bool {
+    let Some(settings) = retained.chain.list_settings_since(announcement) else {
+        return false;
+    };
+    // Release 0.2, whose settings have no version, counted aborted rounds too.
+    let age = match settings[0].training.version {
+        Some(_) => age as u64,
+        None => retained.certificates.len() as u64 - announcement.round,
+    };
+    settings.iter().all(|it| age < it.retained_rounds.into())
+}
