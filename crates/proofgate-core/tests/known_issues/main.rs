@@ -283,3 +283,17 @@ fn known_issue_earlier_committee_verifies_a_receipt_of_a_minority() {
         "known issue: a minority signs a receipt"
     );
 }
+
+/// The coordinates are bytes of a hash, and the prover never has the model. Only a proof of training would show that.
+#[test]
+#[should_panic(expected = "known issue: an update that no training produced has a receipt")]
+fn known_issue_update_that_was_not_computed_from_the_model_gets_a_receipt() {
+    let mut cluster = start_cluster(4);
+    let submission = cluster.process(0, ProofKind::Valid(0));
+    cluster.advance();
+    let outcome = cluster.get_outcome(&submission).unwrap();
+    assert!(
+        !matches!(outcome, Outcome::Accepted(_)),
+        "known issue: an update that no training produced has a receipt"
+    );
+}

@@ -389,3 +389,15 @@ fn orders_charters_and_refusals_are_frozen() {
         "c86792f80d391d6cd006f2959ee5a7f17e752690e6be2224ebfbdabd99740790",
     );
 }
+
+#[test]
+fn order_that_release_0_3_cannot_decode_needs_protocol_version_3() {
+    let list_admissions = |operation: state::Operation| {
+        [0, 2, BANK_PROTOCOL_VERSION].map(|version| operation.admits_protocol_version(version))
+    };
+    let revocation = state::Operation::RevokeNonMember(CoordinatorId(5));
+    assert_eq!(list_admissions(revocation), [false, false, true]);
+    let removal = state::Operation::SetSizes(None);
+    assert_eq!(list_admissions(removal), [false, true, true]);
+    assert_eq!(list_admissions(state::Operation::Pause), [true; 3]);
+}
