@@ -292,6 +292,21 @@ async fn hung_and_full_disks_of_every_coordinator_only_delay_the_round() {
     }
 }
 
+/// The uploads that the disk blocks stay open at their node, although their banks get receipts through others.
+#[tokio::test]
+async fn hung_disk_of_one_ingest_node_does_not_pause_the_body_window() {
+    let workload = "seed = 1
+        cluster = { ingest_nodes = 4 }
+        round = { duration_s = 6, min_participants = 1, dimension = 10 }
+        banks = { count = 20, processes = 2 }
+        arrival = { margin_s = 1 }
+        behavior = [{ kind = 'abandon_upload', fraction = 0.05 }]
+        fault = [{ at_s = -2.5, action = 'hung_disk', target = 'ingest' }]";
+    let round = &simulate_successfully(workload).await[0];
+    assert_eq!(round["honest_in_aggregate"], 19, "{round}");
+    assert_eq!(round["refusals"], json!({ "body_missing": 1 }), "{round}");
+}
+
 /// The coordinators reach each other, so they cannot tell the fault from banks that send nothing.
 #[tokio::test]
 #[should_panic(expected = "known issue: banks that reach no coordinator are refused as late")]

@@ -147,8 +147,8 @@ impl BodyWait {
         // Outages that keep recurring within one window still pause it, but must let it end.
         let restarts_window = may_pause && (is_outage || interval.is_late);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
-        let is_window_paused =
-            is_outage || is_overloaded || (may_pause && health.are_uploads_delayed());
+        let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
+        let is_window_paused = is_outage || is_overloaded || (may_pause && is_delayed);
         if round.phase != Phase::Open && !is_overloaded {
             self.reconnect_time += elapsed;
         }

@@ -130,7 +130,14 @@ impl ClusterHealth {
             && (node.is_backlogged || self.is_suspect(node.node))
     }
 
-    pub(super) fn are_uploads_delayed(&self) -> bool {
-        self.nodes.iter().any(|node| self.may_delay_uploads(node))
+    /// Returns whether a node may delay a body for which `is_missing` holds. A slow node outside the placement
+    /// delays only the bodies that it lists: a hung disk keeps uploads blocked after their banks have moved on.
+    pub(super) fn are_uploads_delayed(&self, is_missing: impl Fn(&SubmissionId) -> bool) -> bool {
+        let is_needed = |node: &NodeHealth| {
+            !node.is_slow
+                || node.is_upload_target
+                || node.uploads.iter().any(|it| is_missing(&it.submission))
+        };
+        (self.nodes.iter()).any(|node| is_needed(node) && self.may_delay_uploads(node))
     }
 }

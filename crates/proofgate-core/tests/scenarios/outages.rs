@@ -156,3 +156,33 @@ fn slow_commits_do_not_keep_a_round_open_for_ever() {
     let is_closed = |_: &mut _, cluster: &mut Cluster| cluster.get_round().phase != Phase::Open;
     assert!(leader.run_until(&mut cluster, is_closed) < 5 * DEADLINE_MS);
 }
+
+#[test]
+fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_node() {
+    for (is_upload_target, uploading_bank, pause_ms) in
+        [(false, 1, 0), (false, 2, 600_000), (true, 1, 600_000)]
+    {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        let node = leader.get_node(get_ingest(1));
+        (node.is_slow, node.is_backlogged) = (true, true);
+        node.is_upload_target = is_upload_target;
+        node.uploads.push(UploadProgress {
+            submission: SubmissionId {
+                bank: BankId(uploading_bank),
+                ..submission.header.statement.compute_id()
+            },
+            received_bytes: submission.body.len() as u64,
+            is_blocked: true,
+            idle_ms: 0,
+        });
+        let expected_ms = DEADLINE_MS + pause_ms + cluster.get_round().clock.get_body_window_ms();
+        let refused_at_ms =
+            leader.run_until(&mut cluster, |_, it| it.get_outcome(&submission).is_some());
+        assert!(
+            refused_at_ms.abs_diff(expected_ms) < 500,
+            "refused at {refused_at_ms} ms; expected {expected_ms} ms"
+        );
+    }
+}

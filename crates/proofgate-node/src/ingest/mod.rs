@@ -167,7 +167,8 @@ impl Ingest {
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),
             write_rate: self.store.get_write_rate(),
-            is_disk_slow: self.disk_stall.is_within(replication::DELAY_WINDOW)
+            is_disk_slow: self.store.is_disk_stalled()
+                || self.disk_stall.is_within(replication::DELAY_WINDOW)
                 || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
             is_disk_failing: self.store.is_disk_failing() || self.disk_space.is_full(),
         }
