@@ -3,6 +3,8 @@
 One entry per design decision: the problem, the options that were tried, their figures and the failures. The figures are those of
 their time; [docs/](../docs) has the current ones.
 
+[bugs/](bugs) has one file per bug: who found it, how it showed, its cause, the fix or the failed attempts, and its test.
+
 | Entry | Question |
 |---|---|
 | [proof-system.md](proof-system.md) | Which proof bounds an update and links it to the masked sum |
