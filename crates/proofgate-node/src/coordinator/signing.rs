@@ -289,7 +289,7 @@ impl LocalSigner {
         }
         for (subject, _) in &output.signatures {
             match (subject, get_failpoint_name(*subject)) {
-                (Subject::Committee(_) | Subject::Batch(..), name) => {
+                (Subject::Announcement(_) | Subject::Committee(_) | Subject::Batch(..), name) => {
                     failpoint::wait_while_armed(name).await
                 }
                 (_, name) => _ = failpoint::trigger(name),

@@ -133,6 +133,17 @@ async fn refusal_of_a_revoked_bank_is_counted() {
     cluster.operate(Operation::Revoke(BankId(8).into())).await;
     let coordinator = cluster.wait_for_leader().await;
     cluster.wait_until_caught_up(coordinator).await;
-    round.expect_refusal(&proven, "revoked_bank").await;
+    let request = proofgate_proto::bank::GetRevocation {
+        header: Some(proven.submission.header.clone()),
+    };
+    let (client, endpoint) = (
+        cluster.get_session(8).get_client(),
+        cluster.get_endpoint(coordinator),
+    );
+    let timeout = proofgate_core::timeouts::CALL_TIMEOUT;
+    crate::support::wait_for("the refusal", async || {
+        client.call(&endpoint, request.clone(), timeout).await.ok()
+    })
+    .await;
     wait_for_outcomes(&cluster, coordinator, 1, &[(8, "revoked_bank")]).await;
 }

@@ -168,18 +168,16 @@ async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
 async fn known_issue_wait_for_a_verdict_names_the_paused_verifier() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     cluster.arm_failpoint(ANY_NODE, "lease", "fail");
-    let verifiers = cluster.nodes.list_nodes(Role::Verifier);
-    verifiers
-        .iter()
-        .for_each(|&node| cluster.nodes.pause_node(node));
+    let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
     let round = cluster.open_round().await;
-    round.store_bodies(&[round.prove_update(1, 0)]).await;
+    round.store_bodies(&round.prove_honest()).await;
+    cluster.nodes.pause_node(verifier);
     cluster.release_clock();
     let waits = wait_for("a wait for verdicts", async || {
         let status = cluster.operator.get_status().await.unwrap();
         let waits = Vec::from_iter(status.waits.iter().map(ToString::to_string)).join("; ");
-        let is_down = |node| status.nodes.iter().any(|it| it.node == node && !it.is_up);
-        (waits.contains("verdict") && verifiers.iter().copied().all(is_down)).then_some(waits)
+        let is_down = (status.nodes.iter()).any(|it| it.node == verifier && !it.is_up);
+        (waits.contains("verdict") && is_down).then_some(waits)
     })
     .await;
     assert!(
