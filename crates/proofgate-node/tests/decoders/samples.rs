@@ -120,12 +120,12 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         )+};
     }
     select_type! {
-        AbortReason, Acceptance, Certificate, Charter, CheckpointPolicy, Committee, Eviction, MaskClaim,
+        AbortReason, Acceptance, Announcement, Certificate, Charter, CheckpointPolicy, Committee, Eviction, MaskClaim,
         Member, ModelState, Projection, Refusal, ReleaseKey, RoundReport, Seal, Vec<v1::Command>,
         BankSizes, BankSigned<Commitment>, BankSigned<Header>,
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,
         Endorsed<Committee>, Endorsed<Seal>,
-        Signed<AcceptanceBatch>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
+        Signed<AcceptanceBatch>, Signed<Announcement>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
         Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
         Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<Verdicts>
     }
