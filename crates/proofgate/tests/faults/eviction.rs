@@ -299,7 +299,7 @@ async fn evict_after_takeover() -> bool {
         );
         let is_admitted = async || {
             (client
-                .call(&endpoint, request.clone(), Duration::from_secs(5))
+                .call(&endpoint, request, Duration::from_secs(5))
                 .await)
                 .is_ok()
         };

@@ -82,7 +82,10 @@ async fn alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none() {
     (cluster.wait_for_status(members[0], "the alarm", has_alarm)).await;
     cluster.kill_nodes(&[target]);
     let age_s = find_age(&cluster.nodes.get_status(members[0]).await.unwrap(), target);
-    let is_older = |status: &ClusterStatus| find_age(status, target) > age_s.map(|age_s| age_s + 2);
+    // A new leader has no heartbeat of `target`, and so no alarm. A frozen alarm neither ages nor ends.
+    let is_older = |status: &ClusterStatus| {
+        find_age(status, target).is_none_or(|it| it > age_s.unwrap_or(0) + 2)
+    };
     (cluster.wait_for_status(members[0], "a later age", is_older)).await;
 }
 
