@@ -3,7 +3,7 @@
 - **Found by** a reading of the journal.
 - **Symptom.** With sizes, `revoke` was refused if the other banks' weights would then overflow the modulus. After `rotate-key`, a pending submission of the stolen key reached the model.
 - **Cause.** Both were rules of `Command::Operate`, which stored logs must keep.
-- **Fix.** Coordinators log these two orders as `Command::RevokeKey`. It always revokes, and refuses the key's undecided submissions. The order and the operators' chain are unchanged, so
+- **Fix.** Coordinators log orders as `Command::OperateV2`. It always revokes, and refuses the key's undecided submissions. The order and the operators' chain are unchanged, so
   earlier banks still audit them.
 - **Rejected.** Equal weights after such a revocation: that changes the training without an order, and earlier banks would derive other weights.
 - **Tests.** `revocation_succeeds_although_the_other_sizes_then_overflow_the_modulus`, `a_submission_that_is_undecided_at_a_key_rotation_is_refused`.

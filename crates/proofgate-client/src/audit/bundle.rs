@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, Certificate, Committee, Endorsed, Signed, encoding,
-    state::{Operation, Order},
-    v1,
-    v1::Upgrade,
+    Announcement, Certificate, Committee, Endorsed, Signed, encoding, state::Order, v1, v1::Upgrade,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +12,11 @@ use super::error::AuditError;
 
 const MAGIC: &[u8] = b"PGAUDIT";
 
-pub(super) const FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 4;
+
+/// The same encoding, with only the orders and the plans that release 0.3 can audit.
+const RELEASE_0_3_FORMAT_VERSION: u8 = 3;
+const RELEASE_0_3_PROTOCOL_VERSION: u32 = 2;
 
 /// The same encoding, with only the orders that release 0.2 reads. That release refuses any other bundle by its version.
 const RELEASE_0_2_FORMAT_VERSION: u8 = 2;
@@ -61,10 +62,17 @@ pub struct PublishedData {
 impl AuditBundle {
     /// Returns the contents of a bundle file.
     pub fn encode(&self) -> Vec<u8> {
-        let mut operations = self.orders.iter().map(|order| &order.statement.operation);
-        let version = match operations.all(Operation::admits_unversioned_banks) {
-            true => RELEASE_0_2_FORMAT_VERSION,
-            false => FORMAT_VERSION,
+        let admits_protocol_version = |version| {
+            let mut operations = self.orders.iter().map(|order| &order.statement.operation);
+            operations.all(|operation| operation.admits_protocol_version(version))
+                && self.announcement.statement.admits_protocol_version(version)
+        };
+        let version = if admits_protocol_version(0) {
+            RELEASE_0_2_FORMAT_VERSION
+        } else if admits_protocol_version(RELEASE_0_3_PROTOCOL_VERSION) {
+            RELEASE_0_3_FORMAT_VERSION
+        } else {
+            FORMAT_VERSION
         };
         [MAGIC, &encoding::encode_versioned(version, self)].concat()
     }
@@ -80,7 +88,7 @@ impl AuditBundle {
             publication,
         };
         let version = match payload.first() {
-            Some(&RELEASE_0_2_FORMAT_VERSION) => RELEASE_0_2_FORMAT_VERSION,
+            Some(&version @ (RELEASE_0_2_FORMAT_VERSION | RELEASE_0_3_FORMAT_VERSION)) => version,
             _ => FORMAT_VERSION,
         };
         encoding::decode_upgraded(version, payload, upgrade)

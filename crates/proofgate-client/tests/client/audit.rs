@@ -59,12 +59,14 @@ async fn an_honest_round_passes_after_a_round_trip_through_a_file() {
 }
 
 #[tokio::test]
-async fn a_bundle_has_version_2_only_if_release_0_2_reads_its_orders() {
+async fn a_bundle_has_the_version_of_the_earliest_release_that_reads_its_orders() {
     let mut bundle = Fixture::create().await.bundle;
     let mut order = Signed::clone(&bundle.orders[0]);
     for (operation, expected_version) in [
         (state::Operation::Pause, 2),
         (state::Operation::SetSizes(None), 3),
+        (state::Operation::Configure(Default::default()), 4),
+        (state::Operation::RestateRevokedKeys(Default::default()), 4),
     ] {
         order.statement.operation = operation;
         bundle.orders = vec![Arc::new(order.clone())];

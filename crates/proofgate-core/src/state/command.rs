@@ -48,18 +48,16 @@ pub enum Command {
     Batch(SubmissionBatch),
     /// This newcomer no longer answers the leader. It joins only after another [`Self::ReportReady`].
     WithdrawReadiness(CoordinatorId),
-    /// An order that revokes a bank's key. Unlike [`Self::Operate`], it takes effect even if the sizes then
-    /// allow no round, and a rotation refuses the undecided submissions of the old key.
-    RevokeKey(Arc<Signed<Order>>),
+    /// An order, as releases after 0.3 log it. Unlike with [`Self::Operate`], the revocation of a bank takes effect
+    /// even if the sizes then allow no round, and a rotation refuses the undecided submissions of the old key.
+    OperateV2(Arc<Signed<Order>>),
 }
 
 impl Command {
-    /// Returns the command that logs `order`.
+    /// Returns the command that logs `order`. Release 0.3 cannot decode it, so its log stops there. With
+    /// [`Self::Operate`], it would refuse settings of version 3 and continue with a different state.
     pub fn from_order(order: Arc<Signed<Order>>) -> Self {
-        match order.statement.operation.find_revoked_bank() {
-            Some(_) => Self::RevokeKey(order),
-            None => Self::Operate(order),
-        }
+        Self::OperateV2(order)
     }
 }
 

@@ -118,7 +118,7 @@ impl ClusterState {
         }
         match command {
             Command::Operate(order) => self.apply_order(order, changes),
-            Command::RevokeKey(order) => self.apply_order_with(order, Self::revoke_key, changes),
+            Command::OperateV2(order) => self.apply_order_with(order, Self::operate_v2, changes),
             Command::ReportReady(report) => self.record_readiness(&report),
             Command::WithdrawReadiness(newcomer) => self.withdraw_readiness(newcomer),
             Command::OfferSubsetKey(offer) => {

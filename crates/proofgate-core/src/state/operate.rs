@@ -250,8 +250,8 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Does the same as [`Self::operate`], by the rules of [`Command::RevokeKey`](super::Command::RevokeKey).
-    pub(super) fn revoke_key(
+    /// Does the same as [`Self::operate`], by the rules of [`Command::OperateV2`](super::Command::OperateV2).
+    pub(super) fn operate_v2(
         &mut self,
         operator: Principal,
         operation: Operation,

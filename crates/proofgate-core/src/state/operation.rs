@@ -95,7 +95,9 @@ impl Operation {
             _ if protocol_version == 0 => self.admits_unversioned_banks(),
             Self::Configure(settings) => settings.training.get_version() <= protocol_version,
             Self::Upgrade(upgrade) => upgrade.settings.training.get_version() <= protocol_version,
-            Self::RevokeNonMember(_) => protocol_version >= 3,
+            Self::RevokeNonMember(_) | Self::RecordRefusal { .. } | Self::RestateRevokedKeys(_) => {
+                protocol_version >= 3
+            }
             _ => true,
         }
     }

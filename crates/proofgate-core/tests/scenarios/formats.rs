@@ -2,13 +2,16 @@
 //! here invalidates the signatures that banks have stored, and needs a new `Statement::DOMAIN`.
 
 use ed25519_dalek::SigningKey;
-use proofgate_core::{encoding::*, *};
+use proofgate_core::{encoding::*, protobuf::Message as _, *};
 use proofgate_model::{
     MetricMean, NormBin, NormSummary, Optimizer, ReportPlan, RoundReport, SegmentPlan,
     TrainingPlan, UpdateProfile,
 };
 
-use crate::{assert_matches, support::OPERATOR};
+use crate::{
+    assert_matches,
+    support::{OPERATOR, cluster::Cluster, create_consortium, create_order, sign_as},
+};
 
 const STATE: ModelState = ModelState {
     model: create_blob(4, 5),
@@ -397,7 +400,21 @@ fn order_that_release_0_3_cannot_decode_needs_protocol_version_3() {
     };
     let revocation = state::Operation::RevokeNonMember(CoordinatorId(5));
     assert_eq!(list_admissions(revocation), [false, false, true]);
+    let restatement = state::Operation::RestateRevokedKeys(Default::default());
+    assert_eq!(list_admissions(restatement), [false, false, true]);
     let removal = state::Operation::SetSizes(None);
     assert_eq!(list_admissions(removal), [false, true, true]);
     assert_eq!(list_admissions(state::Operation::Pause), [true; 3]);
+}
+
+#[test]
+fn every_order_is_logged_in_a_field_that_release_0_3_refuses() {
+    const LAST_FIELD_OF_RELEASE_0_3: u8 = 9;
+    let mut cluster = Cluster::configure(&create_consortium(4));
+    let order = create_order(&cluster.state, 1_000, state::Operation::Pause);
+    let command = state::Command::from_order(sign_as(OPERATOR, order).into());
+    let field_number = schema::Command::encode_value(&command)[0] >> 3;
+    assert!(field_number > LAST_FIELD_OF_RELEASE_0_3);
+    cluster.apply(command);
+    assert_eq!(cluster.state.round_limit, Some(0));
 }

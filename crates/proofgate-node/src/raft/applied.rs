@@ -264,7 +264,7 @@ fn is_ledger_only(command: &Command) -> bool {
             .iter()
             .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
         Command::Operate(_)
-        | Command::RevokeKey(_)
+        | Command::OperateV2(_)
         | Command::OfferSubsetKey(_)
         | Command::ReportReady(_)
         | Command::WithdrawReadiness(_) => false,
