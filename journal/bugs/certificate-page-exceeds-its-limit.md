@@ -1,0 +1,7 @@
+# A page of certificates could exceed its size limit
+
+- **Found by** a model tester, as a lead: a certificate with 32 metrics measured 5,443 bytes.
+- **Symptom,** by calculation. After 771 such rounds, `audit fetch` and `export` would fail for good.
+- **Cause.** A page had up to 1,000 certificates, under a limit of 4 MiB. So did the status.
+- **Fix.** A page has 500, and the status may take 16 MiB.
+- **Test.** None. It was not reproduced on a cluster.
