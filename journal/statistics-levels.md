@@ -62,3 +62,7 @@ The middle column refuses both, and loses .08 with honest banks. A table of mome
 separate them for all, and a file of tensors has none.
 
 Likewise, two honest banks of ten whose variance rises 25 times send what two banks with a wrong unit send. With a support of 0.25 instead of 0.28, a wrong bank with 26% of the weight passed (.232).
+
+## Later changes
+
+The table was not measured again after two fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), and [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes.

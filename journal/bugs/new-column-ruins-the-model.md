@@ -5,4 +5,4 @@
 - **Cause.** A variance could halve in each round, but rise only by a bound that at most doubled.
 - **Fix.** [Levels](../statistics-levels.md) admit any change that 3 banks in 10 share, in either direction.
 - **Test.** `change_at_all_banks_is_followed_at_once`.
-- **Cost.** 56 codes per channel instead of 3, and banks of 0.3 must upgrade for a model with running statistics.
+- **Cost.** 73 codes per channel instead of 3, and banks of 0.3 must upgrade for a model with running statistics.

@@ -5,4 +5,4 @@
 - **Cause.** The library matched a fall against any number of batches of nine momenta. A false match omitted that fall.
 - **Fix.** [Levels](../statistics-levels.md) carry every fall. The flags that replace the guess change no code.
 - **Test.** `unclipped_variances_are_the_mean_of_the_banks`.
-- **Cost.** 56 codes per channel instead of 3, and banks of 0.3 must upgrade for a model with running statistics.
+- **Cost.** 73 codes per channel instead of 3, and banks of 0.3 must upgrade for a model with running statistics.

@@ -385,7 +385,8 @@ pub(crate) fn derive_state(
         state,
         &announcement.plan,
         aggregate.get_values(),
-        (aggregate.get_total_weight()).unwrap_or(publication.participant_count),
+        announcement
+            .derive_sum_weights(aggregate.get_total_weight(), publication.participant_count),
     )?
     .equalize_tensors(rules_version, model, aggregate.get_values())?;
     check_derived(

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use proofgate_model::TrainingSettings;
+use proofgate_model::{SumWeights, TrainingSettings};
 use proofgate_proof::Multiplier;
 use serde::{Deserialize, Serialize};
 
-use crate::BankId;
+use crate::{Announcement, BankId};
 
 /// The default of `class_floor` in `consortium.toml`.
 pub const DEFAULT_CLASS_FLOOR: u32 = 3;
@@ -59,6 +59,25 @@ impl BankSizes {
             classes.class_floor = sizes.class_floor;
         }
         classes
+    }
+}
+
+impl Announcement {
+    /// Returns the weights of a sum of `participant_count` updates of this round, from what every bank
+    /// knows. `total_weight` is `None` in a round without weights. The bound holds from version 3 of the
+    /// rules on, by [`BankSizes::scale_floor`].
+    pub fn derive_sum_weights(
+        &self,
+        total_weight: Option<u32>,
+        participant_count: u32,
+    ) -> SumWeights {
+        let total = total_weight.unwrap_or(participant_count);
+        let min_group_size = self.min_participants.clamp(1, SMALL_ROUND_FLOOR);
+        SumWeights {
+            total,
+            max_per_bank: (total.saturating_sub(participant_count) / min_group_size)
+                .saturating_add(1),
+        }
     }
 }
 

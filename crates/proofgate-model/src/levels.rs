@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::statistics::MIN_VARIANCE_RATIO;
 use crate::tensor::saturate_to_f32;
-use crate::{Dtype, MAX_COORDINATE_BOUND, Moments, SegmentPlan};
+use crate::{Dtype, MAX_COORDINATE_BOUND, Moments, SegmentPlan, SumWeights};
 
 /// With the first bound, one round takes a mean from 0 to 2e10, and a variance from 1 to 3e21.
 const SHIFT_LEVEL_COUNT: usize = 18;
@@ -18,8 +18,11 @@ const GROWTH_LEVEL_COUNT: usize = 36;
 /// A false level moves the mean of `n` banks by a small multiple of `LEVEL_RATIO / n` of their own change.
 const LEVEL_RATIO: f64 = 4.0;
 
-/// The codes per channel: the levels of the shift and of the growth, and two flags for the fall.
-pub(crate) const CODE_COUNT: usize = SHIFT_LEVEL_COUNT + GROWTH_LEVEL_COUNT + 2;
+/// Opposite shifts cancel in a sum, so each level but the first also has a code for its absolute value.
+const MAGNITUDE_COUNT: usize = SHIFT_LEVEL_COUNT - 1;
+
+/// The codes per channel: the levels of the shift and of the growth, the magnitudes, and two flags for the fall.
+pub(crate) const CODE_COUNT: usize = SHIFT_LEVEL_COUNT + GROWTH_LEVEL_COUNT + MAGNITUDE_COUNT + 2;
 
 /// The ceiling of the bound. A bank's own category of a one-hot feature shifts its mean that far.
 pub(crate) const MAX_LEVEL_BOUND: f64 = 8.0;
@@ -35,6 +38,10 @@ const NEGLIGIBLE_VARIANCE: f64 = 1.0 / (1u32 << 18) as f64;
 
 /// The mean fill of a level that admits the next: more than 1 bank in 4, and less than 3 in 10.
 const MIN_SUPPORT: f64 = 0.28;
+
+/// The same if one bank can have over a quarter of the weight: more than 1 bank in 3. A bank with a
+/// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
+const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
 
 /// The fractions of a layer's largest fall from which a fall is [steep](Fall::Steep) and [steepest](Fall::Steepest).
 const STEEP_FRACTION: f64 = 0.75;
@@ -129,6 +136,7 @@ impl Levels {
         let growth = (f64::from(trained.variance) - f64::from(base.variance)) / unit;
         let fills = list_fills(shift, &self.shift_widths)
             .chain(list_fills(growth, &self.growth_widths))
+            .chain(list_fills(shift.abs(), &self.shift_widths).skip(1))
             .chain([Fall::Steep, Fall::Steepest].map(|least| f64::from(fall >= least)));
         for (code, fill) in codes.iter_mut().zip(fills) {
             *code = (fill * f64::from(MAX_COORDINATE_BOUND)).round() as i16;
@@ -138,21 +146,29 @@ impl Levels {
     }
 
     /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
-    pub fn apply_change(&self, base: Moments, sums: &[i32], total_weight: u32) -> Moments {
-        let full_sum = f64::from(MAX_COORDINATE_BOUND) * f64::from(total_weight);
+    pub fn apply_change(&self, base: Moments, sums: &[i32], weights: SumWeights) -> Moments {
+        let full_sum = f64::from(MAX_COORDINATE_BOUND) * f64::from(weights.total);
+        let min_support = if weights.max_per_bank > weights.total / 4 {
+            MIN_SUPPORT_WITH_HEAVY_BANK
+        } else {
+            MIN_SUPPORT
+        };
         let fills: [f64; CODE_COUNT] =
             std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
-        let (growth_fills, flags) = remainder.split_at(GROWTH_LEVEL_COUNT);
+        let (growth_fills, remainder) = remainder.split_at(GROWTH_LEVEL_COUNT);
+        let (magnitudes, flags) = remainder.split_at(MAGNITUDE_COUNT);
         let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
-        let (supported_fills, [_, outlier_fill]) = split_supported(growth_fills);
+        let (supported_fills, [_, outlier_fill]) =
+            split_supported(growth_fills, &growth_fills[1..], min_support);
         let outlier_fill = outlier_fill.max(0.0);
         let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
         // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
-        let (supported_fills, [next_fill, second_fill]) = split_supported(shift_fills);
+        let (supported_fills, [next_fill, second_fill]) =
+            split_supported(shift_fills, magnitudes, min_support);
         let outlier_fill = next_fill.abs().min(outlier_fill).max(second_fill.abs());
         let outlier_fill = outlier_fill.copysign(next_fill);
         let shift = sum_levels(supported_fills, &self.shift_widths, outlier_fill);
@@ -199,9 +215,17 @@ fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item = f64> {
 }
 
 /// Returns `fills` up to the level after the highest that has support, and the next two.
-fn split_supported(fills: &[f64]) -> (&[f64], [f64; 2]) {
-    let highest = fills.iter().rposition(|fill| fill.abs() >= MIN_SUPPORT);
-    let count = highest.map_or(1, |index| index + 2).min(fills.len());
+/// `magnitudes` has the mean absolute fill of each level but the first.
+fn split_supported<'a>(
+    fills: &'a [f64],
+    magnitudes: &[f64],
+    min_support: f64,
+) -> (&'a [f64], [f64; 2]) {
+    let has_support = |fill: &f64| fill.abs() >= min_support;
+    let count = match magnitudes.iter().rposition(has_support) {
+        Some(index) => (index + 3).min(fills.len()),
+        None => 1 + usize::from(has_support(&fills[0])),
+    };
     let get_fill = |index| fills.get(index).copied().unwrap_or(0.0);
     (&fills[..count], [count, count + 1].map(get_fill))
 }

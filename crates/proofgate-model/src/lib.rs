@@ -56,7 +56,7 @@ pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;
 pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
-pub use server_step::{StepResult, take_server_step};
+pub use server_step::{StepResult, SumWeights, take_server_step};
 pub use settings::{
     MAX_INLINE_MODEL_BYTES, OptimizerKind, PlanInputs, RULES_VERSION, TrainingSettings,
 };

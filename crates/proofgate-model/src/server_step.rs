@@ -16,7 +16,26 @@ pub struct StepResult {
     pub compact_step: Option<CompactStep>,
 }
 
-/// Applies the mean of the updates whose integer sum is `sum`. `total_weight` is the sum of their banks'
+/// The weights of the banks whose updates are in a sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SumWeights {
+    /// The sum of the weights.
+    pub total: u32,
+    /// An upper bound on each weight.
+    pub max_per_bank: u32,
+}
+
+impl From<u32> for SumWeights {
+    /// Gives each of `bank_count` banks the weight 1.
+    fn from(bank_count: u32) -> Self {
+        Self {
+            total: bank_count,
+            max_per_bank: 1,
+        }
+    }
+}
+
+/// Applies the mean of the updates whose integer sum is `sum`. `bank_weights` has their banks'
 /// weights, or their number. The model's weights take the step of the optimizer, and the statistics the mean.
 ///
 /// The result has the same bytes on every machine, and is always finite. The moments in `state` are
@@ -26,8 +45,10 @@ pub fn take_server_step(
     state: &OptimizerState,
     plan: &TrainingPlan,
     sum: &[i32],
-    total_weight: u32,
+    bank_weights: impl Into<SumWeights>,
 ) -> Result<StepResult, ModelError> {
+    let bank_weights = bank_weights.into();
+    let total_weight = bank_weights.total;
     let [sums, statistics_sum, _] = plan.split_sum(sum, total_weight, total_weight)?;
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
@@ -36,7 +57,7 @@ pub fn take_server_step(
         segment.check_length("the model's statistics", CODE_COUNT * statistics.len())?;
         let (levels, channel_sums) = (Levels::new(&segment), statistics_sum.chunks(CODE_COUNT));
         for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
-            *moments = levels.apply_change(*moments, sums, total_weight);
+            *moments = levels.apply_change(*moments, sums, bank_weights);
         }
     } else if let Some(segment) = &plan.statistics {
         let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;

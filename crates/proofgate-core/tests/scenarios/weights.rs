@@ -440,3 +440,25 @@ fn find_optimizer_after_replacement(version: u32, source_round: Option<u64>) -> 
     resolve_next_round(&mut cluster);
     resolve_next_round(&mut cluster)
 }
+
+#[test]
+fn no_bank_exceeds_the_weight_that_the_server_step_assumes() {
+    let mut announcement = open_round_with_sizes()
+        .get_round()
+        .announcement
+        .statement
+        .clone();
+    for sizes in [&TEN_SIZES[..], &[60_000, 25_000, 12_500, 1_200, 800, 300]] {
+        let (classes, min_participants) = (derive_default_classes(sizes), sizes.len() / 2);
+        announcement.min_participants = min_participants as u32;
+        let subsets = (0..sizes.len() as u32).powerset();
+        for accepted in subsets.filter(|banks| banks.len() >= min_participants) {
+            let weights = list_weights(&classes, &accepted);
+            let derived =
+                announcement.derive_sum_weights(Some(weights.iter().sum()), accepted.len() as u32);
+            assert!(weights.iter().all(|&weight| weight <= derived.max_per_bank));
+            assert!(derived.max_per_bank * announcement.min_participants <= derived.total);
+        }
+    }
+    assert_eq!(announcement.derive_sum_weights(None, 7), 7.into());
+}

@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use proofgate_model::{Dtype, MAX_COORDINATE_BOUND, Model};
+use proofgate_model::{
+    Dtype, MAX_COORDINATE_BOUND, Model, OptimizerState, SumWeights, take_server_step,
+};
 use proptest::prelude::*;
 use rand::RngExt;
 
@@ -10,7 +12,8 @@ use crate::statistics::{Layer, create_model, create_update, read_channels, train
 use crate::support::*;
 
 const SHIFT_LEVEL_COUNT: usize = 18;
-const CODE_COUNT: usize = 56;
+const MAGNITUDE_OFFSET: usize = 54;
+const CODE_COUNT: usize = 73;
 const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
 const ROUND_COUNT: u64 = 30;
 const CHANGE_ROUND: u64 = 12;
@@ -233,6 +236,52 @@ fn column_in_the_wrong_unit_at_one_bank_is_counted_and_omitted() {
     }
 }
 
+/// Returns the channel `[0, 1]` after a round of `banks`, each with its weight and its statistics.
+fn publish_channel(banks: &[(u32, [f64; 2])]) -> [f64; 2] {
+    let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
+    let mut sum = vec![0; training.encode(&vec![0.0].into()).len()];
+    for &(weight, channel) in banks {
+        let values = training.encode(&create_update(&training.model, &[channel]));
+        for (total, value) in sum.iter_mut().zip(values) {
+            *total += weight.cast_signed() * i32::from(value);
+        }
+    }
+    let weights = SumWeights {
+        total: banks.iter().map(|bank| bank.0).sum(),
+        max_per_bank: banks.iter().map(|bank| bank.0).max().unwrap(),
+    };
+    let (plan, state) = (training.resolve_plan(), OptimizerState::default());
+    let result = take_server_step(&training.model, &state, &plan, &sum, weights).unwrap();
+    read_channels(&result.model)[0]
+}
+
+#[test]
+fn far_change_of_a_bank_with_a_third_of_the_weight_needs_a_second_bank() {
+    for weights in [&[9, 9, 9, 1, 1, 1][..], &[1, 1, 1]] {
+        let mut banks = Vec::from_iter(weights.iter().map(|&weight| (weight, [0.0, 1.0])));
+        banks[0].1 = [1e8, 1e18];
+        assert_eq!(publish_channel(&banks), [0.0, 1.0]);
+        banks[1].1 = banks[0].1;
+        let share = f64::from(2 * weights[0]) / f64::from(weights.iter().sum::<u32>());
+        let [mean, variance] = publish_channel(&banks);
+        assert_near(mean / 1e8, share, 1e-3);
+        assert_near(variance / 1e18, share, 1e-3);
+    }
+}
+
+#[test]
+fn far_shifts_in_opposite_directions_have_the_plain_mean() {
+    for (shifts, expected) in [
+        ([10, 10, 10, -10, 0, 0, 0, 0, 0, 0], 2.0),
+        ([10, 10, 10, 10, 10, 10, -10, -10, -10, -10], 2.0),
+        // One bank is far from all others. It counts as unchanged, and cancels no support.
+        ([10, 10, 10, -10_000, 0, 0, 0, 0, 0, 0], 3.0),
+    ] {
+        let banks = shifts.map(|shift| (1, [f64::from(shift), 1.0]));
+        assert_near(publish_channel(&banks)[0], expected, 1e-3);
+    }
+}
+
 #[test]
 fn variance_that_drops_at_all_banks_admits_no_wrong_unit() {
     let outcomes = train_rounds(LAYERS[0], [10, 1], |round, bank| {
@@ -360,6 +409,8 @@ fn server_step_matches_its_specification() {
         for (codes, channel) in values[1..].chunks_mut(CODE_COUNT).zip(channels) {
             codes[..4].copy_from_slice(&channel.1.map(get_code));
             codes[SHIFT_LEVEL_COUNT..][..4].copy_from_slice(&channel.2.map(get_code));
+            let magnitudes = channel.1.map(|count| get_code(count).abs());
+            codes[MAGNITUDE_OFFSET..][..3].copy_from_slice(&magnitudes[1..]);
             codes[CODE_COUNT - 2..].copy_from_slice(&channel.3.map(get_code));
         }
     }

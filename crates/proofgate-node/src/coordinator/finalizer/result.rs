@@ -87,8 +87,8 @@ fn apply_and_evaluate(
 ) -> anyhow::Result<(StepResult, Evaluation)> {
     let plan = &announcement.plan;
     let values = aggregate.get_values();
-    let total_weight = aggregate.get_total_weight().unwrap_or(participant_count);
-    let next = take_server_step(&model, &optimizer_state, plan, values, total_weight)
+    let weights = announcement.derive_sum_weights(aggregate.get_total_weight(), participant_count);
+    let next = take_server_step(&model, &optimizer_state, plan, values, weights)
         .and_then(|next| next.equalize_tensors(settings.get_version(), &model, values))
         .context("cannot apply the aggregate")?;
     let evaluation =
