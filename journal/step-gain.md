@@ -69,3 +69,5 @@ default is over a quarter of the roster. That norm is nearer to the median, so t
 With just `min_participants` banks in a round, the upper norm is the median, and there is no gain. False norms still move both ranks among the honest norms, as they do without sizes for the median.
 
 Taking the lower third as the denominator would have kept the gain in such rounds, but a quarter could then raise it with norms of zero.
+
+On clusters, over five seeds: ten banks 0.8408, with LoRA 0.8081, with two light attackers 0.8481; ten equal ones 0.8343; 100 banks 0.8395, against 0.8400 under version 2.
