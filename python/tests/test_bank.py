@@ -67,9 +67,8 @@ def test_a_bank_that_is_behind_the_retention_continues_with_the_open_round(creat
     with pytest.raises(proofgate.LateError):
         expired_round.submit(WEIGHTS)
     open_round = next(rounds)
-    with pytest.raises(proofgate.ProofgateError, match="already sent in round 1"):
-        open_round.submit(WEIGHTS)
-    assert open_round.submit({"weights": np.full(4, 0.1)}).round_number == 5
+    # Round 1 was never sealed, so its update may be sent again.
+    assert open_round.submit(WEIGHTS).round_number == 5
 
 
 def test_a_subnormal_weight_survives_the_flush_mode_of_pytorch(create_cluster):

@@ -23,7 +23,7 @@ use proofgate_proto::{
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
-    ReceiptFile, Round, SendOptions, Session, Update,
+    Round, SendOptions, Session, Update,
     deadline::prepare_connections,
     delivery::ModelHolder,
     fingerprint::UpdateFingerprint,
@@ -298,6 +298,12 @@ impl Bank {
             return Err(refusal.into());
         }
         let result = (self.send_with_options(prepared, SendOptions::default())).await;
+        if let Err(Error::Refused(
+            Refusal::CommitmentConflict { .. } | Refusal::AlreadyAccepted { .. },
+        )) = result
+        {
+            Box::pin(self.recover_receipt(round)).await?;
+        }
         if result.is_err()
             && let Some(accepted) = self.find_receipt(round).await
         {
@@ -357,11 +363,7 @@ impl Bank {
                     receipt: *receipt,
                     clipping: prepared.clipping,
                 };
-                let file = ReceiptFile {
-                    accepted: accepted.clone(),
-                    committee_changes: session.get_committees().get_changes_after(0).to_vec(),
-                };
-                self.access_store(|store| store.save_receipt(file)).await?;
+                self.save_receipt(accepted.clone()).await?;
                 self.check_given_update(prepared, accepted).await
             }
             Outcome::Refused(refusal) => Err(refusal.into()),

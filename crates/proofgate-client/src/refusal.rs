@@ -11,14 +11,14 @@ use std::{
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, BankSigned, Commitment, Committee, CommitteeChain, Digest, Endorsed, Header, Refusal,
-    RefusalNotice, Signed, Statement, Violation,
+    BankId, BankSigned, Commitment, Committee, CommitteeChain, Digest, Endorsed, Header, Principal,
+    Refusal, RefusalNotice, Signed, Statement, Violation,
 };
 use proofgate_proto::{
     FileError,
-    bank::{SignRefusal, SignRevocation},
+    bank::{RelayRefusal, SignRefusal, SignRevocation},
 };
-use proofgate_transport::{Endpoint, Rpc, Status, run_hedged};
+use proofgate_transport::{Code, Endpoint, Rpc, Status, run_hedged};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -123,7 +123,7 @@ impl Session {
         let scope = get_header_scope(&header.statement);
         // The coordinators that the bank knows may have been replaced, all but the one that has answered.
         let result = tokio::select! {
-            result = Box::pin(self.obtain_signed_refusal(request, scope)) => result,
+            result = Box::pin(self.obtain_signed_refusal(request, scope, Some(header))) => result,
             () = Box::pin(self.wait_for_committee_change()) => return None,
         };
         if result.is_err() {
@@ -146,7 +146,9 @@ impl Session {
             identity.get_public_key(),
         );
         let scope = (expected.round, expected.bank, expected.subject);
-        self.obtain_signed_refusal(SignRevocation, scope).await.ok()
+        self.obtain_signed_refusal(SignRevocation, scope, None)
+            .await
+            .ok()
     }
 
     /// Prefers the next coordinator, after an answer that no other has confirmed.
@@ -154,13 +156,16 @@ impl Session {
         self.0.preferred_index.fetch_add(1, Relaxed);
     }
 
-    /// Saves the notices with which two coordinators answer `request`.
+    /// Saves the notices with which two coordinators answer `request`. If it is about `header`, a coordinator
+    /// that cannot be reached is asked through the preferred one.
     async fn obtain_signed_refusal(
         &self,
         request: impl Rpc<Response = Option<Signed<RefusalNotice>>> + Clone,
         scope: NoticeScope,
+        header: Option<&Arc<BankSigned<Header>>>,
     ) -> Result<Refusal, Status> {
         let coordinators = self.list_coordinators(None);
+        let preferred = &coordinators[0].1.clone();
         // While a silent coordinator keeps this call open, those that have failed are asked again.
         let due = &Mutex::new(VecDeque::from_iter(
             coordinators.into_iter().map(|(_, it)| it),
@@ -169,7 +174,19 @@ impl Session {
         let attempts = std::iter::from_fn(move || {
             let (endpoint, request) = (due.lock().pop_front()?, request.clone());
             Some(async move {
-                let result = self.request_notice(&endpoint, request, scope).await;
+                let signer = endpoint.principal;
+                let mut result = self.request_notice(&endpoint, request, signer, scope).await;
+                let is_unreachable = (result.as_ref()).is_err_and(|it| {
+                    matches!(it.code(), Code::Unavailable | Code::DeadlineExceeded)
+                });
+                if let Some(header) = header.filter(|_| is_unreachable && endpoint != *preferred) {
+                    let request = RelayRefusal {
+                        header: header.clone(),
+                        signer: signer.id,
+                    };
+                    let relayed = self.request_notice(preferred, request, signer, scope).await;
+                    result = relayed.or(result);
+                }
                 result.inspect_err(|_| failed.lock().push(endpoint))
             })
         });
@@ -201,13 +218,14 @@ impl Session {
         &self,
         endpoint: &Endpoint,
         request: impl Rpc<Response = Option<Signed<RefusalNotice>>>,
+        signer: Principal,
         scope: NoticeScope,
     ) -> Result<Signed<RefusalNotice>, Status> {
         let call = (self.0.client).call_monitored(endpoint, request, HEDGE_DELAY, CALL_TIMEOUT);
-        let notice = (call.await?)
-            .ok_or_else(|| Status::not_found(format!("{} has no refusal", endpoint.principal)))?;
+        let notice =
+            (call.await?).ok_or_else(|| Status::not_found(format!("{signer} has no refusal")))?;
         let statement = &notice.statement;
-        let is_valid = notice.signer == endpoint.principal
+        let is_valid = notice.signer == signer
             && (statement.round, statement.bank, statement.subject) == scope
             && self.get_committees().verify_refusal(&notice).is_ok();
         is_valid.then_some(notice).ok_or_else(|| {

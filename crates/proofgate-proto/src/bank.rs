@@ -37,6 +37,8 @@ define_rpcs! {
     Commit -> Result<(), Refusal>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Submit -> Progress, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, MIB;
     SignRefusal -> Option<Signed<RefusalNotice>>, [Bank], MAX_COMMITMENT_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RelayRefusal -> Option<Signed<RefusalNotice>>, [Bank, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    HasLeftUnsealed -> bool, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     GetRevocation -> Revocation, [Bank], SMALL_MESSAGE_BYTES, MIB;
     SignRevocation -> Option<Signed<RefusalNotice>>, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -142,6 +144,23 @@ pub struct SignRefusal {
     pub header: Arc<BankSigned<Header>>,
     /// The commitment that was sent with it.
     pub commitment: Option<Arc<BankSigned<Commitment>>>,
+}
+
+/// Asks a coordinator for the refusal of a header by another one, which the bank cannot reach; `None` if that one
+/// has none.
+#[derive(Clone, Debug)]
+pub struct RelayRefusal {
+    /// The header.
+    pub header: Arc<BankSigned<Header>>,
+    /// The id of the coordinator that signs.
+    pub signer: u32,
+}
+
+/// Asks whether a coordinator has moved past a round, and is certain that it has not sealed it.
+#[derive(Clone, Copy, Debug)]
+pub struct HasLeftUnsealed {
+    /// The round.
+    pub round: u64,
 }
 
 /// Asks for the operators' chain, oldest order first. This is a linearizable read.

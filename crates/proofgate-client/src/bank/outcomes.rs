@@ -5,13 +5,13 @@
 
 use std::{sync::Arc, time::Instant};
 
-use proofgate_core::{Digest, Refusal, Statement};
+use proofgate_core::{Digest, Outcome, Refusal, Statement};
 use proofgate_model::Model;
 use tokio::time::timeout;
 
 use super::Bank;
 use crate::{
-    Accepted, CertifiedRound, Error, PreparedSubmission, Update,
+    Accepted, CertifiedRound, Error, PreparedSubmission, ReceiptFile, Update,
     fingerprint::UpdateFingerprint,
     refusal::{CALL_TIMEOUT, list_refusals},
     revocation::is_denial,
@@ -34,6 +34,28 @@ impl Bank {
             let is_own = receipt.get_round() == round && receipt.acceptance.bank == self.get_id();
             (is_own && file.verify(&committees).is_ok()).then_some(file.accepted)
         }))
+    }
+
+    pub(super) async fn save_receipt(&self, accepted: Accepted) -> Result<(), Error> {
+        let committees = self.0.session.get_committees();
+        let file = ReceiptFile {
+            accepted,
+            committee_changes: committees.get_changes_after(0).to_vec(),
+        };
+        Ok(self.access_store(|store| store.save_receipt(file)).await?)
+    }
+
+    /// Stores the receipt of an earlier submission of `round` that the state directory has lost, as in a power
+    /// loss without directory syncs, if the service has one.
+    pub(super) async fn recover_receipt(&self, round: u64) -> Result<(), Error> {
+        let outcomes = self.0.session.get_outcomes(round).await;
+        for (_, outcome) in outcomes.unwrap_or_default() {
+            if let Some(Outcome::Accepted(receipt)) = outcome {
+                let (receipt, clipping) = (*receipt, None);
+                self.save_receipt(Accepted { receipt, clipping }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the stored refusal of a submission that this bank has prepared for `round`, unless the

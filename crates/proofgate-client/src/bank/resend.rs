@@ -1,11 +1,19 @@
 //! Keeps a bank from sending one update in two rounds whose sums may both become known. The same updates
 //! without one bank's would reveal that bank's.
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{AbortReason, Announcement, Digest, Refusal, RoundResult};
-use proofgate_proto::FileError;
+use proofgate_proto::{FileError, bank::HasLeftUnsealed, get_endpoint};
+use tokio::time::{sleep, timeout};
 
 use super::Bank;
-use crate::{Error, fingerprint::UpdateFingerprint, storage::Store};
+use crate::{
+    Error,
+    failover::{compute_backoff, is_permanent},
+    fingerprint::UpdateFingerprint,
+    refusal::CALL_TIMEOUT,
+    storage::Store,
+};
 
 impl Bank {
     /// Checks that the update with `fingerprint` may be sent in the round of `announcement`.
@@ -57,6 +65,33 @@ impl Bank {
         Ok(base.model.hash == model)
     }
 
+    /// Returns whether a majority of the coordinators of `round` says that it has not sealed it. Nothing is
+    /// unmasked without the seal of a majority, and the two would have an honest member in common.
+    async fn is_unsealed(&self, round: u64) -> bool {
+        let (session, committees) = (&self.0.session, self.0.session.get_committees());
+        let committee = committees.get_for_round(round);
+        let ask = async |member| {
+            let (endpoint, request) = (get_endpoint(member), HasLeftUnsealed { round });
+            for failure_count in 0.. {
+                match (session.get_client().call(&endpoint, request, CALL_TIMEOUT)).await {
+                    Ok(is_unsealed) => return is_unsealed,
+                    Err(status) if is_permanent(&status) => break,
+                    Err(_) => sleep(compute_backoff(failure_count)).await,
+                }
+            }
+            false
+        };
+        let mut answers = FuturesUnordered::from_iter(committee.members.iter().map(ask));
+        let count_answers = async {
+            let mut missing_count = committee.get_majority();
+            while (1..=answers.len()).contains(&missing_count) {
+                missing_count -= usize::from(answers.next().await == Some(true));
+            }
+            missing_count == 0
+        };
+        timeout(CALL_TIMEOUT, count_answers).await == Ok(true)
+    }
+
     /// Returns whether two coordinators have signed that the published `round` lacks this bank's update.
     async fn is_left_out(&self, round: u64) -> Result<bool, Error> {
         let refusal = self.load_refusal(round).await?;
@@ -69,8 +104,8 @@ impl Bank {
         let session = &self.0.session;
         let certificates = session.list_certificates(round, round).await?;
         Ok(match certificates[0].statement.result {
-            // Only an operator's abort can follow the seal, and no signature shows that it did not.
-            RoundResult::Aborted(AbortReason::Operator { .. }) => true,
+            // Only an operator's abort can follow the seal.
+            RoundResult::Aborted(AbortReason::Operator { .. }) => !self.is_unsealed(round).await,
             RoundResult::Aborted(_) => false,
             RoundResult::Published(_) if self.is_left_out(round).await? => false,
             // Without a replacement the steps have added up to zero, as in a test with empty updates.

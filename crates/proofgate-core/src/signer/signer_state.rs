@@ -35,3 +35,11 @@ pub struct Signer {
     /// The last round that may be sealed, while an eviction is about to freeze the signer.
     pub(super) seal_limit: Option<u64>,
 }
+
+impl Signer {
+    /// Returns the round of the record, and whether the signer has sealed it. It seals no earlier round.
+    pub fn get_seal_state(&self) -> (u64, bool) {
+        let signed_state = &self.record.signed_state;
+        (signed_state.round, signed_state.is_sealed)
+    }
+}

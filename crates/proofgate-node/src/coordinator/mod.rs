@@ -25,6 +25,7 @@ mod model_orders;
 mod model_parts;
 mod operator_api;
 mod proof_copies;
+mod refusal_relay;
 mod rejoin;
 mod retained;
 mod revocation;
@@ -57,6 +58,7 @@ use self::{
     mask_sums::MaskSums,
     operator_api::OperatorApi,
     proof_copies::ProofCopier,
+    refusal_relay::RefusalRelay,
     rejoin::{Rejoiner, check_own_keys},
     revocation::RevocationApi,
     round_reads::RoundReads,
@@ -272,6 +274,11 @@ fn add_client_routes(
         status,
     });
     let router = revocation_api.add_routes(delivery.add_routes(intake.add_routes(router)));
+    let refusal_relay = Arc::new(RefusalRelay {
+        node: node.clone(),
+        replica: replica.clone(),
+    });
+    let router = refusal_relay.add_routes(router);
     let bank_api = Arc::new(BankApi {
         replica: replica.clone(),
         applied: applied.clone(),

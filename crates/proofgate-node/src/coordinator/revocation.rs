@@ -2,12 +2,19 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{BankId, Outcome, Refusal, RefusalNotice, Signed, state::ClusterState};
+use proofgate_core::{
+    BankId, Outcome, Refusal, RefusalNotice, Signed,
+    state::{AttemptStatus, ClusterState},
+};
 use proofgate_proto::bank::{GetRevocation, Revocation, SignRevocation};
 use proofgate_transport::{Peer, Router, Status};
 
 use super::enrollment::has_former_key;
-use crate::{history::History, node::Node, raft::Replica};
+use crate::{
+    history::History,
+    node::{Node, to_retry},
+    raft::Replica,
+};
 
 pub(super) struct RevocationApi {
     pub node: Arc<Node>,
@@ -29,7 +36,7 @@ async fn get_revocation(
     request: GetRevocation,
 ) -> Result<Revocation, Status> {
     api.replica.catch_up().await?;
-    Ok(find_revocation(&api, &peer, &request))
+    find_revocation(&api, &peer, &request)
 }
 
 async fn sign_revocation(
@@ -48,26 +55,32 @@ fn is_revoked(state: &ClusterState, peer: &Peer) -> bool {
     (state.roster.exclusions).is_revoked(peer.principal, peer.public_key)
 }
 
-fn find_revocation(api: &RevocationApi, peer: &Peer, request: &GetRevocation) -> Revocation {
+fn find_revocation(
+    api: &RevocationApi,
+    peer: &Peer,
+    request: &GetRevocation,
+) -> Result<Revocation, Status> {
     let (state, bank) = (&api.replica.applied.read(), BankId(peer.principal.id));
     if !is_revoked(state, peer) {
-        return Revocation::NotRevoked;
+        return Ok(Revocation::NotRevoked);
     }
     // A revoked key learns nothing about what its successor sends.
     let own_header = request.header.as_ref().filter(|header| {
         (header.statement.bank, header.key) == (bank, peer.public_key) && header.verify().is_ok()
     });
-    let outcome = own_header.and_then(|header| {
-        let ledger = &state.get_round(header.statement.round).ok()?.ledger;
-        match ledger.find_attempt(header.statement.compute_id()) {
-            Some(attempt) => ledger.get_outcome(attempt),
-            // The log admits no header with a revoked key, so this one is absent for good.
-            None => {
-                let refusal = Refusal::RevokedBank { bank };
-                (api.history).record_refusal(header.statement.round, peer, &refusal);
-                Some(Outcome::Refused(refusal))
-            }
-        }
-    });
-    Revocation::Revoked(outcome)
+    let round = own_header.and_then(|header| state.get_round(header.statement.round).ok());
+    let Some((header, round)) = own_header.zip(round) else {
+        return Ok(Revocation::Revoked(None));
+    };
+    let Some(attempt) = round.ledger.find_attempt(header.statement.compute_id()) else {
+        // The log admits no header with a revoked key, so this one is absent for good.
+        let refusal = Refusal::RevokedBank { bank };
+        (api.history).record_refusal(header.statement.round, peer, &refusal);
+        return Ok(Revocation::Revoked(Some(Outcome::Refused(refusal))));
+    };
+    let outcome = round.ledger.get_outcome(attempt);
+    if outcome.is_none() && matches!(attempt.status, AttemptStatus::Accepted { .. }) {
+        return Err(to_retry("the receipt of the submission is not signed yet"));
+    }
+    Ok(Revocation::Revoked(outcome))
 }

@@ -7,7 +7,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -22,6 +22,7 @@ use proofgate_core::{
     state::{ClusterState, Subject},
 };
 use proofgate_proof::{KeyError, SecretKey};
+use proofgate_proto::bank::HasLeftUnsealed;
 use proofgate_transport::{Peer, Router, Status};
 use zeroize::Zeroizing;
 
@@ -84,6 +85,8 @@ pub(super) struct StoredSigner {
     write_turn: Arc<tokio::sync::Mutex<()>>,
     /// The number of certificates and committee changes whose log entries no crash can undo.
     synced_history_length: AtomicUsize,
+    /// The signer has sealed no later round. It changes only while `signer` is locked.
+    last_sealed_round: AtomicU64,
     pacer: Mutex<RoundPacer>,
     /// The origin of the pacer's time.
     opened_at: Instant,
@@ -120,9 +123,17 @@ impl StoredSigner {
             signing_key: node.identity.get_signing_key().clone(),
             wrapping_key,
         };
+        let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
+        let signer = Signer::new(keys, &node.consortium, record);
+        // The record says nothing of earlier rounds, and none was kept before the charter.
+        let (round, is_sealed) = signer.get_seal_state();
+        let charter = node.consortium.get_charter();
+        let first_round = charter.map_or(u64::MAX, |charter| charter.first_round);
+        let first_unsealed_round = round.saturating_add(is_sealed.into()).max(first_round);
         Ok(Self {
-            wrapping_key: PublicKey(keys.wrapping_key.get_public_key()),
-            signer: Mutex::new(Signer::new(keys, &node.consortium, record)),
+            wrapping_key,
+            signer: Mutex::new(signer),
+            last_sealed_round: first_unsealed_round.saturating_sub(1).into(),
             file,
             synced_revision: Mutex::new(None),
             write_turn: Arc::default(),
@@ -138,6 +149,22 @@ impl StoredSigner {
 
     pub fn summarize_record(&self) -> RecordSummary {
         self.signer.lock().summarize_record()
+    }
+
+    /// Runs `step`, and notes a seal that it has signed.
+    fn run_step<T>(&self, step: impl FnOnce(&mut Signer) -> T) -> T {
+        let mut signer = self.signer.lock();
+        let output = step(&mut signer);
+        if let (round, true) = signer.get_seal_state() {
+            self.last_sealed_round.fetch_max(round, Relaxed);
+        }
+        output
+    }
+
+    /// Returns whether the signer has moved past `round`, and is certain that it has not sealed it.
+    fn has_left_unsealed(&self, round: u64) -> bool {
+        let signer = self.signer.lock();
+        self.last_sealed_round.load(Relaxed) < round && round < signer.get_seal_state().0
     }
 
     fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
@@ -216,7 +243,7 @@ impl LocalSigner {
         &self,
         step: impl FnOnce(&mut Signer, &ClusterState) -> Result<T, Denial>,
     ) -> Result<T, Status> {
-        let output = step(&mut self.stored.signer.lock(), &self.applied.read());
+        let output = (self.stored).run_step(|signer| step(signer, &self.applied.read()));
         output.map_err(|denial| self.report_denial(denial))
     }
 
@@ -257,15 +284,22 @@ impl LocalSigner {
     }
 
     pub fn add_routes(&self, router: Router) -> Router {
-        router.route(
-            &Arc::new(self.clone()),
-            |signer: Arc<Self>, peer: Peer, request| async move {
-                signer
-                    .attribute_to(peer.principal)
-                    .sign_logged(request)
-                    .await
-            },
-        )
+        router
+            .route(
+                &Arc::new(self.clone()),
+                |signer: Arc<Self>, peer: Peer, request| async move {
+                    signer
+                        .attribute_to(peer.principal)
+                        .sign_logged(request)
+                        .await
+                },
+            )
+            .route(
+                &self.stored,
+                |stored: Arc<StoredSigner>, _, HasLeftUnsealed { round }| async move {
+                    Ok(stored.has_left_unsealed(round))
+                },
+            )
     }
 
     pub async fn sign_logged(

@@ -1,8 +1,11 @@
 //! Ingest nodes and whole sites are lost, before and after their bodies are folded into the durable sum.
 
-use proofgate_core::{AbortReason, Role, closing::RoundWait};
+use std::sync::Arc;
 
-use crate::support::{ANY_NODE, Cluster, Setup, wait_until};
+use proofgate_core::{AbortReason, BankId, Role, closing::RoundWait, state::Operation};
+use tokio::sync::Notify;
+
+use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
 
 pub async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
     wait_until("a fold", async || {
@@ -172,4 +175,31 @@ async fn share_only_sum(is_restarted: bool) {
     round.expect_receipts(&honest).await;
     round.expect_publication().await;
     cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn bank_that_is_revoked_after_its_acceptance_gets_the_receipt() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let bank = cluster.nodes.open_bank(BankId(8)).unwrap();
+    let training_round = bank.await_round(0).await.unwrap();
+    let denied = Arc::new(Notify::new());
+    let notifier = denied.clone();
+    (bank.get_session()).set_observer(Arc::new(move |observation| {
+        if observation.path.ends_with("/GetRevocation") {
+            notifier.notify_one();
+        }
+    }));
+
+    // No receipt is signed before its update is folded.
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    let revoke = async {
+        round.wait_for_acceptances(1).await;
+        cluster.operate(Operation::Revoke(BankId(8).into())).await;
+        run_with_timeout("the denial", denied.notified()).await;
+        cluster.disarm_failpoint(ANY_NODE, "fold");
+    };
+    let submit = bank.submit(&training_round, vec![1_i16; 1_024]);
+    let (accepted, ()) = tokio::join!(run_with_timeout("a receipt", submit), revoke);
+    assert_eq!(accepted.unwrap().receipt.get_round(), 1);
 }

@@ -23,6 +23,7 @@ mod page;
 mod releases;
 mod repeated_submit;
 mod replacement;
+mod resends;
 mod retention;
 mod rounds;
 mod setup;

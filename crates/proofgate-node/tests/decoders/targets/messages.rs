@@ -22,7 +22,7 @@ macro_rules! list_rpcs {
 pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     bank::SignRefusal, bank::ListOrders, operator::FindOrder, operator::GetChainHead, operator::SignCharter,
     bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::GetRevocation, bank::AwaitCertificate,
-    bank::SignRevocation, proofgate_proto::link_probe::GetRoundRequirements,
+    bank::SignRevocation, bank::RelayRefusal, bank::HasLeftUnsealed, proofgate_proto::link_probe::GetRoundRequirements,
     proofgate_proto::link_probe::ProbeDownload, proofgate_proto::link_probe::ProbeUpload,
     bank::ListCertificates, bank::GetAnnouncement, proofgate_proto::upload::Upload,
     proofgate_proto::blob::ReadBlob, proofgate_proto::blob::SubscribeToResult, rpc::PushResult, bank::ReadProof,

@@ -1,0 +1,15 @@
+# An honest bank was refused after every operator's abort
+
+**Found by:** a reading of the journal.
+
+**Symptom:** The library refused the same weights, also if the round was never sealed. A model tester showed that banks with deterministic training then stop the cluster for good.
+
+**Cause:** No certificate says whether an aborted round was sealed.
+
+**Fix:** The bank asks the coordinators of that round. Each signer answers whether it has left the round without sealing it, and the bank sends if a majority says so: a seal needs a majority too. A signed refusal in a published round, and a submission for a round that is known to have ended, are no reason to refuse either.
+
+**Rejected:** a flag in the certificate would change a canonical encoding, which earlier banks could not read. The replicated state is no evidence, since a lying leader can fork it.
+
+**Cost:** one call to each coordinator before such a resend. A signer knows only its record's round after a restart, and says no for earlier ones.
+
+**Test:** `resends::an_update_is_sent_again_after_the_abort_of_a_round_that_was_never_sealed` in the tests of operations. `eviction::bank_refuses_to_repeat_the_update_of_an_aborted_sealed_round` covers the other answer.
