@@ -26,7 +26,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
 
 impl Session {
-    pub(crate) fn record_deadline(&self, round: u64, time: Instant) {
+    pub(crate) fn record_deadline(&self, round: u64, time: Instant, min_upload_rate: u32) {
         let is_header_logged =
             (self.0.deadline.lock()).is_some_and(|it| it.round == round && it.is_header_logged);
         let lead_time = compute_broadcast_lead_time(self.find_round_trip().unwrap_or_default());
@@ -35,6 +35,7 @@ impl Session {
             time,
             lead_time,
             is_header_logged,
+            min_upload_rate,
         });
     }
 

@@ -333,7 +333,7 @@ impl Session {
             }
         };
         self.observe(endpoint, started_at, request, &result);
-        let response = result?;
+        let mut response = result?;
         self.record_response_time(started_at.elapsed(), schedule.wait);
         if let Err(cause) = check(&response) {
             self.record_cause(format!(
@@ -351,6 +351,7 @@ impl Session {
             };
             sleep_until((started_at + min_duration).into()).await;
         }
+        request.subtract_age(&mut response, started_at.elapsed());
         Ok(response)
     }
 }

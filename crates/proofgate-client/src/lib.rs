@@ -48,6 +48,7 @@ mod subscription;
 mod timing;
 mod update;
 mod upload;
+mod upload_flow;
 mod upload_record;
 mod upload_targets;
 

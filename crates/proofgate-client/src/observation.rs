@@ -1,6 +1,9 @@
 //! The record of what each node answered.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use proofgate_core::{Digest, Outcome, Principal, Refusal};
 use proofgate_proto::{bank::*, operator::*, upload::*};
@@ -64,6 +67,28 @@ pub(crate) trait Request: Rpc + Clone {
 
     /// Sets the wait of a long poll. Other requests have none.
     fn set_wait_ms(&mut self, _wait_ms: u32) {}
+
+    /// Corrects the times in the response to a call that took `_duration` for their age.
+    fn subtract_age(&self, _response: &mut Self::Response, _duration: Duration) {}
+}
+
+impl Request for GetRound {
+    fn to_answer<'a>(&'a self, response: &'a RoundInfo) -> Answer<'a> {
+        Answer::GetRound(self, response)
+    }
+
+    fn set_wait_ms(&mut self, wait_ms: u32) {
+        self.wait_ms = wait_ms;
+    }
+
+    /// Any part of the call in which the coordinator did not hold the request may have followed its answer.
+    fn subtract_age(&self, response: &mut RoundInfo, duration: Duration) {
+        if let Some(current) = &mut response.current {
+            let waited_ms = current.waited_ms.unwrap_or(self.wait_ms.into());
+            let age_ms = (duration.as_millis() as u64).saturating_sub(waited_ms);
+            current.remaining_ms = current.remaining_ms.saturating_sub(age_ms);
+        }
+    }
 }
 
 macro_rules! implement_request {
@@ -82,7 +107,7 @@ macro_rules! implement_request {
 }
 
 implement_request!(
-    observed: GetRound.wait_ms, Commit, Submit.wait_ms, Upload, GetOutcomes, AwaitCertificate.wait_ms;
+    observed: Commit, Submit.wait_ms, Upload, GetOutcomes, AwaitCertificate.wait_ms;
     other: GetRevocation, ListCertificates, GetAnnouncement, GetChainHead, ListOrders, SignCharter, Operate, LoadModel, GetStatus, GetAdministration,
     GetRoundDetail, ListBankOutcomes
 );

@@ -309,4 +309,6 @@ pub(crate) struct Deadline {
     /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
     pub(crate) lead_time: Duration,
     pub(crate) is_header_logged: bool,
+    /// The round's setting of that name, which determines the body window.
+    pub(crate) min_upload_rate: u32,
 }

@@ -7,10 +7,10 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, CoordinatorId, Header, Principal, Role,
-    timeouts::{DIAL_INTERVAL, STALL_TIMEOUT},
+    timeouts::{DIAL_INTERVAL, STALL_TIMEOUT, compute_window_at_rate},
 };
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
-use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
+use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
 use tokio::{
     sync::{Notify, watch},
@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
+    upload_flow::{CallProgress, Flow, RateSampler},
     upload_record::UploadRecord,
     upload_targets::{NextStep, UploadTargets},
 };
@@ -72,23 +73,6 @@ struct UploadState {
     denial_count: u32,
     /// The number of connections that were replaced although statuses arrived on them.
     blocked_connection_count: u32,
-}
-
-/// What one call has sent and heard.
-#[derive(Clone, Copy, Default)]
-struct CallProgress {
-    has_status: bool,
-    credit: Credit,
-    /// The end of the bytes that the call has read from the body.
-    sent_bytes: u64,
-}
-
-impl CallProgress {
-    /// Returns whether bytes that were sent have not reached the node for `timeout`, although its statuses arrive.
-    fn is_blocked(&self, timeout: Duration) -> bool {
-        let idle_time = Duration::from_millis(self.credit.idle_ms.into());
-        idle_time >= timeout && self.credit.received_bytes < self.sent_bytes
-    }
 }
 
 struct CallReader<'a> {
@@ -300,7 +284,8 @@ impl BankUpload<'_> {
             round_trip: connection.get_round_trip(),
             may_send: is_first || self.body.len() <= EAGER_BYTES,
         };
-        let mut confirmed_offset = 0;
+        let (mut confirmed_offset, mut observed_at) = (0, Instant::now());
+        let mut sampler = RateSampler::default();
         let observe = |status: &UploadStatus| {
             let (start_offset, end_offset) = match status {
                 UploadStatus::InProgress { credit, .. } => {
@@ -310,21 +295,60 @@ impl BankUpload<'_> {
             };
             let byte_count = end_offset.saturating_sub(start_offset.max(confirmed_offset));
             confirmed_offset = confirmed_offset.max(end_offset);
-            self.record.lock().record_status(byte_count);
+            self.record.lock().record_status(byte_count, end_offset);
             let UploadStatus::InProgress { credit, partners } = status else {
                 return;
             };
-            (self.state.lock().targets).record_status(node, *credit, partners, Instant::now());
-            self.changed.notify_one();
             progress.send_modify(|progress| {
                 (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
             });
+            let (latest, now) = (*progress.borrow(), Instant::now());
+            let elapsed = now - std::mem::replace(&mut observed_at, now);
+            let rate = sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT));
+            let flow = if latest.is_blocked(self.get_idle_timeout(&connection)) {
+                // An outage is no evidence of a slow path.
+                sampler = RateSampler::default();
+                Some(Flow::Blocked)
+            } else if rate.is_some_and(|rate| self.should_move(end_offset, rate)) {
+                Some(Flow::TooSlow)
+            } else {
+                (byte_count > 0).then_some(Flow::Advancing)
+            };
+            let targets = &mut self.state.lock().targets;
+            if let Some(flow) = flow {
+                targets.record_flow(node, flow);
+            }
+            targets.record_status(node, *credit, partners, now);
+            self.changed.notify_one();
         };
         tokio::select! {
             biased;
             result = call_upload(client, target, request, reader, observe) => result,
             never = self.replace_when_stalled(node, &connection, progress.subscribe()) => match never {},
         }
+    }
+
+    /// Returns whether to try another node, because the bytes after `offset` would miss the body window at `rate`.
+    /// It is true once per submission, since the bank's own link may be the cause.
+    fn should_move(&self, offset: u64, rate: f64) -> bool {
+        let deadline = *self.session.0.deadline.lock();
+        let Some(deadline) = deadline.filter(|it| it.round == self.header.statement.round) else {
+            return false;
+        };
+        let window_end =
+            deadline.time + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
+        let remaining = window_end.saturating_duration_since(Instant::now());
+        let remaining_bytes = (self.body.len() as u64).saturating_sub(offset);
+        rate < f64::from(deadline.min_upload_rate)
+            && rate * remaining.as_secs_f64() < remaining_bytes as f64
+            && !std::mem::replace(&mut self.record.lock().has_left_slow_path, true)
+    }
+
+    /// Returns how long the node may wait for bytes that were sent on `connection`.
+    fn get_idle_timeout(&self, connection: &ConnectionHandle<'_>) -> Duration {
+        let doubling_count = self.state.lock().blocked_connection_count;
+        (STALL_TIMEOUT + connection.get_round_trip())
+            * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT))
     }
 
     /// Replaces `connection` once it stalls in either direction, which fails its call.
@@ -343,9 +367,7 @@ impl BankUpload<'_> {
                 connection.replace_if_silent().await;
                 continue;
             }
-            let doubling_count = self.state.lock().blocked_connection_count;
-            let idle_timeout = (STALL_TIMEOUT + connection.get_round_trip())
-                * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+            let idle_timeout = self.get_idle_timeout(connection);
             let has_recovered = || !progress.borrow().is_blocked(idle_timeout);
             if connection.replace_unless(has_recovered).await {
                 self.state.lock().blocked_connection_count += 1;

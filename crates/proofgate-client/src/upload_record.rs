@@ -32,10 +32,14 @@ pub(crate) struct UploadRecord {
     saved_at: Option<Instant>,
     /// The bytes that nodes have confirmed, including those that were sent twice.
     confirmed_bytes: u64,
+    /// The most bytes of the body that one node has had.
+    furthest_offset: u64,
     /// The time that this took, without outages.
     active_time: Duration,
     updated_at: Option<Instant>,
     longest_silence: Duration,
+    /// Whether an upload has called a further node because it was too slow.
+    pub has_left_slow_path: bool,
 }
 
 impl UploadRecord {
@@ -92,8 +96,9 @@ impl UploadRecord {
         self.updated_at
     }
 
-    /// Records a status that confirms `byte_count` further bytes.
-    pub fn record_status(&mut self, byte_count: u64) {
+    /// Records a status that confirms `byte_count` further bytes, which end at `end_offset`.
+    pub fn record_status(&mut self, byte_count: u64, end_offset: u64) {
+        self.furthest_offset = self.furthest_offset.max(end_offset);
         let silence =
             (self.updated_at.replace(Instant::now())).map_or(Duration::ZERO, |it| it.elapsed());
         self.longest_silence = self.longest_silence.max(silence);
@@ -105,15 +110,16 @@ impl UploadRecord {
     pub fn record_receipt(&mut self, body_length: usize) {
         let held_bytes = self.holders.first().map_or(0, |holder| holder.1);
         let remaining_bytes =
-            (body_length as u64).saturating_sub(self.confirmed_bytes.max(held_bytes));
+            (body_length as u64).saturating_sub(self.furthest_offset.max(held_bytes));
         if self.updated_at.is_some() && remaining_bytes > 0 {
-            self.record_status(remaining_bytes);
+            self.record_status(remaining_bytes, body_length as u64);
         }
     }
 
-    /// Returns the time for `body_length` bytes at the measured rate, if enough has been measured.
+    /// Returns the time for `body_length` bytes at the measured rate, if enough has been measured. Bytes that were
+    /// sent twice took time, and brought the end of the upload no nearer.
     pub fn estimate_duration(&self, body_length: usize) -> Option<Duration> {
-        let share = self.confirmed_bytes as f64 / body_length as f64;
+        let share = self.confirmed_bytes.min(self.furthest_offset) as f64 / body_length as f64;
         let seconds = self.active_time.as_secs_f64() / share;
         let is_measured = share >= 1.0 || self.active_time >= STALL_TIMEOUT;
         Duration::try_from_secs_f64(seconds)
@@ -150,9 +156,21 @@ mod tests {
         assert_eq!(record.estimate_duration(1_000_000), None);
         for (interval_ms, byte_count) in [(500, 50_000), (15_000, 100_000), (500, 50_000)] {
             advance(Duration::from_millis(interval_ms)).await;
-            record.record_status(byte_count);
+            record.record_status(byte_count, record.confirmed_bytes + byte_count);
         }
         let expected = Duration::from_secs(10);
+        assert_eq!(record.estimate_duration(1_000_000), Some(expected));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_bytes_do_not_shorten_the_estimate() {
+        let mut record = UploadRecord::default();
+        record.begin_upload();
+        for end_offset in [250_000, 250_000, 500_000] {
+            advance(Duration::from_secs(1)).await;
+            record.record_status(250_000, end_offset);
+        }
+        let expected = Duration::from_secs(6);
         assert_eq!(record.estimate_duration(1_000_000), Some(expected));
     }
 }

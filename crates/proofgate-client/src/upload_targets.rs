@@ -1,8 +1,8 @@
 //! Decides which nodes an upload calls, and when. It does no I/O.
 //!
-//! A node sends a status every 250 ms, however slowly the bytes reach it. While none does, further nodes are
-//! called, and each call keeps reconnecting. The node that has most of the body wins, so a bank that returns from
-//! an outage does not start again at a node that merely answered first.
+//! A node sends a status every 250 ms, however slowly the bytes reach it. While no node that the bytes reach
+//! does, further nodes are called, and each call keeps reconnecting. The node that has most of the body wins, so a
+//! bank that returns from an outage does not start again at a node that merely answered first.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use proofgate_dataplane::body::BLOCK_BYTES;
 use proofgate_proto::upload::Credit;
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
+
+use crate::upload_flow::Flow;
 
 /// The fallback follows this many other nodes, so that a bank reaches it before it counts as silent.
 const FALLBACK_INDEX: usize = 2;
@@ -34,6 +36,8 @@ struct Target {
     held_bytes: u64,
     /// Whether the placement sends the bank elsewhere, so that the node is called only if another is unreachable.
     is_fallback: bool,
+    /// `Blocked` outlasts a call, since the first statuses of the next one cannot show it yet.
+    flow: Flow,
     state: CallState,
 }
 
@@ -83,6 +87,7 @@ impl UploadTargets {
                     endpoint: endpoint.clone(),
                     held_bytes,
                     is_fallback,
+                    flow: Flow::Advancing,
                     state: CallState::Idle,
                 });
             }
@@ -131,11 +136,23 @@ impl UploadTargets {
             STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
             timeout => timeout,
         };
+        if self.targets[index].flow == Flow::TooSlow {
+            self.targets[index].flow = Flow::Advancing;
+        }
         self.targets[index].state = CallState::Running {
             stalls_at: now + timeout,
             has_status: false,
         };
         NextStep::Call(endpoint)
+    }
+
+    /// Records how the bytes reach `node`. Unless they advance, its statuses do not keep its call from stalling.
+    pub fn record_flow(&mut self, node: Principal, flow: Flow) {
+        if let Some(index) = self.find_running(node)
+            && self.targets[index].flow != Flow::TooSlow
+        {
+            self.targets[index].flow = flow;
+        }
     }
 
     /// Records a status of `node`, and stops the calls that it makes unnecessary.
@@ -152,6 +169,9 @@ impl UploadTargets {
         };
         let target = &mut self.targets[index];
         target.held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
+        if target.flow != Flow::Advancing {
+            return;
+        }
         let held_bytes = target.held_bytes;
         target.state = CallState::Idle;
         let is_better = |other: &Target| other.is_answering(now) && other.held_bytes >= held_bytes;
@@ -211,7 +231,8 @@ impl UploadTargets {
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
         let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
         let stalled = preferred.filter(|it| it.get_stall_time().is_some_and(|time| time <= now));
-        stalled.map(|target| target.endpoint.principal).collect()
+        let unreachable = stalled.filter(|it| it.flow != Flow::TooSlow);
+        unreachable.map(|it| it.endpoint.principal).collect()
     }
 
     /// Lists the nodes at which a later upload can resume, or that this one is calling, best first.
@@ -238,6 +259,7 @@ impl UploadTargets {
                     endpoint: partner.clone(),
                     held_bytes: written_bytes,
                     is_fallback: false,
+                    flow: Flow::Advancing,
                     state: CallState::Idle,
                 }),
                 None => {}
@@ -341,6 +363,28 @@ mod tests {
         assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
         targets.record_status(holder, create_credit(800_000), &[], end);
         assert!(targets.is_running(holder) && !targets.is_running(other));
+    }
+
+    /// Each node that is called sends statuses, and those of the first two show that no byte arrives.
+    #[test]
+    fn upload_passes_nodes_whose_statuses_arrive_while_its_bytes_do_not() {
+        let ((nodes, mut targets), start) = (create_targets(), Instant::now());
+        let mut called_at = [None; 6];
+        for now in (0..40).map(|step| start + 250 * step * MILLISECOND) {
+            if let NextStep::Call(node) = targets.choose_next_step(nodes[5].principal, now) {
+                called_at[nodes.iter().position(|it| *it == node).unwrap()] = Some(now);
+            }
+            for (index, node) in nodes.iter().enumerate() {
+                if index < 2 && called_at[index].is_some_and(|time| now >= time + STALL_TIMEOUT) {
+                    targets.record_flow(node.principal, Flow::Blocked);
+                }
+                targets.record_status(node.principal, create_credit(0), &[], now);
+            }
+        }
+        let running: Vec<_> = (0..6)
+            .filter(|&index| targets.is_running(nodes[index].principal))
+            .collect();
+        assert!(matches!(running[..], [index] if index >= 2), "{running:?}");
     }
 
     #[test]

@@ -3,7 +3,10 @@
 
 mod calls;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 pub use self::calls::*;
 use crate::RoundSettings;
@@ -87,6 +90,10 @@ pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A node's round trip to the leader is the minimum over this time. Until then, the timeouts are too short for a longer path.
+pub const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(15);
+/// A coordinator's delay is measured against its fastest answer within this time.
+pub const DELAY_BASELINE_WINDOW: Duration = Duration::from_secs(600);
 /// Once a majority has answered, an eviction goes on without a member that is silent for this long.
 pub const EVICTION_ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause between two calls of an eviction to a member that restarts, or that finishes a round.
@@ -311,22 +318,15 @@ fn compute_share_duration(body_count: usize, length: usize) -> Duration {
 /// The minimum of the recent round trips to one peer, which excludes the time spent in queues.
 #[derive(Default)]
 pub struct RoundTripFilter {
-    /// The samples that no later one undercuts, each with its index.
-    candidates: VecDeque<(u64, Duration)>,
-    sample_count: u64,
+    /// The samples that no later one undercuts, each with the time at which it expires.
+    candidates: VecDeque<(Instant, Duration)>,
 }
 
 impl RoundTripFilter {
-    /// The number of samples in the window: a minute of heartbeats or more.
-    const WINDOW_LENGTH: u64 = 600;
-
-    /// Adds the duration of one call.
-    pub fn record_sample(&mut self, sample: Duration) {
-        self.sample_count += 1;
-        self.candidates.retain(|&(index, duration)| {
-            duration < sample && index + Self::WINDOW_LENGTH > self.sample_count
-        });
-        self.candidates.push_back((self.sample_count, sample));
+    /// Adds the duration of a call that has ended at `now`, and that counts for `lifetime`.
+    pub fn record_sample(&mut self, sample: Duration, now: Instant, lifetime: Duration) {
+        (self.candidates).retain(|&(expires_at, duration)| duration < sample && now < expires_at);
+        self.candidates.push_back((now + lifetime, sample));
     }
 
     /// Returns the minimum, or 0 without a sample.
@@ -355,8 +355,13 @@ pub fn compute_blob_store_timeout(length: u64) -> Duration {
 
 /// Returns the most time that a body of `body_length` bytes gets after the deadline.
 pub fn compute_body_window(settings: &RoundSettings, body_length: usize) -> Duration {
+    compute_window_at_rate(settings.min_upload_rate, body_length)
+}
+
+/// Returns the body window for a `min_upload_rate`, which may come from an unsigned answer.
+pub fn compute_window_at_rate(min_upload_rate: u32, body_length: usize) -> Duration {
     BASE_BODY_WINDOW
-        + Duration::from_millis(body_length as u64 * 1_000 / u64::from(settings.min_upload_rate))
+        + Duration::from_millis(body_length as u64 * 1_000 / u64::from(min_upload_rate.max(1)))
 }
 
 /// Returns the longest outage that a bank survives if it stops training when its library says so.
@@ -422,10 +427,11 @@ mod tests {
     #[test]
     fn filter_ignores_queueing_and_follows_a_longer_path_after_its_window() {
         let mut filter = RoundTripFilter::default();
-        filter.record_sample(Duration::from_millis(20));
-        for _ in 0..RoundTripFilter::WINDOW_LENGTH {
+        let start = Instant::now();
+        filter.record_sample(Duration::from_millis(20), start, ROUND_TRIP_WINDOW);
+        for age in (1..=ROUND_TRIP_WINDOW.as_secs()).map(Duration::from_secs) {
             assert_eq!(filter.get_minimum_ms(), 20);
-            filter.record_sample(Duration::from_millis(350));
+            filter.record_sample(Duration::from_millis(350), start + age, ROUND_TRIP_WINDOW);
         }
         assert_eq!(filter.get_minimum_ms(), 350);
     }

@@ -21,8 +21,8 @@ use proofgate_core::{
     state::Exclusions,
     timeouts::{
         HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL,
-        QUIET_POLL_INTERVAL, RETRY_DELAY, RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY,
-        STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
+        QUIET_POLL_INTERVAL, RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter,
+        SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proof::RoundContext;
@@ -461,9 +461,13 @@ impl LeaderConnection {
 
     async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
         let result = self.find_leader(&heartbeat).await;
-        let has_majority =
-            (result.as_ref()).is_ok_and(|(_, response, _)| response.view.has_majority());
-        self.node.monitor.set_connected(has_majority);
+        let is_ready = result.as_ref().is_ok_and(|(_, response, _)| {
+            // The view of an unregistered node does not say which coordinators are up.
+            let view = &response.view;
+            view.has_majority()
+                || (view.ingest.is_empty() && view.registry.get_key(self.node.principal).is_none())
+        });
+        self.node.monitor.set_connected(is_ready);
         let (leader, response, duration) = result?;
         if self.node.revoked_coordinators.contains(leader.principal) {
             return Err(Status::unavailable(format!(
@@ -482,7 +486,11 @@ impl LeaderConnection {
             // This call may include a handshake, and earlier samples are of another path.
             *self.round_trip.lock() = RoundTripFilter::default();
         } else {
-            self.round_trip.lock().record_sample(duration);
+            self.round_trip.lock().record_sample(
+                duration,
+                Instant::now().into_std(),
+                ROUND_TRIP_WINDOW,
+            );
         }
         let view = response.view;
         let own = self.node.principal;

@@ -13,6 +13,7 @@ use std::{
 
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
+    congestion::{Congestion, UploadLoad},
     shared_outage::SharedOutages,
     upload_rate::{SAMPLE_DURATION, UploadRate},
 };
@@ -58,6 +59,7 @@ pub(super) struct BodyWait {
     /// The time for which the holders' silence may still be due to an outage of the leader itself.
     remaining_recovery_time: Duration,
     shared_outages: SharedOutages,
+    congestion: Congestion,
     incarnations: BTreeMap<Principal, u64>,
     /// Each failure excuses the banks' silence once per round, so a flapping node cannot stretch it.
     node_failures: BTreeSet<(Principal, NodeFailure)>,
@@ -147,8 +149,10 @@ impl BodyWait {
         // Outages that keep recurring within one window still pause it, but must let it end.
         let restarts_window = may_pause && (is_outage || interval.is_late);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
+        let is_congested = self.detect_congestion(round, health, elapsed);
         let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
-        let is_window_paused = is_outage || is_overloaded || (may_pause && is_delayed);
+        let is_window_paused =
+            is_outage || is_overloaded || (may_pause && (is_congested || is_delayed));
         if round.phase != Phase::Open && !is_overloaded {
             self.reconnect_time += elapsed;
         }
@@ -203,6 +207,24 @@ impl BodyWait {
         } else {
             self.uncontended_time + elapsed
         };
+    }
+
+    fn detect_congestion(
+        &mut self,
+        round: &Round,
+        health: &ClusterHealth,
+        elapsed: Duration,
+    ) -> bool {
+        let ledger = &round.ledger;
+        let load = UploadLoad {
+            submission_count: (ledger.get_accepted_count() + ledger.get_pending_count()) as usize,
+            body_length: get_body_length(round),
+            min_upload_rate: round.settings.min_upload_rate.into(),
+        };
+        let uploads = (health.list_live_nodes().filter(|node| !node.is_drained))
+            .flat_map(|node| node.uploads.iter().map(|&upload| (node.node, upload)))
+            .filter(|(_, upload)| self.bodies.contains_key(&upload.submission));
+        self.congestion.advance(uploads, load, elapsed)
     }
 
     fn record_polls(&mut self, health: &ClusterHealth) {

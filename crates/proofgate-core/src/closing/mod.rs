@@ -5,6 +5,7 @@
 
 mod body_wait;
 mod clock_check;
+mod congestion;
 mod deadline;
 mod driver;
 mod fold_weights;

@@ -5,6 +5,7 @@ mod batches;
 mod body_wait;
 mod clock;
 mod closing;
+mod congestion;
 mod evidence;
 mod finalization;
 mod folding;

@@ -66,6 +66,7 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
     api.round_reads.catch_up().await?;
     let rank = get_roster_rank(&api, &peer);
     let sources = list_sources(&api.leader_connection.get_state().view, rank);
+    let timeouts = api.leader_connection.get_state().view.get_timeouts();
     let state = api.applied.read();
     let enrollment = state
         .roster
@@ -78,7 +79,7 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
             announcement: round.announcement.clone(),
             phase: round.phase,
             waited_ms: Some(received_at.elapsed().as_millis() as u64),
-            remaining_ms: api.applied.get_remaining_ms(round),
+            remaining_ms: api.applied.get_min_remaining_ms(round, &timeouts),
             extension_ms: round.clock.get_extension_ms(),
             min_upload_rate: round.settings.min_upload_rate,
             silence_timeout_ms: (round.settings.silence_timeout)

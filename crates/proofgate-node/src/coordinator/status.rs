@@ -55,7 +55,7 @@ impl ClusterSource for StatusReporter {
             is_ready: has_leader
                 && view.has_majority()
                 && view.voters.contains(&self.replica.get_raft_id())
-                && view.is_voting(self.node.principal),
+                && (view.find_live_ingest(self.node.principal)).is_some_and(|it| !it.is_log_stuck),
             voters: voters.into_values().collect(),
             newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
                 coordinator: member.id,

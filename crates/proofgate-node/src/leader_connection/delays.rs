@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use proofgate_core::{
     CoordinatorId,
-    timeouts::{RoundTripFilter, SLOW_COORDINATOR_DELAY},
+    timeouts::{DELAY_BASELINE_WINDOW, RoundTripFilter, SLOW_COORDINATOR_DELAY},
 };
 use tokio::time::Instant;
 
@@ -33,7 +33,11 @@ impl DelayMeter {
         let mut meters = self.0.lock();
         let samples = meters.entry(coordinator).or_default();
         (samples.latest, samples.pending_since) = (start.elapsed(), None);
-        samples.usual.record_sample(samples.latest);
+        samples.usual.record_sample(
+            samples.latest,
+            Instant::now().into_std(),
+            DELAY_BASELINE_WINDOW,
+        );
         Ok(response)
     }
 

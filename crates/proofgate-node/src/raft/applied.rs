@@ -38,7 +38,7 @@ pub(crate) struct AppliedState {
     structure: watch::Sender<()>,
     round_numbers: watch::Sender<RoundNumbers>,
     bank_shards: Box<[Notify]>,
-    /// When the round clock last started or changed.
+    /// When the round clock last started or changed, without the delay of a tick that was applied late.
     clock_changed_at: Mutex<Instant>,
     /// Changes under the write lock of `state`.
     pub(super) tick_totals: Mutex<TickTotals>,
@@ -90,12 +90,14 @@ impl AppliedState {
 
     /// Returns the time until the deadline of the current `round`, which runs on between ticks.
     pub fn get_remaining_ms(&self, round: &Round) -> u64 {
-        let since_tick_ms = self.clock_changed_at.lock().elapsed().as_millis() as u64;
-        let max_tick_ms = Timeouts::from_round_trip_ms(0).max_tick.as_millis() as u64;
-        round
-            .clock
-            .get_remaining_ms()
-            .saturating_sub(since_tick_ms.min(max_tick_ms))
+        self.get_min_remaining_ms(round, &Timeouts::from_round_trip_ms(0))
+    }
+
+    /// Returns the least time that may remain at `timeouts`. Even the fastest tick is applied a round trip late.
+    pub fn get_min_remaining_ms(&self, round: &Round, timeouts: &Timeouts) -> u64 {
+        let since_tick = (self.clock_changed_at.lock().elapsed()).min(timeouts.max_tick);
+        let age_ms = (since_tick + timeouts.round_trip).as_millis() as u64;
+        round.clock.get_remaining_ms().saturating_sub(age_ms)
     }
 
     /// Waits until `find` returns a value. While a round is open, `find` must not depend on its
@@ -168,7 +170,15 @@ impl AppliedState {
         commands: Vec<Command>,
     ) {
         let (is_ledger_only, mut violation) = (commands.iter().all(is_ledger_only), None);
-        self.update(index, is_ledger_only, |state, changes| {
+        let tick_duration = commands.iter().find_map(|command| match command {
+            Command::Round(_, RoundCommand::Tick(tick)) if tick.extension_cause.is_none() => {
+                Some(Duration::from_millis(tick.elapsed_ms))
+            }
+            _ => None,
+        });
+        // The leader measured the tick at most this late, however long its commit has taken.
+        let ticked_at = tick_duration.and_then(|it| self.clock_changed_at.lock().checked_add(it));
+        self.update_at(ticked_at, index, is_ledger_only, |state, changes| {
             for command in commands {
                 let is_tick = matches!(command, Command::Round(_, RoundCommand::Tick(_)));
                 let get_elapsed = |state: &ClusterState| {
@@ -199,6 +209,16 @@ impl AppliedState {
         is_ledger_only: bool,
         change: impl FnOnce(&mut ClusterState, &mut Changes),
     ) {
+        self.update_at(None, index, is_ledger_only, change);
+    }
+
+    fn update_at(
+        &self,
+        ticked_at: Option<Instant>,
+        index: u64,
+        is_ledger_only: bool,
+        change: impl FnOnce(&mut ClusterState, &mut Changes),
+    ) {
         let get_clock = |state: &ClusterState| {
             (
                 get_round_numbers(state),
@@ -221,7 +241,8 @@ impl AppliedState {
             tracing::info!(round, ?phase, "the round has a new phase");
         }
         if get_clock(&state) != clock_before {
-            *self.clock_changed_at.lock() = Instant::now();
+            let now = Instant::now();
+            *self.clock_changed_at.lock() = ticked_at.map_or(now, |time| time.min(now));
         }
         let round_numbers = get_round_numbers(&state);
         let is_open = phase_before.is_some_and(|(_, phase)| phase == Phase::Open);

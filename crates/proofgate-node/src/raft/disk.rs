@@ -13,16 +13,18 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::stream;
 use openraft::{
-    RaftLogReader,
+    Membership, RaftLogReader,
     storage::{RaftLogStorage, RaftStateMachine},
 };
 use proofgate_core::{
     CoordinatorId,
     state::{ClusterState, Restart},
 };
+use proofgate_proto::get_endpoint;
+use proofgate_transport::Endpoint;
 
 use super::{
-    LogId,
+    DiskOwner, LogId,
     log_store::{LogStore, StoredLog},
     open_error::OpenError,
     restart::{derive_raft_id, load_restart, write_first_snapshot},
@@ -44,6 +46,8 @@ pub(super) struct Disk {
     pub counter: Arc<WriteCounter>,
     pub log: LogStore,
     pub state_machine: StateMachine,
+    /// The owners of the disks that vote by this log, or the committee if the log is empty.
+    pub voters: Vec<Endpoint>,
 }
 
 /// Storage that holds every write that it has acknowledged. Reading it changes no file.
@@ -93,8 +97,9 @@ impl Disk {
         let open = || {
             let disk = select_disk(node)?;
             prepare_directory(&disk.directory)?;
-            let counter = Arc::new(disk.counter);
+            let (voters, counter) = (disk.list_voters(), Arc::new(disk.counter));
             anyhow::Ok(Self {
+                voters,
                 log: (disk.log).open(counter.clone(), disk.state_machine.applied.clone())?,
                 counter,
                 state_machine: disk.state_machine,
@@ -153,12 +158,40 @@ impl IntactDisk {
     /// among those the most recent has replaced the others.
     fn get_rank(&self) -> (bool, Option<LogId>) {
         let (meta, raft_id) = (self.state_machine.get_meta(), self.counter.raft_id);
-        let membership = self.log.find_last_membership();
-        let membership = membership.unwrap_or(meta.last_membership.membership());
         (
-            membership.voter_ids().any(|voter| voter == raft_id),
+            self.get_membership()
+                .voter_ids()
+                .any(|voter| voter == raft_id),
             self.log.get_last_log_id().max(meta.last_log_id),
         )
+    }
+
+    fn get_membership(&self) -> Membership<u64, DiskOwner> {
+        let meta = self.state_machine.get_meta();
+        let membership = self.log.find_last_membership();
+        membership
+            .unwrap_or(meta.last_membership.membership())
+            .clone()
+    }
+
+    fn list_voters(&self) -> Vec<Endpoint> {
+        let membership = self.get_membership();
+        let owners = membership
+            .voter_ids()
+            .filter_map(|id| membership.get_node(&id));
+        let mut voters: Vec<_> = owners.map(DiskOwner::to_endpoint).collect();
+        if voters.is_empty() {
+            let state = self.state_machine.applied.read();
+            voters.extend(
+                state
+                    .committees
+                    .get_latest()
+                    .members
+                    .iter()
+                    .map(get_endpoint),
+            );
+        }
+        voters
     }
 }
 

@@ -21,6 +21,7 @@ mod record_file;
 mod replica;
 mod resignation;
 mod restart;
+mod rollback_check;
 mod routes;
 mod signatures;
 mod snapshot;

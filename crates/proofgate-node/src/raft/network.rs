@@ -124,6 +124,7 @@ impl Connection {
         &self,
         request: R,
     ) -> Result<T, RPCError<RaftTypes>> {
+        self.claims.wait_until_checked().await;
         Ok(self.open_response(
             self.client
                 .call(&self.endpoint, request, COMMIT_TIMEOUT)

@@ -3,36 +3,34 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::bail;
-use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     Principal,
     decision::BatchBudget,
     state::{ClusterState, Command},
-    timeouts::{BATCH_INTERVAL, PROBE_TIMEOUT, READ_INTERVAL, TICK_INTERVAL},
+    timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
 };
-use proofgate_proto::get_endpoint;
 use proofgate_transport::{Client, Status};
 use tokio::time::{Instant, sleep};
 
 use super::{
     AppliedState, DiskOwner, Vote,
     config::{SNAPSHOT_ENTRIES, create_config},
-    disk::Disk,
     entry_queue::{EntryQueue, MAX_ENTRY_BYTES, start_entry_queue},
     forwarder::{Forwarder, commit_as_leader, get_read_index},
     log_store::LogStore,
     network::Network,
+    rollback_check::open_checked_disk,
     signatures::memoize_signatures,
     state_machine::Raft,
-    write_claims::{ClaimVerdict, WriteClaims},
+    write_claims::WriteClaims,
 };
 use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     evidence::to_rejection,
-    node::{Node, run_blocking, to_retry},
+    node::{Node, to_retry},
     peer_limiter::PeerLimiter,
-    rpc::{GetReadIndex, GetWriteClaim, Propose},
+    rpc::{GetReadIndex, Propose},
 };
 
 const MAX_BATCH_PROPOSALS: usize = 256;
@@ -281,37 +279,6 @@ impl Replica {
                 _ = self.raft.trigger().snapshot().await;
             }
         }
-    }
-}
-
-/// Opens the disk, and replaces it if a reachable peer shows that it has held more writes.
-async fn open_checked_disk(node: &Arc<Node>) -> anyhow::Result<(Disk, Arc<WriteClaims>)> {
-    loop {
-        let owner = node.clone();
-        let disk = run_blocking(move || Disk::open(&owner)).await?;
-        let claims = WriteClaims::new(node, disk.counter.clone(), disk.log.get_peer_claims());
-        let committee = disk
-            .state_machine
-            .applied
-            .read()
-            .committees
-            .get_latest()
-            .clone();
-        let peers: Vec<_> = (committee.members.iter().map(get_endpoint))
-            .filter(|peer| peer.principal != node.principal)
-            .collect();
-        let request = GetWriteClaim(claims.get_raft_id());
-        let probes = peers
-            .iter()
-            .map(|peer| node.client.call(peer, request, PROBE_TIMEOUT));
-        let mut is_rolled_back = false;
-        for claim in join_all(probes).await.into_iter().flatten().flatten() {
-            is_rolled_back |= claims.check_claim(claim)? == ClaimVerdict::RolledBack;
-        }
-        if !is_rolled_back {
-            return Ok((disk, claims));
-        }
-        tracing::error!("a peer has seen newer writes than this disk holds");
     }
 }
 

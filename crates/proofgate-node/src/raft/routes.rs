@@ -54,7 +54,9 @@ async fn handle_transfer(
     peer: Peer,
     RaftTransfer(envelope, request): RaftTransfer,
 ) -> Result<(TransferLeaderResponse<RaftTypes>, WriteClaim), Status> {
-    replica.check_sender(&peer, envelope, request.from_leader())?;
+    replica
+        .check_sender(&peer, envelope, request.from_leader())
+        .await?;
     if *request.to_node_id() == envelope.sender.raft_id {
         replica.accept_resignation(peer.principal, request);
         return Ok((Ok(()), replica.claims.issue_claim()));
@@ -67,7 +69,7 @@ async fn handle_append(
     peer: Peer,
     RaftAppend(envelope, request, is_pipelined): RaftAppend,
 ) -> Result<(AppendResponse, WriteClaim), Status> {
-    replica.check_sender(&peer, envelope, &request.vote)?;
+    replica.check_sender(&peer, envelope, &request.vote).await?;
     if replica.node.consortium.get_charter().is_some() {
         check_upgraded(&request).map_err(|error| replica.refuse_message(&peer, error))?;
     }
@@ -93,7 +95,9 @@ async fn handle_vote(
     peer: Peer,
     vote: RaftVote,
 ) -> Result<(VoteResponse<RaftTypes>, WriteClaim), Status> {
-    replica.check_sender(&peer, vote.envelope, &vote.request.vote)?;
+    replica
+        .check_sender(&peer, vote.envelope, &vote.request.vote)
+        .await?;
     replica.check_not_resigned(peer.principal)?;
     replica.add_claim(if vote.is_pre_vote {
         replica.raft.pre_vote(vote.request).await
@@ -108,7 +112,7 @@ async fn handle_snapshot(
     RaftSnapshot(envelope, vote, meta): RaftSnapshot,
     mut chunks: ChunkReader,
 ) -> Result<(SnapshotResponse<RaftTypes>, WriteClaim), Status> {
-    replica.check_sender(&peer, envelope, &vote)?;
+    replica.check_sender(&peer, envelope, &vote).await?;
     let mut bytes = Vec::new();
     while let Some(chunk) = chunks.read_chunk().await? {
         if bytes.len() + chunk.len() > MAX_SNAPSHOT_BYTES {
@@ -158,8 +162,14 @@ async fn handle_snapshot(
 }
 
 impl Replica {
-    /// Checks that a message with `vote` is for this disk as it is now, and that `peer` speaks for itself.
-    fn check_sender(&self, peer: &Peer, envelope: Envelope, vote: &Vote) -> Result<(), Status> {
+    /// Checks that a message with `vote` is for this disk as it is now, and that `peer` speaks for itself. After a start,
+    /// it waits until the other peers have had the time to expose a rollback.
+    async fn check_sender(
+        &self,
+        peer: &Peer,
+        envelope: Envelope,
+        vote: &Vote,
+    ) -> Result<(), Status> {
         if envelope.target != self.get_raft_id() {
             return Err(Status::not_found(format!(
                 "the message is for Raft id {}; this disk has id {}",
@@ -187,6 +197,7 @@ impl Replica {
         }
         check_vote(vote, sender).map_err(|error| self.refuse_message(peer, error))?;
         self.claims.record_claim(peer.principal, envelope.sender);
+        self.claims.wait_until_checked().await;
         Ok(())
     }
 
@@ -246,6 +257,10 @@ impl Replica {
             self.node
                 .monitor
                 .raise_alarm("invalid_raft_message", message.clone());
+        } else if matches!(error, MessageError::ContradictsCommitted(_)) {
+            self.node
+                .monitor
+                .raise_alarm("log_conflict", message.clone());
         }
         to_retry(message)
     }

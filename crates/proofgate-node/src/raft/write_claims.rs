@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{CoordinatorId, Digest, Principal};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use zeroize::Zeroizing;
 
 use super::write_counter::WriteCounter;
@@ -84,6 +84,8 @@ pub(super) struct WriteClaims {
     recorded: Arc<PeerClaims>,
     /// Notified after the verdict [`ClaimVerdict::RolledBack`].
     pub rolled_back: Notify,
+    /// Set once no peer has exposed a rollback at the start.
+    checked: SetOnce<()>,
 }
 
 impl WriteClaims {
@@ -96,11 +98,20 @@ impl WriteClaims {
             key: Zeroizing::new(hasher.finalize().into()),
             recorded,
             rolled_back: Notify::new(),
+            checked: SetOnce::new(),
         })
     }
 
     pub fn get_raft_id(&self) -> u64 {
         self.counter.raft_id
+    }
+
+    pub fn mark_checked(&self) {
+        _ = self.checked.set(());
+    }
+
+    pub async fn wait_until_checked(&self) {
+        self.checked.wait().await;
     }
 
     pub fn issue_claim(&self) -> WriteClaim {

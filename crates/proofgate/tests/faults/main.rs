@@ -13,7 +13,10 @@ macro_rules! define_tests {
     )*};
 }
 
+mod abort_votes;
+mod bank_deadlines;
 mod bank_networks;
+mod bank_paths;
 mod banks;
 mod batches;
 mod byzantine_evidence;
@@ -25,6 +28,7 @@ mod closing;
 mod committee_changes;
 mod corruption;
 mod crashes;
+mod cut_links;
 mod departures;
 mod evicted_servers;
 mod eviction;
@@ -33,10 +37,13 @@ mod failing_disks;
 mod false_backlogs;
 mod folds;
 mod forged_snapshots;
+mod impaired_nodes;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
+mod receipts;
 mod recorded_outcomes;
+mod restored_machines;
 mod sizes;
 mod slow_nodes;
 mod stall_reports;

@@ -30,7 +30,7 @@ impl Leader {
             let cause = if handover.step(is_slow, origin.elapsed()) {
                 "this coordinator is much slower than the others"
             } else if reachable_at.elapsed() >= NODE_LOST_TIMEOUT {
-                "the heartbeats of a majority do not reach this coordinator"
+                "no majority both sends heartbeats to this coordinator and stores its entries"
             } else {
                 continue;
             };
@@ -41,9 +41,11 @@ impl Leader {
     }
 
     /// Counts Raft's voters, since after an eviction no other leader would reach more members.
+    /// A voter counts only if it also stores this leader's entries, since a fold needs both directions.
     fn is_called_by_majority(&self, view: &View) -> bool {
         let voters = self.coordinator.replica.list_voters();
-        let live = (voters.values()).filter(|&&id| view.find_live_ingest(id.into()).is_some());
-        live.count() >= Committee::compute_majority(voters.len())
+        let live = (voters.values()).filter_map(|&id| view.find_live_ingest(id.into()));
+        live.filter(|voter| !voter.is_log_stuck).count()
+            >= Committee::compute_majority(voters.len())
     }
 }

@@ -17,6 +17,8 @@ use super::{Cluster, wait_until};
 
 /// Each connection sends at 4 Mbit/s, the default of `min_upload_rate`.
 const UPSTREAM_TIME_PER_BYTE: Duration = Duration::from_micros(2);
+/// A handshake and a request fit into this, and no part of a body.
+const MAX_SMALL_WRITE_BYTES: usize = 8_000;
 
 /// What the link drops. A connection that has lost a packet never resumes, as after a long backoff of TCP.
 #[derive(Default)]
@@ -30,6 +32,12 @@ pub struct LinkState {
     /// The delay of what new connections receive.
     pub round_trip: Duration,
     pub blocked_addresses: BTreeSet<String>,
+    /// The path to this address drops large packets, and passes those of the other direction.
+    pub black_hole_address: Option<String>,
+    /// The path to this address carries a tenth of the usual rate.
+    pub congested_address: Option<String>,
+    /// The bytes that were sent on that path.
+    pub congested_bytes: usize,
     pub sent_bytes: usize,
     /// The connections with a smaller index have been dropped.
     first_live_index: usize,
@@ -121,7 +129,11 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
     };
     let passes_upstream = |byte_count| {
         let mut state = state.lock();
-        let passes = !is_dropped(&state) && !state.is_down();
+        let is_too_large = byte_count > MAX_SMALL_WRITE_BYTES
+            && state.black_hole_address.as_deref() == Some(address);
+        let passes = !is_dropped(&state) && !state.is_down() && !is_too_large;
+        let is_congested = state.congested_address.as_deref() == Some(address);
+        state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
         passes
     };
@@ -131,7 +143,10 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
     };
     let ((client_reader, client_writer), (server_reader, server_writer)) =
         (tokio::io::split(client), server.split());
-    let get_time_per_byte = || UPSTREAM_TIME_PER_BYTE * if state.lock().is_slow { 4 } else { 1 };
+    let get_time_per_byte = || match &*state.lock() {
+        state if state.congested_address.as_deref() == Some(address) => UPSTREAM_TIME_PER_BYTE * 10,
+        state => UPSTREAM_TIME_PER_BYTE * if state.is_slow { 4 } else { 1 },
+    };
     let round_trip = state.lock().round_trip;
     tokio::try_join!(
         forward_bytes(

@@ -1,0 +1,50 @@
+//! A bank's path to one node fails, while the node is healthy and its statuses arrive.
+
+use std::time::Duration;
+
+use proofgate_core::Role;
+
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for};
+
+#[derive(Clone, Copy)]
+enum PathFault {
+    BlackHole,
+    Congestion,
+}
+
+define_tests! {
+    upload_leaves_a_path_that_drops_large_packets: leave_path(PathFault::BlackHole);
+    upload_leaves_a_path_that_is_too_slow_for_the_body_window: leave_path(PathFault::Congestion);
+}
+
+/// The clock is held. The congested path needs 20 s for the body, whose window ends after about 7 s.
+async fn leave_path(fault: PathFault) {
+    let mut setup = Setup::new(3, 3);
+    (setup.dimension, setup.settings.duration) = (300_000, Duration::from_secs(1));
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; 300_000]).await.unwrap();
+    let session = bank.get_session();
+    let target = wait_for("a placement on ingest nodes", async || {
+        let targets = session.get_round().await.unwrap().upload_targets;
+        (targets.into_iter().next()).filter(|it| it.principal.role == Role::Ingest)
+    })
+    .await;
+    let address = Some(target.address.clone());
+    match fault {
+        PathFault::BlackHole => link.state.lock().black_hole_address = address,
+        PathFault::Congestion => link.state.lock().congested_address = address,
+    }
+    let send = run_with_timeout("a receipt", bank.send(&prepared));
+    send.await.unwrap();
+    let body_length = prepared.load_submission().await.unwrap().body.len();
+    let sent_bytes = link.state.lock().congested_bytes;
+    assert!(
+        sent_bytes < body_length,
+        "{sent_bytes} bytes took that path"
+    );
+    cluster.assert_no_exits();
+}

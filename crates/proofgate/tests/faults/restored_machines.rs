@@ -1,0 +1,104 @@
+//! A leader whose whole machine is restored, beside a follower that has never had the receipts.
+
+use std::fs;
+
+use proofgate_core::Principal;
+
+use crate::support::{Cluster, Round, Setup, assert_stalls};
+
+#[derive(Clone, Copy, PartialEq)]
+enum WitnessDelay {
+    SlowLink,
+    LateStart,
+}
+
+define_tests! {
+    restored_leader_waits_for_a_peer_that_answers_slowly: expose_leader(WitnessDelay::SlowLink);
+    restored_leader_waits_for_a_peer_that_starts_later: expose_leader(WitnessDelay::LateStart);
+}
+
+async fn start_cluster() -> Cluster {
+    let prepare = |cluster: &Cluster| cluster.nodes.enable_partitions().unwrap();
+    Cluster::start_with(Setup::new(3, 0), prepare).await
+}
+
+/// Returns the restored leader and the uninformed follower, which are stopped, and the only witness of the receipts.
+async fn restore_leader(cluster: &Cluster, round: &Round<'_>) -> [Principal; 3] {
+    let [restored, uninformed, witness] = cluster.list_leader_first().await[..] else {
+        unreachable!("the cluster has three coordinators");
+    };
+    let directory = cluster.nodes.get_directory().get_node(restored);
+    let counter_path = directory.get_identity_path().join("write-counter");
+    let counter = fs::read(&counter_path).unwrap();
+    cluster.nodes.save_node_data(restored).unwrap();
+    cluster.kill_nodes(&[uninformed]);
+    round.expect_receipts(&round.prove_honest()).await;
+    cluster.nodes.roll_back_node(restored).unwrap();
+    fs::write(counter_path, counter).unwrap();
+    [restored, uninformed, witness]
+}
+
+/// The failpoint holds the time after which the witness would count as down.
+async fn expose_leader(delay: WitnessDelay) {
+    let cluster = start_cluster().await;
+    let round = cluster.open_round().await;
+    let [restored, uninformed, witness] = restore_leader(&cluster, &round).await;
+    let links = [
+        (restored, witness),
+        (witness, restored),
+        (witness, uninformed),
+    ];
+    let set_blocked = |links: &[_], is_blocked| {
+        for &(caller, callee) in links {
+            cluster.nodes.set_link_blocked(caller, callee, is_blocked);
+        }
+    };
+    set_blocked(&links, true);
+    if delay == WitnessDelay::LateStart {
+        cluster.kill_nodes(&[witness]);
+        set_blocked(&links[..1], false);
+    }
+    cluster.arm_failpoint(restored, "skip_silent_peer", "fail");
+    cluster.start_nodes(&[uninformed, restored]);
+    for node in [uninformed, restored] {
+        cluster.wait_for_status(node, "an answer", |_| true).await;
+    }
+    let read = cluster.get_session(1).get_outcomes(1);
+    assert_stalls("a read of the outcomes", read).await;
+
+    match delay {
+        WitnessDelay::SlowLink => set_blocked(&links[..1], false),
+        WitnessDelay::LateStart => cluster.start_nodes(&[witness]),
+    }
+    cluster
+        .wait_for_status(restored, "a replaced disk", |status| {
+            (status.alarms.iter()).any(|alarm| alarm.kind == "disk_replaced")
+        })
+        .await;
+    set_blocked(&links, false);
+    round.finish().await;
+}
+
+/// To the other two, this is an ordinary start with one coordinator down.
+#[tokio::test]
+async fn witness_that_returns_after_another_log_was_committed_raises_an_alarm() {
+    let cluster = start_cluster().await;
+    let round = cluster.open_round().await;
+    let [restored, uninformed, witness] = restore_leader(&cluster, &round).await;
+    cluster.nodes.partition_node(witness);
+    cluster.nodes.pause_node(witness);
+    // A restored leader would resume its term, and write other entries under the same log ids.
+    cluster.start_nodes(&[uninformed, restored]);
+    cluster.wait_until_caught_up(uninformed).await;
+    cluster.nodes.terminate_node(restored);
+    cluster.start_nodes(&[restored]);
+    round.send_header(&round.prove_update(8, 0)).await;
+    cluster.nodes.set_link_blocked(witness, restored, true);
+    cluster.nodes.resume_node(witness);
+    cluster.nodes.heal_node(witness);
+    cluster
+        .wait_for_status(witness, "the alarm", |status| {
+            (status.alarms.iter()).any(|alarm| alarm.kind == "log_conflict")
+        })
+        .await;
+}
