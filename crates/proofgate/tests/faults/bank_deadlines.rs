@@ -40,7 +40,10 @@ async fn answer_that_arrives_late_does_not_move_the_deadline() {
 async fn remaining_time_allows_for_the_commit_of_a_tick_between_distant_sites() {
     let mut setup = Setup::default();
     (setup.settings.duration, setup.topology.site_round_trip_ms) = (DURATION, 50.0);
-    let cluster = Cluster::start(setup).await;
+    let topology = setup.topology.clone();
+    let shape_network =
+        |cluster: &Cluster| cluster.nodes.enable_network(topology, |_| false).unwrap();
+    let cluster = Cluster::start_with(setup, shape_network).await;
     cluster.open_round().await;
     let (client, endpoint) = (
         cluster.get_session(1).get_client(),

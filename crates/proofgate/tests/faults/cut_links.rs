@@ -40,6 +40,44 @@ async fn leader_that_nobody_can_call_resigns() {
     cluster.assert_no_exits();
 }
 
+/// Raft has one majority and the heartbeats have another, and a fold needs one with both directions.
+#[tokio::test]
+async fn leader_resigns_if_no_majority_has_both_directions_to_it() {
+    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let [leader, first, second, _] = cluster.list_leader_first().await[..] else {
+        unreachable!()
+    };
+    block_calls(&cluster, &[leader], &[first]);
+    block_calls(&cluster, &[second], &[leader]);
+    let is_replaced = async || (cluster.nodes.find_leader().await).is_some_and(|it| it != leader);
+    wait_until("another leader", is_replaced).await;
+    round.submit_all().await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+define_tests! {
+    round_ends_although_a_follower_can_call_nobody: run_without_calls_of_a_follower(false);
+    round_ends_although_a_follower_can_call_only_the_leader: run_without_calls_of_a_follower(true);
+}
+
+/// The follower holds unfolded bodies, and reports each other holder as failed.
+async fn run_without_calls_of_a_follower(can_call_leader: bool) {
+    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let honest = round.accept_unfolded().await;
+    let coordinators = cluster.list_leader_first().await;
+    let mut callees = cluster.list_all_nodes();
+    callees.retain(|&node| !can_call_leader || node != coordinators[0]);
+    block_calls(&cluster, &coordinators[1..2], &callees);
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
 #[tokio::test]
 async fn follower_that_gets_no_entries_is_down_and_takes_no_bodies() {
     let cluster = start_cluster(Setup::new(4, 0)).await;

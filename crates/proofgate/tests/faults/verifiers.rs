@@ -1,6 +1,6 @@
 //! Verifiers that die, lie, obstruct, or crash on one proof.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use proofgate_core::{
     BankId, Digest, Principal, Refusal, Role, Signed, Statement, SubmissionId,
@@ -106,7 +106,7 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
     let verifier = cluster.nodes.add_node(Role::Verifier).unwrap().0;
     cluster.nodes.register_nodes().await.unwrap();
     let client = cluster.open_node_client(verifier);
-    let (mut leased_banks, mut incarnation, mut is_alone) = (BTreeSet::new(), 0, true);
+    let (mut lease_counts, mut incarnation, mut is_alone) = (BTreeMap::new(), 0, true);
     loop {
         let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
         while let Ok(lease) = client
@@ -129,7 +129,9 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
                 .iter()
                 .map(|leased| leased.header.statement.compute_id())
                 .collect();
-            leased_banks.extend(ids.iter().map(|id| id.bank));
+            for id in &ids {
+                *lease_counts.entry(id.bank).or_insert(0) += 1;
+            }
             let finding = match misbehavior {
                 Misbehavior::RefuseAll => Some(Finding::Refused(Refusal::InvalidProof {
                     detail: "forged".into(),
@@ -148,8 +150,13 @@ async fn misbehave_forever(cluster: &Cluster, misbehavior: Misbehavior) -> Infal
             for _ in 0..2 {
                 _ = client.call(&leader, report.clone(), CALL_TIMEOUT).await;
             }
-            let has_misbehaved = leased_banks.len() == CHEATER as usize
-                && (misbehavior != Misbehavior::RestartAlways || incarnation > 30);
+            // A verifier gets a submission until it has crashed on it three times: once in a batch, and twice alone.
+            let min_lease_count = match misbehavior {
+                Misbehavior::RestartAlways => 3,
+                _ => 1,
+            };
+            let has_misbehaved = lease_counts.len() == CHEATER as usize
+                && lease_counts.values().all(|&count| count >= min_lease_count);
             if has_misbehaved && std::mem::take(&mut is_alone) {
                 cluster.disarm_failpoint(ANY_NODE, "lease");
             }
@@ -243,6 +250,7 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
     let round = cluster.open_round().await;
     round.submit_all().await;
     let verifier = cluster.nodes.add_node(Role::Verifier).unwrap().0;
+    cluster.nodes.register_nodes().await.unwrap();
     let client = cluster.open_node_client(verifier);
     let get_leader = async || cluster.get_endpoint(cluster.wait_for_leader().await);
     let unknown = SubmissionId {
