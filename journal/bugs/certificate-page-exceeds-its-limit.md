@@ -4,4 +4,4 @@
 - **Symptom,** by calculation. After 771 such rounds, `audit fetch` and `export` would fail for good.
 - **Cause.** A page had up to 1,000 certificates, under a limit of 4 MiB. So did the status.
 - **Fix.** A page has 500, and the status may take 16 MiB.
-- **Test.** None. It was not reproduced on a cluster.
+- **Test.** `audits_exports_and_a_rejoin_work_after_many_rounds`, whose first 1,000 certificates exceed 4 MiB together.

@@ -306,7 +306,10 @@ impl Session {
                 .map_err(AnswerError::UnsignedAnnouncement),
             Err(_) => Ok(()),
         };
-        let request = GetAnnouncement { round };
+        let request = GetAnnouncement {
+            round,
+            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
+        };
         match self
             .call_coordinators(request, Schedule::IMMEDIATE, check)
             .await?

@@ -246,6 +246,8 @@ pub struct ListCertificates {
 pub struct GetAnnouncement {
     /// The round.
     pub round: u64,
+    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in releases 0.2 and 0.3.
+    pub protocol_version: u32,
 }
 
 /// Reads the commitment and the proof of a submission in a round with `retain_proofs`.

@@ -292,6 +292,22 @@ fn two_colluders_do_not_expose_a_heavy_bank() {
     }
 }
 
+/// Each group still has the class floor, which is half of `min_participants` here.
+#[test]
+#[should_panic(expected = "known issue: the sum shows that of one group")]
+fn known_issue_sum_modulo_a_weight_covers_min_participants() {
+    let classes = derive_default_classes(&[[9_000; 20], [100; 20]].concat());
+    let weights = list_weights(&classes, &Vec::from_iter(10..30));
+    let heaviest = *weights.iter().max().unwrap();
+    let remaining_count = (weights.iter())
+        .filter(|&weight| weight % heaviest != 0)
+        .count();
+    assert!(
+        !(1..20).contains(&remaining_count),
+        "known issue: the sum shows that of one group: modulo {heaviest}, it has {remaining_count} banks"
+    );
+}
+
 #[test]
 fn few_light_banks_have_no_residue_of_their_own() {
     let classes = derive_default_classes(&[&[1_000; 97][..], &[10; 3]].concat());

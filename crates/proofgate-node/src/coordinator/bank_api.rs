@@ -162,7 +162,19 @@ async fn get_announcement(
         Ok(round) if !round.is_endorsed(&round.announcement) => {
             Err(to_retry("a majority has not signed the announcement yet"))
         }
-        _ => Ok(state.get_announcement(request.round).cloned()),
+        _ => {
+            // Release 0.3 has protocol version 2, but does not state it in this request.
+            let protocol_version = request.protocol_version.max(2);
+            match state.get_announcement(request.round) {
+                Ok(signed) if !signed.statement.admits_protocol_version(protocol_version) => {
+                    Err(Status::unimplemented(format!(
+                        "round {} uses rules that this release of proofgate lacks; upgrade proofgate to audit it",
+                        request.round
+                    )))
+                }
+                result => Ok(result.cloned()),
+            }
+        }
     }
 }
 

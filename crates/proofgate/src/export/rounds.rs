@@ -74,6 +74,10 @@ impl<'a> RoundFiles<'a> {
             .clone()
             .next()
             .map(|it| (it.round, it.state, true));
+        // A replacement is an abort, so no announcement marks its model as retained.
+        let replacements = (statements.clone())
+            .filter(|it| it.get_replacement().is_some() && is_model_stored(retained, it.state))
+            .map(|it| (it.round, it.state, false));
         let first = retained
             .announcements
             .get(&1)
@@ -81,15 +85,12 @@ impl<'a> RoundFiles<'a> {
         let initial = find_initial_state(retained.chain.get_orders(), self.directory).or(first);
         let models = (latest.into_iter())
             .chain((rounds.iter()).map(|&(it, _, is_due)| (it.round, it.state, is_due)))
+            .chain(replacements)
             .chain(initial.map(|state| (0, state, retained.certificates.is_empty())));
         let mut omissions = BTreeSet::new();
         for (round, state, is_due) in models {
-            let is_stored = state
-                .list_blobs()
-                .iter()
-                .all(|&blob| retained.is_stored(blob));
             if let Err(error) = self.export_model(retained, round, state, is_due).await?
-                && (is_due || is_stored)
+                && (is_due || is_model_stored(retained, state))
             {
                 omissions.insert((round, format!("the model of round {round}: {error}")));
             }
@@ -325,6 +326,10 @@ impl<'a> RoundFiles<'a> {
         }
         Ok(omission)
     }
+}
+
+fn is_model_stored(retained: &RetainedData, state: ModelState) -> bool {
+    (state.list_blobs().iter()).all(|&blob| retained.is_stored(blob))
 }
 
 /// Returns whether every setting since the round of `announcement` has retained all of its data. `age` is

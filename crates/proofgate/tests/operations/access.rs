@@ -236,7 +236,12 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                 connection
                     .send_request(&ListCertificates { first_round: round })
                     .await,
-                connection.send_request(&GetAnnouncement { round }).await,
+                connection
+                    .send_request(&GetAnnouncement {
+                        round,
+                        protocol_version: 0,
+                    })
+                    .await,
                 connection.send_request(&GetOutcomes { round }).await,
                 connection
                     .send_request(&ReadProof {

@@ -3,7 +3,10 @@
 use proofgate_core::{Principal, Role, protobuf::Message};
 use proofgate_model::TrainingSettings;
 use proofgate_node::rpc::RaftAppend;
-use proofgate_proto::{bank::GetRound, schema};
+use proofgate_proto::{
+    bank::{GetAnnouncement, GetRound},
+    schema,
+};
 use proofgate_transport::{Code, Rpc, Status};
 
 use crate::{
@@ -51,6 +54,24 @@ async fn a_bank_of_an_earlier_release_must_upgrade_only_for_new_rules_on_statist
             expected != Code::Ok
         );
         cluster.run_operator(&format!("abort {round} --reason test"));
+
+        // An audit of an earlier release reads the announcement before the orders.
+        let request = schema::GetAnnouncement::encode_value(&GetAnnouncement {
+            round,
+            protocol_version: 0,
+        });
+        let status = send_payload(&cluster, BANK, GetAnnouncement::PATH, &request).await;
+        assert_eq!(
+            status.message().contains("upgrade proofgate"),
+            version == 3,
+            "{status}"
+        );
+        cluster
+            .operator
+            .get_session()
+            .get_announcement(round)
+            .await
+            .unwrap();
     }
 }
 

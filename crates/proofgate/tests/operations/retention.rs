@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use proofgate_core::RoundSettings;
+use proofgate_model::Model;
+use proofgate_sim::workload::Topology;
 
 use crate::support::{
-    assert_contains,
+    DIMENSION, assert_contains,
     cluster::{TestCluster, create_settings},
+    parse_principal,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -72,4 +75,63 @@ async fn aborted_rounds_expire_nothing_that_an_export_verifies() {
         );
         shell.expect_error(&script, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_has_the_model_of_every_retained_replacement() {
+    let settings = RoundSettings {
+        retained_rounds: 3,
+        ..create_settings()
+    };
+    let cluster = TestCluster::start_minimal(settings).await;
+    let export = "proofgate operator export --output export
+        proofgate audit verify-export export --consortium ../consortium.toml";
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    cluster.run_round(&banks[..2]).await;
+    // No round trains the model of round 2, so no audit bundle holds it.
+    let models = [1.0, 2.0].map(|value| Model::from_flat(&[value; DIMENSION]).unwrap());
+    for model in &models {
+        shell.write_file("model.safetensors", model.as_bytes());
+        cluster.run_operator("load-model model.safetensors");
+    }
+    cluster.run_round(&banks[..2]).await;
+    shell.run_script(export);
+    for (round, model) in (2..).zip(&models) {
+        let path = format!("export/models/{round}.safetensors");
+        let exported = std::fs::read(shell.directory.join(&path)).expect(&path);
+        assert_eq!(exported, *model.as_bytes());
+    }
+
+    for _ in 0..4 {
+        cluster.run_round(&banks[..2]).await;
+    }
+    shell.run_script(export);
+    cluster.run_operator("rollback 2 --export export");
+    shell.run_script("proofgate model get --output model; cmp model export/models/2.safetensors");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the cluster stalls")]
+async fn known_issue_cluster_continues_after_half_of_the_coordinators_have_lost_their_disks() {
+    let topology = Topology {
+        coordinators: 4,
+        ingest_nodes: 0,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::from_topology(topology, create_settings());
+    let cluster = cluster.start_nodes().await;
+    cluster.run_round(&cluster.open_banks()[..2]).await;
+    let lost = ["coordinator-1", "coordinator-2"].map(parse_principal);
+    for node in lost {
+        cluster.wipe_node(node).unwrap();
+    }
+    for node in lost {
+        cluster.start_node(node).unwrap();
+    }
+    let script = "proofgate operator pause --timeout 10s 2>&1 || true";
+    let output = cluster.operator_shell.run_script(script);
+    assert!(
+        output.contains("done: pause"),
+        "known issue: the cluster stalls: {output}"
+    );
 }
