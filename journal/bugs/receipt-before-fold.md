@@ -13,4 +13,4 @@ acceptance.
 
 **Test.** `receipts::receipts_survive_the_immediate_loss_*`; `receipts::known_issue_lost_body_*` for the rest.
 
-**Cost.** A receipt waits for a fold, and coordinators write more sums.
+**Cost.** A receipt waits for a fold, and coordinators write more sums. In the standard burst, receipt p99 rises from 40-57 ms to 249-251 ms ([runs](../cost-of-the-fixes.md)).

@@ -9,4 +9,4 @@ failed in mid-upload.
 
 **Test.** `scenarios::outages::silent_or_slow_bank_*`.
 
-**Cost.** A round with a dead upload waits for the whole body window.
+**Cost.** A round with a dead upload waits for the whole body window: 16.7 s instead of 1.3 s with 2,000,000 parameters ([runs](../cost-of-the-fixes.md)).

@@ -1,0 +1,19 @@
+# Cost of the fixes since 0.3
+
+Two fixes are on every round's path: [a receipt waits for a fold](bugs/receipt-before-fold.md), and [a silent bank gets its whole body window](bugs/silent-bank-refused-after-one-second.md).
+`b1988ac` and `ef48775` ran alternately, three times each, on 32 otherwise idle virtual AMD EPYC cores, by the method of [performance.md](../docs/performance.md#method). No run had a violation.
+The comparison has all fixes together; the attribution below is from the design, not from separate runs.
+
+| Workload | Commit | Receipt p50, ms | Receipt p99, ms | Turnaround, ms | Service CPU, s | Largest process, MB | Written, MB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `standard_burst` | `b1988ac` | 25, 27, 31 | 40, 42, 57 | 102, 99, 143 | 96, 103, 112 | 155, 155, 154 | 539, 539, 541 |
+| | `ef48775` | 142, 143, 142 | 249, 250, 251 | 104, 109, 102 | 105, 107, 103 | 183, 181, 183 | 487, 488, 489 |
+| `large_burst` | `b1988ac` | 319, 403, 347 | 735, 1,065, 809 | 840, 1,329, 1,235 | 48, 50, 49 | 342, 351, 314 | 4,081, 4,061, 4,062 |
+| | `ef48775` | 696, 785, 692 | 1,208, 1,277, 959 | 709, 721, 692 | 55, 58, 53 | 337, 354, 340 | 4,304, 4,303, 4,323 |
+| `abandoned_uploads` | `b1988ac` | 128, 119, 121 | 290, 304, 285 | 1,324, 1,291, 1,297 | 28, 25, 27 | 202, 205, 201 | 1,251, 1,252, 1,251 |
+| | `ef48775` | 299, 289, 291 | 500, 540, 507 | 16,743, 16,718, 16,726 | 38, 37, 36 | 253, 253, 259 | 2,100, 2,083, 2,083 |
+
+- The median receipt comes 0.1 s later with 4,096 parameters, and 0.2 to 0.4 s later with 2,000,000: the wait for the next fold.
+- Folds are more frequent, so a round with few banks and a large model writes two thirds more.
+- A dead upload adds 15.4 s to the turnaround.
+- The round on 20 machines was not measured again.
