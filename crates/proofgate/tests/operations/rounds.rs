@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::support::{
     DIMENSION, STEP, assert_contains,
-    cluster::{TestCluster, create_long_settings, create_settings, take_part},
+    cluster::{TestCluster, create_long_settings, create_settings},
     read_model, train_model, wait_until, write_model,
 };
 
@@ -91,12 +91,14 @@ async fn training_controls_apply_from_the_next_round() {
         },
         ..create_settings()
     };
+    cluster.hold_clock();
     cluster.open_round().await;
     cluster.configure_rounds(&changed);
     assert_eq!(read_plan()["coordinate_bound"], 100);
-    let ended = take_part(&banks[0]).await.unwrap();
+    let ended = cluster.finish_round(&banks[..1]).await;
     assert_eq!(ended.model.to_flat(), [STEP; DIMENSION]);
 
+    cluster.hold_clock();
     cluster.open_round().await;
     let plan = read_plan();
     assert_eq!(
@@ -107,7 +109,7 @@ async fn training_controls_apply_from_the_next_round() {
         ],
         [&json!(8), &json!(10_000), &json!(0.25)]
     );
-    let ended = take_part(&banks[3]).await.unwrap();
+    let ended = cluster.finish_round(&banks[3..4]).await;
     assert_eq!(ended.model.to_flat(), [STEP + 0.5 * 4.0 * 0.25; DIMENSION]);
 
     cluster

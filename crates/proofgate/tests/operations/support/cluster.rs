@@ -1,13 +1,15 @@
 //! A local cluster with small rounds.
 
-use std::{net::SocketAddr, ops::Deref, time::Duration};
+use std::{fs, net::SocketAddr, ops::Deref, sync::LazyLock, time::Duration};
 
-use futures::future::join_all;
-use proofgate_client::{Bank, EndedRound, Operator};
+use futures::future::try_join_all;
+use proofgate_client::{Bank, EndedRound, Operator, Round};
 use proofgate_core::{BankId, Principal, Role, RoundSettings};
 use proofgate_model::TrainingSettings;
 use proofgate_proto::status::ClusterStatus;
 use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     DIMENSION, TIMEOUT,
@@ -16,6 +18,22 @@ use super::{
 };
 
 pub const BANK_COUNT: u32 = 5;
+
+/// Limits the tests that run clusters at once, since their rounds have real deadlines.
+static TEST_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((core_count / 2).max(2))
+});
+
+thread_local! {
+    /// The permit belongs to the test's thread, so that a second cluster does not wait for another.
+    static TEST_PERMIT: SemaphorePermit<'static> = loop {
+        if let Ok(permit) = TEST_PERMITS.try_acquire() {
+            break permit;
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    };
+}
 
 /// Returns settings under which a round ends after a few seconds.
 pub fn create_settings() -> RoundSettings {
@@ -48,6 +66,7 @@ pub struct TestCluster {
     cluster: LocalCluster,
     pub operator: Operator,
     pub operator_shell: Shell,
+    failpoint_directory: TempDir,
 }
 
 impl Deref for TestCluster {
@@ -71,12 +90,19 @@ impl TestCluster {
 
     /// Lays out the nodes of `topology`. No process runs yet.
     pub fn from_topology(topology: Topology, settings: RoundSettings) -> Self {
+        TEST_PERMIT.with(|_| ());
         let specification =
             ClusterSpecification::new(topology, BANK_COUNT, DIMENSION, settings).unwrap();
         let cluster = LocalCluster::create_temporary(BINARY, &specification).unwrap();
         let operator_shell =
             Shell::from_config(&cluster.get_directory().get_operator_config_path());
+        let failpoint_directory = tempfile::tempdir().unwrap();
+        for node in cluster.list_nodes(Role::Coordinator) {
+            let path = failpoint_directory.path().to_str();
+            cluster.set_environment(node, "PROOFGATE_FAILPOINTS", path);
+        }
         Self {
+            failpoint_directory,
             operator: cluster.open_operator().unwrap(),
             operator_shell,
             cluster,
@@ -194,23 +220,42 @@ impl TestCluster {
 
     /// Runs one round to its end, with an update of every bank in `banks`.
     pub async fn run_round(&self, banks: &[Bank]) -> EndedRound {
+        self.hold_clock();
         self.open_round().await;
-        let rounds = tokio::time::timeout(TIMEOUT, join_all(banks.iter().map(take_part)));
-        rounds
-            .await
-            .unwrap()
-            .into_iter()
-            .collect::<Result<Vec<_>, _>>()
-            .unwrap()
-            .remove(0)
+        self.finish_round(banks).await
+    }
+
+    /// Gets a receipt for every bank in `banks`, releases the clock, and waits for the round's end.
+    pub async fn finish_round(&self, banks: &[Bank]) -> EndedRound {
+        let rounds = tokio::time::timeout(TIMEOUT, try_join_all(banks.iter().map(submit_update)));
+        let rounds = rounds.await.unwrap().unwrap();
+        self.release_clock();
+        let ends = (banks.iter().zip(&rounds)).map(|(bank, round)| bank.await_round_end(round));
+        let ends = tokio::time::timeout(TIMEOUT, try_join_all(ends));
+        ends.await.unwrap().unwrap().remove(0)
+    }
+
+    /// Stops round time on the founders, unless the test has given them another `PROOFGATE_FAILPOINTS`.
+    pub fn hold_clock(&self) {
+        let path = self.failpoint_directory.path().join("tick");
+        fs::write(path.with_extension("new"), "fail").unwrap();
+        fs::rename(path.with_extension("new"), path).unwrap();
+    }
+
+    pub fn release_clock(&self) {
+        fs::remove_file(self.failpoint_directory.path().join("tick")).unwrap();
     }
 }
 
 /// Submits the bank's id, in steps, as every coordinate of the next round, and waits for its end.
 pub async fn take_part(bank: &Bank) -> Result<EndedRound, proofgate_client::Error> {
+    bank.await_round_end(&submit_update(bank).await?).await
+}
+
+async fn submit_update(bank: &Bank) -> Result<Round, proofgate_client::Error> {
     let round = tokio::time::timeout(TIMEOUT, bank.await_next_round()).await;
     let round = round.expect("no round was open within TIMEOUT")?;
     bank.submit(&round, vec![bank.get_id().0 as i16; DIMENSION])
         .await?;
-    bank.await_round_end(&round).await
+    Ok(round)
 }
