@@ -1,5 +1,6 @@
 import os
 import random
+import threading
 from contextlib import ExitStack, contextmanager
 
 import proofgate
@@ -21,7 +22,51 @@ def seed_generators():
 
 
 @pytest.fixture
-def create_cluster(tmp_path):
+def run_clock(tmp_path, monkeypatch):
+    """Stop round time, except while a bank of this process awaits the end of a round.
+
+    Return a context manager that runs it too.
+    """
+    monkeypatch.setenv("PROOFGATE_FAILPOINTS", str(tmp_path))
+    failpoint, lock, waiter_count = tmp_path / "tick", threading.Lock(), 0
+
+    def add_waiters(count):
+        nonlocal waiter_count
+        with lock:
+            waiter_count += count
+            if waiter_count > 0:
+                failpoint.unlink(missing_ok=True)
+            else:
+                # A node must never read an empty file.
+                failpoint.with_suffix(".new").write_text("fail")
+                failpoint.with_suffix(".new").rename(failpoint)
+
+    @contextmanager
+    def run():
+        add_waiters(1)
+        try:
+            yield
+        finally:
+            add_waiters(-1)
+
+    iterate_rounds = proofgate.Bank.iterate_rounds
+
+    def iterate_held_rounds(*arguments, **keywords):
+        rounds = iterate_rounds(*arguments, **keywords)
+        training_round = next(rounds, None)
+        while training_round is not None:
+            yield training_round
+            with run():
+                training_round = next(rounds, None)
+
+    add_waiters(0)
+    monkeypatch.setattr(proofgate.Round, "await_end", run()(proofgate.Round.await_end))
+    monkeypatch.setattr(proofgate.Bank, "iterate_rounds", iterate_held_rounds)
+    return run
+
+
+@pytest.fixture
+def create_cluster(tmp_path, run_clock):
     """Return a function that starts a paused cluster with the given initial weights."""
     with ExitStack() as stack:
 
@@ -37,21 +82,6 @@ def create_cluster(tmp_path):
             )
 
         yield create
-
-
-@pytest.fixture
-def hold_round(tmp_path, monkeypatch):
-    """Return a context manager that opens one round, and stops round time until it exits."""
-    monkeypatch.setenv("PROOFGATE_FAILPOINTS", str(tmp_path))
-
-    @contextmanager
-    def hold(cluster):
-        (tmp_path / "tick").write_text("fail")
-        cluster.open_rounds(1)
-        yield
-        (tmp_path / "tick").unlink()
-
-    return hold
 
 
 @pytest.fixture

@@ -71,16 +71,17 @@ def test_a_bank_that_is_behind_the_retention_continues_with_the_open_round(creat
     assert open_round.submit(WEIGHTS).round_number == 5
 
 
-def test_a_subnormal_weight_survives_the_flush_mode_of_pytorch(create_cluster):
+def test_a_subnormal_weight_survives_the_flush_mode_of_pytorch(create_cluster, run_clock):
     cluster = create_cluster({"weights": np.array([1e-40, 0], np.float32)})
-    script = "import torch\ntorch.set_flush_denormal(True)\nprint(flush=True)\n"
+    script = "import torch\ntorch.set_flush_denormal(True)\n"
     script += "training_round = bank.await_next_round()\n"
-    script += "training_round.submit(training_round.model)\n"
+    script += "training_round.submit(training_round.model)\nprint(flush=True)\n"
     script += "print(training_round.await_end().model.hash)"
+    cluster.open_rounds(1)
     with start_script(script, cluster) as process:
         process.stdout.readline()
-        cluster.open_rounds(1)
-        output, errors = process.communicate(timeout=120)
+        with run_clock():
+            output, errors = process.communicate(timeout=120)
     assert output.strip() == cluster.open_bank(1).fetch_model(1).hash, errors
 
 

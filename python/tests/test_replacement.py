@@ -16,18 +16,18 @@ def create_network(mean):
     return network
 
 
-def test_own_statistics_are_kept_until_the_model_is_replaced(create_cluster, hold_round, tmp_path):
+def test_own_statistics_are_kept_until_the_model_is_replaced(create_cluster, tmp_path):
     cluster, network = create_cluster(create_network(1), duration="1s"), create_network(0)
     bank = cluster.open_bank(1)
 
     def run_round():
         """Return the running mean with which training starts."""
-        with hold_round(cluster):
-            training_round = bank.await_next_round()
-            training_round.model.load_into(network, keep_statistics=True)
-            mean = network[0].running_mean[0].item()
-            network[1].bias.data += 0.01
-            training_round.submit(network)
+        cluster.open_rounds(1)
+        training_round = bank.await_next_round()
+        training_round.model.load_into(network, keep_statistics=True)
+        mean = network[0].running_mean[0].item()
+        network[1].bias.data += 0.01
+        training_round.submit(network)
         network[0].running_mean.fill_(7)
         training_round.await_end()
         return mean

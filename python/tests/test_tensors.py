@@ -113,17 +113,17 @@ def test_an_update_below_one_bfloat16_step_survives(create_cluster, join_round):
     assert training_round.await_end().model["weight"].item() == 1 + 4 * STEP
 
 
-def test_extreme_updates_sum_exactly_in_any_arrival_order(create_cluster, hold_round):
+def test_extreme_updates_sum_exactly_in_any_arrival_order(create_cluster):
     bank_count, bound = 8, EXACT["coordinate_bound"]
     cluster = create_cluster({"weights": np.zeros(3)}, bank_count, training=EXACT, duration="2s")
     banks = [cluster.open_bank(index + 1) for index in range(bank_count)]
     steps = np.random.default_rng(0).integers(-32767, 32767, bank_count)
     expected = np.zeros(3)
     for direction in (1, -1):
-        with hold_round(cluster):
-            for bank, step in list(zip(banks, steps, strict=True))[::direction]:
-                training_round = bank.await_next_round()
-                training_round.submit({"weights": expected + [bound, -bound, step * STEP]})
+        cluster.open_rounds(1)
+        for bank, step in list(zip(banks, steps, strict=True))[::direction]:
+            training_round = bank.await_next_round()
+            training_round.submit({"weights": expected + [bound, -bound, step * STEP]})
         expected += [bound, -bound, steps.mean() * STEP]
         assert training_round.await_end().model["weights"].tolist() == expected.tolist()
 

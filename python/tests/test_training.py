@@ -58,7 +58,7 @@ def test_keras_models_match_by_position(create_cluster, join_round):
 
 
 @pytest.mark.parametrize("framework", ["torch", "keras", "list"])
-def test_statistics_are_averaged_and_no_optimizer_moves_them(create_cluster, hold_round, framework):
+def test_statistics_are_averaged_and_no_optimizer_moves_them(create_cluster, framework):
     def create_network():
         if framework == "torch":
             return nn.BatchNorm1d(3, momentum=0.5)
@@ -76,16 +76,16 @@ def test_statistics_are_averaged_and_no_optimizer_moves_them(create_cluster, hol
     # A raw amount, a small feature and a constant.
     rows = torch.randn(2, 64, 3) * torch.tensor([1e5, 0.05, 0]) + torch.tensor([2e5, 0, 1])
     for _ in range(3):
-        with hold_round(cluster):
-            trained = []
-            for bank, network, bank_rows in zip(banks, networks, rows, strict=True):
-                training_round = bank.await_next_round()
-                training_round.model.load_into(network)
-                network(bank_rows) if framework == "torch" else network(bank_rows, training=True)
-                assert training_round.submit(network).clipping.original_l2_norm == 0
-                is_torch = framework == "torch"
-                arrays = network.state_dict().values() if is_torch else network.get_weights()
-                trained.append([np.asarray(array).copy() for array in arrays][2:4])
+        cluster.open_rounds(1)
+        trained = []
+        for bank, network, bank_rows in zip(banks, networks, rows, strict=True):
+            training_round = bank.await_next_round()
+            training_round.model.load_into(network)
+            network(bank_rows) if framework == "torch" else network(bank_rows, training=True)
+            assert training_round.submit(network).clipping.original_l2_norm == 0
+            is_torch = framework == "torch"
+            arrays = network.state_dict().values() if is_torch else network.get_weights()
+            trained.append([np.asarray(array).copy() for array in arrays][2:4])
         published = list(training_round.await_end().model.values())[2:4]
     np.testing.assert_allclose(published, np.mean(trained, axis=0), rtol=0.01, atol=0.005)
 
@@ -96,19 +96,19 @@ def test_omitted_statistics_are_logged(create_cluster, join_round, caplog):
     assert '"running_mean", "running_var" were not submitted' in caplog.text
 
 
-def test_the_means_of_metrics_are_certified(create_cluster, hold_round, caplog):
+def test_the_means_of_metrics_are_certified(create_cluster, caplog):
     weights = {"weights": np.zeros(2)}
     metrics = {"metrics.auc": [0.0, 1.0], "metrics.loss": [0.0, 10.0]}
     cluster = create_cluster(weights, bank_count=3, training=metrics)
-    with hold_round(cluster):
-        rounds = [cluster.open_bank(index + 1).await_next_round() for index in range(3)]
-        assert rounds[0].metric_ranges == {"auc": (0, 1), "loss": (0, 10)}
-        for invalid in ({"f1": 0.5}, {"auc": np.nan}):
-            with pytest.raises(proofgate.InvalidTensorError, match=next(iter(invalid))):
-                rounds[0].submit(weights, invalid)
-        rounds[0].submit(weights, {"auc": np.float32(0.6), "loss": torch.tensor(2.0)})
-        rounds[1].submit(weights, {"auc": 1.5})
-        rounds[2].submit(weights)
+    cluster.open_rounds(1)
+    rounds = [cluster.open_bank(index + 1).await_next_round() for index in range(3)]
+    assert rounds[0].metric_ranges == {"auc": (0, 1), "loss": (0, 10)}
+    for invalid in ({"f1": 0.5}, {"auc": np.nan}):
+        with pytest.raises(proofgate.InvalidTensorError, match=next(iter(invalid))):
+            rounds[0].submit(weights, invalid)
+    rounds[0].submit(weights, {"auc": np.float32(0.6), "loss": torch.tensor(2.0)})
+    rounds[1].submit(weights, {"auc": 1.5})
+    rounds[2].submit(weights)
     assert "outside its declared range" in caplog.text
     report = rounds[0].await_end().report
     assert report.metrics == pytest.approx({"auc": 0.8}, abs=1e-3)

@@ -34,12 +34,12 @@ async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
 
     for (number, step_bits) in (1_u8..).zip([Some(4), Some(2), None]) {
         cluster.configure_rounds(&create_step_settings(step_bits));
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         let round = bank.await_next_round().await.unwrap();
         bank.submit(&round, update.clone()).await.unwrap();
         let count_received = || bank.get_session().get_client().get_byte_counts().1;
         let received_before = count_received();
-        let ended = bank.await_round_end(&round).await.unwrap();
+        let ended = cluster.end_round(&bank, &round).await;
         let step = ended.certificate.statement.get_compact_step();
         assert_eq!(step.is_some(), step_bits.is_some());
         if step.is_some() {

@@ -23,17 +23,8 @@ const TRAINED_COUNT: usize = 100_000;
 const FROZEN_BYTES: usize = 8 << 20;
 
 /// Starts three coordinators and two ingest nodes, with a model that is mostly frozen.
-/// The failpoints of the coordinators are files in the cluster's directory.
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::create(0, 2, create_large_model_settings());
-    for node in cluster.list_nodes(Role::Coordinator) {
-        cluster.set_environment(
-            node,
-            "PROOFGATE_FAILPOINTS",
-            cluster.get_directory().get_path().to_str(),
-        );
-    }
-    let cluster = cluster.start_nodes().await;
+    let cluster = TestCluster::create(0, 2, create_large_model_settings()).start_nodes().await;
     let (trained, frozen) = (vec![0; 4 * TRAINED_COUNT], vec![7; FROZEN_BYTES]);
     let tensors = [
         TensorView::new("adapter", Dtype::F32, vec![TRAINED_COUNT], &trained),
@@ -48,12 +39,12 @@ async fn start_cluster() -> TestCluster {
     cluster
 }
 
-async fn take_part(bank: &Bank) -> Vec<f32> {
+async fn take_part(cluster: &TestCluster, bank: &Bank) -> Vec<f32> {
     let round = bank.await_next_round().await.unwrap();
     bank.submit(&round, vec![1_i16; TRAINED_COUNT])
         .await
         .unwrap();
-    bank.await_round_end(&round).await.unwrap().model.to_flat()
+    cluster.end_round(bank, &round).await.model.to_flat()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -61,10 +52,10 @@ async fn frozen_tensors_are_sent_once_and_stored_once() {
     let cluster = start_cluster().await;
     let mut received_bytes = 0;
     for round in 1..=2 {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         // A new process has nothing but the state directory.
         let bank = cluster.open_bank(BankId(1)).unwrap();
-        let weights = take_part(&bank).await;
+        let weights = take_part(&cluster, &bank).await;
         assert!(weights == vec![round as f32 * STEP; TRAINED_COUNT]);
         assert!(bank.get_session().get_model(None).await.unwrap().to_flat() == weights);
         received_bytes += bank.get_session().get_client().get_byte_counts().1 as usize;
@@ -91,7 +82,7 @@ async fn frozen_tensors_are_sent_once_and_stored_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_node_streams_the_certified_result_and_the_leader_is_no_first_source() {
     let cluster = start_cluster().await;
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let banks = cluster.open_banks();
     let mut sources = BTreeMap::new();
     let has_banks_on_each_node = async || {
@@ -140,7 +131,7 @@ async fn every_node_streams_the_certified_result_and_the_leader_is_no_first_sour
             .values()
             .map(|source| subscribe(source, announcement, TIMEOUT)),
     );
-    for result in tokio::join!(subscriptions, take_part(&banks[1])).0 {
+    for result in tokio::join!(subscriptions, take_part(&cluster, &banks[1])).0 {
         let (certificate, length) = result.unwrap();
         assert!(
             length
@@ -184,7 +175,7 @@ async fn no_byte_of_a_result_reaches_a_bank_before_its_certificate() {
     let cluster = start_cluster().await;
     let failpoint = cluster.get_directory().get_path().join("sign_certificate");
     fs::write(&failpoint, "fail").unwrap();
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let (bank, initial_blobs) = (
         cluster.open_bank(BankId(1)).unwrap(),
         list_stored_blobs(&cluster),
@@ -193,6 +184,7 @@ async fn no_byte_of_a_result_reaches_a_bank_before_its_certificate() {
     bank.submit(&round, vec![1_i16; TRAINED_COUNT])
         .await
         .unwrap();
+    cluster.release_clock();
     wait_until("the result is stored", async || {
         failpoint.with_extension("fired").exists()
     })
@@ -244,7 +236,7 @@ async fn result_precedes_its_log_entry_and_no_read_misses_it() {
         arm_failpoint("result_stored"),
         arm_failpoint("certificate_collected"),
     );
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let banks = cluster.open_banks();
     let reader = banks[1].get_session();
     let read_before_signatures = async {
@@ -260,7 +252,7 @@ async fn result_precedes_its_log_entry_and_no_read_misses_it() {
         );
         fs::remove_file(&signing).unwrap();
     };
-    let (weights, ()) = tokio::join!(take_part(&banks[0]), read_before_signatures);
+    let (weights, ()) = tokio::join!(take_part(&cluster, &banks[0]), read_before_signatures);
     assert!(weights == vec![STEP; TRAINED_COUNT]);
 
     let mut read = std::pin::pin!(reader.get_round());

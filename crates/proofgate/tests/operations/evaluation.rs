@@ -59,7 +59,7 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
             "0 of 2 clipped (0%) at L2 norm 14.25, median 9.5; auc 0.7 (2 reported)",
         ),
     ] {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         for (shell, [mean, variance]) in shells.iter().zip([[1e5, 1e10], [3e5, 3e10]]) {
             shell.run_script("proofgate model get --output base.safetensors");
             shell.write_file(
@@ -79,6 +79,7 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
                 "{output}"
             );
         }
+        cluster.release_clock();
         cluster
             .wait_for_status("the round has a report", |status| {
                 status.rounds[0].phase == Phase::Published && status.rounds[0].report.is_some()

@@ -62,9 +62,9 @@ fn list_coordinators(cluster: &TestCluster) -> Vec<Principal> {
 
 /// Replaces `old` by a new coordinator, and then deletes its data.
 async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
-    let (new, member) = cluster.add_node(Role::Coordinator).unwrap();
+    let (new, member) = cluster.add_coordinator();
     cluster.start_node(new).unwrap();
-    (cluster.operator_shell).write_file("new.toml", toml::to_string(&member.unwrap()).unwrap());
+    (cluster.operator_shell).write_file("new.toml", toml::to_string(&member).unwrap());
     cluster.run_operator(&format!("replace-coordinator {old} --with new.toml"));
     let is_replaced = |status: &proofgate_proto::status::ClusterStatus| {
         let votes = |node: Principal| status.voters.contains(&CoordinatorId(node.id));
@@ -332,11 +332,11 @@ async fn the_last_export_of_a_random_history_verifies_and_restores() {
     shell.run_script(EXPORT);
     let first_action = rng.random_range(0..4);
     for step in 0..8 {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         let round = banks[0].await_next_round().await.unwrap();
         let update = vec![step + 1_i16; crate::support::DIMENSION];
         banks[0].submit(&round, update).await.unwrap();
-        banks[0].await_round_end(&round).await.unwrap();
+        cluster.end_round(&banks[0], &round).await;
         session.follow_committee().await.unwrap();
         let node = list_coordinators(&cluster)[rng.random_range(0..4)];
         let action = (first_action + step) % 4;

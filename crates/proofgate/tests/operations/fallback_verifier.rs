@@ -3,15 +3,21 @@
 
 use std::fs;
 
-use crate::support::{
-    cluster::{TestCluster, create_settings},
-    load::Load,
-};
+use futures::future::try_join_all;
+use proofgate_core::Role;
+
+use crate::support::cluster::{TestCluster, create_long_settings, submit_update};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fallback_verifier_decides_rounds_without_the_right_to_open_a_file() {
-    let cluster = TestCluster::start_minimal(create_settings()).await;
-    Load::start(&cluster).await.wait_for_rounds(1).await;
+    let cluster = TestCluster::create(0, 0, create_long_settings());
+    // A verifier that reads failpoints is not restricted.
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.set_environment(node, "PROOFGATE_FAILPOINTS", None);
+    }
+    let cluster = cluster.start_nodes().await;
+    cluster.open_round().await;
+    (try_join_all(cluster.open_banks().iter().map(submit_update)).await).unwrap();
     let directory = cluster.get_directory().get_path().to_str().unwrap();
     let count_filters = |status: &str| {
         let count = status

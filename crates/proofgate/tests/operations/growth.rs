@@ -60,10 +60,10 @@ async fn audits_exports_and_a_rejoin_work_after_many_rounds() {
     let cluster = TestCluster::start_minimal(settings).await;
     let (bank, shell) = (&cluster.open_banks()[0], &cluster.operator_shell);
     let run_round = async |value: f32| {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         let round = bank.await_next_round().await.unwrap();
         bank.submit(&round, vec![value; DIMENSION]).await.unwrap();
-        bank.await_round_end(&round).await.unwrap();
+        cluster.end_round(bank, &round).await;
     };
     run_round(0.1).await;
     (cluster.wait_for_every_status("round 1 is applied", |it| it.restorable_rounds == [1])).await;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::support::{
     DIMENSION, STEP, assert_contains,
-    cluster::{TestCluster, create_settings, take_part},
+    cluster::{TestCluster, create_settings, submit_update},
     fetch_json, wait_until,
 };
 
@@ -14,7 +14,7 @@ use crate::support::{
 /// sends nothing.
 pub async fn run_mixed_round(cluster: &TestCluster) {
     let banks = cluster.open_banks();
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let prepare = async |index: usize| {
         let round = banks[index].await_round(1).await.unwrap();
         let prepared = banks[index].prepare(&round, vec![STEP; DIMENSION]).await;
@@ -27,12 +27,12 @@ pub async fn run_mixed_round(cluster: &TestCluster) {
         sent.await.unwrap();
     };
     let (first, second, (), late) = tokio::join!(
-        take_part(&banks[0]),
-        take_part(&banks[1]),
+        submit_update(&banks[0]),
+        submit_update(&banks[1]),
         send_header,
         prepare(3)
     );
-    first.and(second).unwrap();
+    cluster.end_round(&banks[0], &first.and(second).unwrap()).await;
     let error = banks[3].send(&late).await.unwrap_err();
     assert!(matches!(error, Error::Refused(Refusal::Late { round: 1 })));
 }
@@ -61,7 +61,7 @@ async fn outcomes_and_times_outlast_retention_restarts_and_a_lost_disk() {
     let start_ms = get_unix_ms();
     run_mixed_round(&cluster).await;
     for round in [2, 3] {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         let bank = &cluster.open_banks()[0];
         let announced = bank.await_round(round).await.unwrap();
         // A bank refuses to repeat the update of an aborted round.

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use proofgate_core::{BankId, Role, RoundSettings};
+use proofgate_core::{BankId, RoundSettings};
 use serde_json::Value;
 
 use crate::support::{
@@ -23,13 +23,9 @@ async fn start_cluster(retained_rounds: u32) -> TestCluster {
         retained_rounds,
         ..create_settings()
     };
-    let cluster = TestCluster::create(0, 0, settings);
-    let directory = cluster.get_directory().get_path();
-    for node in cluster.list_nodes(Role::Coordinator) {
-        cluster.set_environment(node, "PROOFGATE_FAILPOINTS", directory.to_str());
-    }
-    fs::write(directory.join("tick"), "fail").unwrap();
-    cluster.start_nodes().await
+    let cluster = TestCluster::start_minimal(settings).await;
+    cluster.hold_clock();
+    cluster
 }
 
 /// Runs a round in which the bank of `shell` submits. Returns the output of its command.
@@ -38,11 +34,10 @@ async fn publish_round(cluster: &TestCluster, shell: &Shell) -> Value {
     shell.run_script(GET_MODEL);
     train_model(&shell.directory, 1.0);
     let output = shell.read_json(SUBMIT);
-    let failpoint = cluster.get_directory().get_path().join("tick");
-    fs::remove_file(&failpoint).unwrap();
+    cluster.release_clock();
     let session = cluster.operator.get_session();
     session.await_certificate(round, None, None).await.unwrap();
-    fs::write(failpoint, "fail").unwrap();
+    cluster.hold_clock();
     output
 }
 

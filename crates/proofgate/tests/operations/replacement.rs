@@ -10,7 +10,7 @@ use proofgate_model::{OptimizerKind, TrainingSettings};
 use crate::support::{
     DIMENSION, STEP, assert_contains,
     cluster::{
-        TestCluster, create_large_model_settings, create_long_settings, create_settings, take_part,
+        TestCluster, create_large_model_settings, create_long_settings, create_settings, submit_update,
     },
     read_model, train_model, write_model,
 };
@@ -113,8 +113,7 @@ async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
         cluster.open_bank(BankId(1)).unwrap(),
         &cluster.operator_shell,
     );
-    cluster.open_round().await;
-    take_part(&bank).await.unwrap();
+    cluster.run_round(std::slice::from_ref(&bank)).await;
     cluster.configure_rounds(&create_long_settings());
     cluster.open_round().await;
     write_model(
@@ -142,11 +141,13 @@ async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
         .unwrap();
     bank_shell.run_script("proofgate model get --output model.safetensors");
     train_model(&bank_shell.directory, 4.0);
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let round = bank.await_next_round().await.unwrap();
     bank.submit(&round, vec![2i16; NEW_DIMENSION])
         .await
         .unwrap();
+    bank_shell.run_script("proofgate submit trained.safetensors --base model.safetensors");
+    cluster.release_clock();
     bank_shell.run_script(
         "proofgate submit trained.safetensors --base model.safetensors --wait
         proofgate model get --base model.safetensors --output model.safetensors
@@ -175,9 +176,9 @@ async fn bank_refuses_to_repeat_an_update_after_a_rollback() {
         cluster.run_round(&cluster.open_banks()[..1]).await;
     }
     cluster.run_operator("rollback 0");
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let bank = &cluster.open_banks()[0];
-    let error = take_part(bank).await.unwrap_err();
+    let error = submit_update(bank).await.unwrap_err();
     assert!(
         matches!(error, Error::RepeatedUpdate { round: 1 }),
         "{error}"
@@ -195,10 +196,10 @@ async fn loaded_model_has_three_rounds_in_which_its_bound_may_more_than_double()
     let cluster = TestCluster::start_minimal(settings).await;
     let (bank, shell) = (&cluster.open_banks()[0], &cluster.operator_shell);
     let run_round = async |value: f32| {
-        cluster.open_round().await;
+        cluster.open_held_round().await;
         let round = bank.await_next_round().await.unwrap();
         bank.submit(&round, vec![value; DIMENSION]).await.unwrap();
-        bank.await_round_end(&round).await.unwrap();
+        cluster.end_round(bank, &round).await;
         round.announcement.statement.plan.get_l2_bound()
     };
     run_round(0.1).await;

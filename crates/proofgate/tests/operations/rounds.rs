@@ -91,15 +91,13 @@ async fn training_controls_apply_from_the_next_round() {
         },
         ..create_settings()
     };
-    cluster.hold_clock();
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     cluster.configure_rounds(&changed);
     assert_eq!(read_plan()["coordinate_bound"], 100);
     let ended = cluster.finish_round(&banks[..1]).await;
     assert_eq!(ended.model.to_flat(), [STEP; DIMENSION]);
 
-    cluster.hold_clock();
-    cluster.open_round().await;
+    cluster.open_held_round().await;
     let plan = read_plan();
     assert_eq!(
         [

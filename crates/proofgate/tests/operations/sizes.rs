@@ -46,15 +46,14 @@ fn set_class_floor(cluster: &TestCluster, floor: u32) {
 }
 
 async fn run_round(cluster: &TestCluster) -> EndedRound {
-    cluster.open_round().await;
-    let take_part = async |(bank, value): (&Bank, f32)| {
+    cluster.open_held_round().await;
+    let submit_value = async |(bank, value): (&Bank, f32)| {
         let round = bank.await_next_round().await?;
-        bank.submit(&round, vec![value; DIMENSION]).await?;
-        bank.await_round_end(&round).await
+        bank.submit(&round, vec![value; DIMENSION]).await.map(|_| round)
     };
     let banks = cluster.open_banks();
-    let rounds = try_join_all(banks.iter().zip(COORDINATES).map(take_part));
-    rounds.await.unwrap().remove(0)
+    let rounds = try_join_all(banks.iter().zip(COORDINATES).map(submit_value));
+    cluster.end_round(&banks[0], &rounds.await.unwrap()[0]).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

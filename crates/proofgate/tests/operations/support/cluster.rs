@@ -4,11 +4,10 @@ use std::{fs, net::SocketAddr, ops::Deref, sync::LazyLock, time::Duration};
 
 use futures::future::try_join_all;
 use proofgate_client::{Bank, EndedRound, Operator, Round};
-use proofgate_core::{BankId, Principal, Role, RoundSettings};
+use proofgate_core::{BankId, Member, Principal, Role, RoundSettings};
 use proofgate_model::TrainingSettings;
 use proofgate_proto::status::ClusterStatus;
 use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
-use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
@@ -66,7 +65,6 @@ pub struct TestCluster {
     cluster: LocalCluster,
     pub operator: Operator,
     pub operator_shell: Shell,
-    failpoint_directory: TempDir,
 }
 
 impl Deref for TestCluster {
@@ -96,17 +94,21 @@ impl TestCluster {
         let cluster = LocalCluster::create_temporary(BINARY, &specification).unwrap();
         let operator_shell =
             Shell::from_config(&cluster.get_directory().get_operator_config_path());
-        let failpoint_directory = tempfile::tempdir().unwrap();
         for node in cluster.list_nodes(Role::Coordinator) {
-            let path = failpoint_directory.path().to_str();
-            cluster.set_environment(node, "PROOFGATE_FAILPOINTS", path);
+            enable_failpoints(&cluster, node);
         }
         Self {
-            failpoint_directory,
             operator: cluster.open_operator().unwrap(),
             operator_shell,
             cluster,
         }
+    }
+
+    /// Lays out a further coordinator, which is in no committee yet.
+    pub fn add_coordinator(&self) -> (Principal, Member) {
+        let (node, member) = self.add_node(Role::Coordinator).unwrap();
+        enable_failpoints(self, node);
+        (node, member.unwrap())
     }
 
     /// Starts every node, and waits until all are ready and in every coordinator's view. Rounds are paused.
@@ -218,10 +220,22 @@ impl TestCluster {
         info.current.unwrap().announcement.statement.round
     }
 
+    /// Opens one more round, whose time stands still until [`Self::release_clock`].
+    pub async fn open_held_round(&self) -> u64 {
+        self.hold_clock();
+        self.open_round().await
+    }
+
+    /// Releases the clock, and waits until `bank` has the result of `round`.
+    pub async fn end_round(&self, bank: &Bank, round: &Round) -> EndedRound {
+        self.release_clock();
+        let end = tokio::time::timeout(TIMEOUT, bank.await_round_end(round));
+        end.await.unwrap().unwrap()
+    }
+
     /// Runs one round to its end, with an update of every bank in `banks`.
     pub async fn run_round(&self, banks: &[Bank]) -> EndedRound {
-        self.hold_clock();
-        self.open_round().await;
+        self.open_held_round().await;
         self.finish_round(banks).await
     }
 
@@ -235,24 +249,26 @@ impl TestCluster {
         ends.await.unwrap().unwrap().remove(0)
     }
 
-    /// Stops round time on the founders, unless the test has given them another `PROOFGATE_FAILPOINTS`.
+    /// Stops round time on the coordinators, unless the test has given them another `PROOFGATE_FAILPOINTS`.
     pub fn hold_clock(&self) {
-        let path = self.failpoint_directory.path().join("tick");
+        let path = self.get_directory().get_path().join("tick");
         fs::write(path.with_extension("new"), "fail").unwrap();
         fs::rename(path.with_extension("new"), path).unwrap();
     }
 
     pub fn release_clock(&self) {
-        fs::remove_file(self.failpoint_directory.path().join("tick")).unwrap();
+        fs::remove_file(self.get_directory().get_path().join("tick")).unwrap();
     }
 }
 
-/// Submits the bank's id, in steps, as every coordinate of the next round, and waits for its end.
-pub async fn take_part(bank: &Bank) -> Result<EndedRound, proofgate_client::Error> {
-    bank.await_round_end(&submit_update(bank).await?).await
+/// Has `node` read its failpoints from the cluster's directory.
+fn enable_failpoints(cluster: &LocalCluster, node: Principal) {
+    let path = cluster.get_directory().get_path().to_str();
+    cluster.set_environment(node, "PROOFGATE_FAILPOINTS", path);
 }
 
-async fn submit_update(bank: &Bank) -> Result<Round, proofgate_client::Error> {
+/// Submits the bank's id, in steps, as every coordinate of the next round.
+pub async fn submit_update(bank: &Bank) -> Result<Round, proofgate_client::Error> {
     let round = tokio::time::timeout(TIMEOUT, bank.await_next_round()).await;
     let round = round.expect("no round was open within TIMEOUT")?;
     bank.submit(&round, vec![bank.get_id().0 as i16; DIMENSION])

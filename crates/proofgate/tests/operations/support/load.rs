@@ -4,7 +4,7 @@ use tokio::{sync::watch, task::JoinSet, time::timeout};
 
 use super::{
     DIMENSION, STEP, TIMEOUT,
-    cluster::{BANK_COUNT, TestCluster, take_part},
+    cluster::{BANK_COUNT, TestCluster, submit_update},
 };
 
 pub struct Load {
@@ -21,7 +21,8 @@ impl Load {
             let sender = sender.clone();
             banks.spawn(async move {
                 for round in 1u64.. {
-                    let ended = take_part(&bank).await.unwrap();
+                    let submitted = submit_update(&bank).await.unwrap();
+let ended = bank.await_round_end(&submitted).await.unwrap();
                     let mean = (BANK_COUNT + 1) as f32 / 2.0 * STEP;
                     assert_eq!(
                         (ended.certificate.statement.round, ended.get_abort_reason()),
