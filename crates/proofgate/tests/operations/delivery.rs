@@ -24,7 +24,9 @@ const FROZEN_BYTES: usize = 8 << 20;
 
 /// Starts three coordinators and two ingest nodes, with a model that is mostly frozen.
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::create(0, 2, create_large_model_settings()).start_nodes().await;
+    let cluster = TestCluster::create(0, 2, create_large_model_settings())
+        .start_nodes()
+        .await;
     let (trained, frozen) = (vec![0; 4 * TRAINED_COUNT], vec![7; FROZEN_BYTES]);
     let tensors = [
         TensorView::new("adapter", Dtype::F32, vec![TRAINED_COUNT], &trained),

@@ -10,7 +10,8 @@ use proofgate_model::{OptimizerKind, TrainingSettings};
 use crate::support::{
     DIMENSION, STEP, assert_contains,
     cluster::{
-        TestCluster, create_large_model_settings, create_long_settings, create_settings, submit_update,
+        TestCluster, create_large_model_settings, create_long_settings, create_settings,
+        submit_update,
     },
     read_model, train_model, write_model,
 };

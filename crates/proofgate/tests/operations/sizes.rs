@@ -49,11 +49,15 @@ async fn run_round(cluster: &TestCluster) -> EndedRound {
     cluster.open_held_round().await;
     let submit_value = async |(bank, value): (&Bank, f32)| {
         let round = bank.await_next_round().await?;
-        bank.submit(&round, vec![value; DIMENSION]).await.map(|_| round)
+        bank.submit(&round, vec![value; DIMENSION])
+            .await
+            .map(|_| round)
     };
     let banks = cluster.open_banks();
     let rounds = try_join_all(banks.iter().zip(COORDINATES).map(submit_value));
-    cluster.end_round(&banks[0], &rounds.await.unwrap()[0]).await
+    cluster
+        .end_round(&banks[0], &rounds.await.unwrap()[0])
+        .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -22,7 +22,7 @@ impl Load {
             banks.spawn(async move {
                 for round in 1u64.. {
                     let submitted = submit_update(&bank).await.unwrap();
-let ended = bank.await_round_end(&submitted).await.unwrap();
+                    let ended = bank.await_round_end(&submitted).await.unwrap();
                     let mean = (BANK_COUNT + 1) as f32 / 2.0 * STEP;
                     assert_eq!(
                         (ended.certificate.statement.round, ended.get_abort_reason()),
