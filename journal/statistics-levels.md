@@ -65,4 +65,5 @@ Likewise, two honest banks of ten whose variance rises 25 times send what two ba
 
 ## Later changes
 
-The table was not measured again after two fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), and [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes.
+The table was not measured again after three fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes,
+and [a wrong mean](bugs/wrong-mean-holds-the-running-mean.md).

@@ -43,6 +43,10 @@ const MIN_SUPPORT: f64 = 0.28;
 /// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
 const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
 
+/// The mean fill that each direction of a shift needs besides, or more than one bank's if that is larger.
+/// Without it, the banks that correct a wrong mean would admit a larger shift from the bank that causes it.
+const MIN_DIRECTION_SUPPORT: f64 = 0.15;
+
 /// The fractions of a layer's largest fall from which a fall is [steep](Fall::Steep) and [steepest](Fall::Steepest).
 const STEEP_FRACTION: f64 = 0.75;
 const STEEPEST_FRACTION: f64 = 31.0 / 32.0;
@@ -153,6 +157,9 @@ impl Levels {
         } else {
             MIN_SUPPORT
         };
+        let direction_support = ((f64::from(weights.max_per_bank) + 0.5)
+            / f64::from(weights.total))
+        .clamp(MIN_DIRECTION_SUPPORT, min_support);
         let fills: [f64; CODE_COUNT] =
             std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
@@ -162,16 +169,25 @@ impl Levels {
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
-        let (supported_fills, [_, outlier_fill]) =
-            split_supported(growth_fills, &growth_fills[1..], min_support);
+        let count = count_admitted(growth_fills, |fill| fill.abs() >= min_support);
+        let (supported_fills, [_, outlier_fill]) = split_admitted(growth_fills, count);
         let outlier_fill = outlier_fill.max(0.0);
         let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
-        // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
-        let (supported_fills, [next_fill, second_fill]) =
-            split_supported(shift_fills, magnitudes, min_support);
-        let outlier_fill = next_fill.abs().min(outlier_fill).max(second_fill.abs());
-        let outlier_fill = outlier_fill.copysign(next_fill);
-        let shift = sum_levels(supported_fills, &self.shift_widths, outlier_fill);
+        let all_magnitudes: [f64; SHIFT_LEVEL_COUNT] = std::array::from_fn(|index| match index {
+            0 => shift_fills[0],
+            _ => magnitudes[index - 1],
+        });
+        let max_count = count_admitted(&all_magnitudes, |fill| fill.abs() >= min_support);
+        let [rise, fall] = [1.0, -1.0].map(|sign| {
+            let fills = select_direction(shift_fills, magnitudes, sign);
+            let count = count_admitted(&fills, |fill| fill >= direction_support).min(max_count);
+            let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
+            // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
+            let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
+            sum_levels(&supported_fills[1..], &self.shift_widths[1..], outlier_fill)
+                - outlier_fill * self.shift_widths[0]
+        });
+        let shift = shift_fills[0] * self.shift_widths[0] + (rise - fall);
 
         let plain = sum_levels(growth_fills, &self.growth_widths, 0.0);
         let is_rare = flags[0] >= MIN_STEEP_SHARE;
@@ -214,18 +230,24 @@ fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item = f64> {
     })
 }
 
-/// Returns `fills` up to the level after the highest that has support, and the next two.
-/// `magnitudes` has the mean absolute fill of each level but the first.
-fn split_supported<'a>(
-    fills: &'a [f64],
-    magnitudes: &[f64],
-    min_support: f64,
-) -> (&'a [f64], [f64; 2]) {
-    let has_support = |fill: &f64| fill.abs() >= min_support;
-    let count = match magnitudes.iter().rposition(has_support) {
-        Some(index) => (index + 3).min(fills.len()),
-        None => 1 + usize::from(has_support(&fills[0])),
-    };
+/// Returns the fills of the shifts that have `sign`. `magnitudes` has the mean absolute fill of each
+/// level but the first, for which the result is the excess over the opposite shifts.
+fn select_direction(fills: &[f64], magnitudes: &[f64], sign: f64) -> [f64; SHIFT_LEVEL_COUNT] {
+    std::array::from_fn(|index| match index {
+        0 => sign * fills[0],
+        // Only false codes give a negative value.
+        _ => ((magnitudes[index - 1] + sign * fills[index]) / 2.0).max(0.0),
+    })
+}
+
+/// Returns the number of levels up to the one after the highest that has support.
+fn count_admitted(fills: &[f64], has_support: impl Fn(f64) -> bool) -> usize {
+    let highest = fills.iter().rposition(|&fill| has_support(fill));
+    highest.map_or(1, |index| (index + 2).min(fills.len()))
+}
+
+/// Returns the first `count` of `fills`, and the next two.
+fn split_admitted(fills: &[f64], count: usize) -> (&[f64], [f64; 2]) {
     let get_fill = |index| fills.get(index).copied().unwrap_or(0.0);
     (&fills[..count], [count, count + 1].map(get_fill))
 }

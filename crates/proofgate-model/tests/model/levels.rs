@@ -236,6 +236,29 @@ fn column_in_the_wrong_unit_at_one_bank_is_counted_and_omitted() {
     }
 }
 
+/// Round 1 admits the wrong bank, since all banks are far from the initial statistics.
+#[test]
+fn wrong_mean_of_one_bank_is_omitted_after_the_first_rounds() {
+    // Years with two digits, a score in thousands, and a column of zeros.
+    for [correct, wrong] in [
+        [[2_020.0, 9.0], [20.0, 9.0]],
+        [[700.0, 2_500.0], [0.7, 0.0025]],
+        [[1.7e9, 1e12], [0.0, 0.0]],
+    ] {
+        for (bank_count, settled_round) in [(5, 18), (7, 8), (10, 5), (20, 4)] {
+            let outcomes = train_rounds(LAYERS[0], [bank_count, 1], |_, bank| {
+                Some(vec![if bank == 0 { wrong } else { correct }])
+            });
+            for outcome in &outcomes[settled_round - 1..] {
+                let ([mean, _], [expected, variance]) = (outcome.published[0], outcome.expected[0]);
+                let offset = (mean - expected) / variance.sqrt();
+                let context = (correct, bank_count, outcome.round);
+                assert!(offset.abs() < 0.2, "{context:?}: {offset} deviations");
+            }
+        }
+    }
+}
+
 /// Returns the channel `[0, 1]` after a round of `banks`, each with its weight and its statistics.
 fn publish_channel(banks: &[(u32, [f64; 2])]) -> [f64; 2] {
     let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
@@ -272,13 +295,28 @@ fn far_change_of_a_bank_with_a_third_of_the_weight_needs_a_second_bank() {
 #[test]
 fn far_shifts_in_opposite_directions_have_the_plain_mean() {
     for (shifts, expected) in [
-        ([10, 10, 10, -10, 0, 0, 0, 0, 0, 0], 2.0),
+        ([10, 10, 10, 10, -10, -10, -10, 0, 0, 0], 1.0),
         ([10, 10, 10, 10, 10, 10, -10, -10, -10, -10], 2.0),
         // One bank is far from all others. It counts as unchanged, and cancels no support.
         ([10, 10, 10, -10_000, 0, 0, 0, 0, 0, 0], 3.0),
     ] {
         let banks = shifts.map(|shift| (1, [f64::from(shift), 1.0]));
         assert_near(publish_channel(&banks)[0], expected, 1e-3);
+    }
+}
+
+#[test]
+fn far_means_of_several_banks_have_the_plain_mean_from_the_next_round() {
+    for means in [
+        &[20.0, 20.0, -20.0, -20.0][..],
+        &[-20.0, -20.0, 20.0, 20.0, 20.0, 20.0, 20.0, 20.0, 20.0, 20.0],
+        &[2.0, 4.0, 6.0, 8.0, 10.0, 14.0, 20.0, 30.0, 45.0],
+    ] {
+        let outcomes = train_rounds(LAYERS[0], [10, 0], |round, bank| {
+            let mean = means.get(bank).filter(|_| round >= CHANGE_ROUND);
+            Some(vec![[*mean.unwrap_or(&0.0), 1.0]])
+        });
+        assert_eq!(find_deviation(&outcomes, 0.7..=1.4), None, "{means:?}");
     }
 }
 
