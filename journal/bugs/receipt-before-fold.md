@@ -8,8 +8,9 @@ Found by a reading of the journal. The loss of two ingest nodes within 5 s of a 
 state machine and the signers are unchanged, so logs replay as before.
 
 **Still open.** A body that is lost with both holders and its bank before its fold has no receipt, but blocks the later ones and aborts the round. The acceptance is
-already in the ledger's order, its evidence and the running mask sums, and the snapshot check refuses a state that drops it. Removing that needs a fold before the
-acceptance.
+already in the ledger's order, its evidence and the running mask sums, and the snapshot check refuses a state that drops it. Each signer's durable head
+also covers every batch that it has applied, signed or not, and a signer never leaves its head: that rule keeps a lying leader from unmasking two sets that differ by one update. Removing the
+acceptance therefore needs a fold before it, which was not built.
 
 **Test.** `receipts::receipts_survive_the_immediate_loss_*`; `receipts::known_issue_lost_body_*` for the rest.
 

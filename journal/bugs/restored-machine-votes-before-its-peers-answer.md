@@ -10,6 +10,6 @@ A longer blocking probe was rejected: peers that start together answer only afte
 
 **What remains.** If every witness is down, the start is indistinguishable from an ordinary one with those peers down. Waiting for them would give up the fault tolerance.
 
-**Test.** `restored_machines`.
+**Test.** `restored_machines`, with `known_issue_receipt_survives_a_restored_machine_*` for what remains.
 
 **Cost.** A coordinator that starts while a peer is down votes 1 s later, or 2.5 s later if the peer is silent.

@@ -75,7 +75,7 @@ pub struct IngestView {
     pub raft_id: Option<u64>,
     /// Whether that disk does not acknowledge the leader's entries in time.
     pub is_log_stuck: bool,
-    /// Whether folds keep failing to read its bodies.
+    /// Whether folds or verifiers keep failing to read its bodies.
     pub is_unreadable: bool,
 }
 

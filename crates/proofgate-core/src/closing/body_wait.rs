@@ -52,6 +52,8 @@ pub(super) struct BodyWait {
     reconnect_time: Duration,
     /// The time since the deadline without outages, by which the pauses for an overload are limited.
     working_time: Duration,
+    /// Whether a late tick has restarted the windows. That happens once, since on slow disks every tick is late.
+    has_seen_late_tick: bool,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
@@ -147,7 +149,11 @@ impl BodyWait {
         self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
         let may_pause = self.working_time < MAX_BACKLOG_PAUSE;
         // Outages that keep recurring within one window still pause it, but must let it end.
-        let restarts_window = may_pause && (is_outage || interval.is_late);
+        let is_first_late_tick = interval.is_late
+            && self.is_closed
+            && !is_outage
+            && !std::mem::replace(&mut self.has_seen_late_tick, true);
+        let restarts_window = may_pause && (is_outage || is_first_late_tick);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_congested = self.detect_congestion(round, health, elapsed);
         let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
@@ -185,7 +191,7 @@ impl BodyWait {
                 .is_zero();
             let is_excused = has_node_failed && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
-            if is_active || is_outage || restarts_window || is_excused {
+            if is_active || is_outage || interval.is_late || is_excused {
                 body.silence = Duration::ZERO;
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;

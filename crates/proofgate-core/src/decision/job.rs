@@ -51,12 +51,16 @@ pub(super) struct Job {
     /// The nodes that crashed while they leased this job, which is then leased alone, with the
     /// number of their crashes on a solo lease.
     pub crashes: BTreeMap<Principal, u32>,
+    /// The holders from which a member of the [`CrashQuorum`] got no body, with the time of the first such report.
+    pub failed_holders: BTreeMap<Principal, Duration>,
 }
 
 #[derive(Debug)]
 pub(super) struct Lease {
     pub node: Principal,
     pub sites: Sites,
+    /// The live holders when it was granted.
+    pub holders: Vec<Principal>,
     pub expiry: Duration,
     pub is_solo: bool,
     pub mode: Mode,
@@ -96,6 +100,7 @@ impl Job {
             voted_at: Duration::ZERO,
             not_before: Vec::new(),
             crashes: BTreeMap::new(),
+            failed_holders: BTreeMap::new(),
         }
     }
 

@@ -2,7 +2,7 @@
 //! new leader rebuilds it from the pending submissions. The caller passes the time.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -15,7 +15,7 @@ use super::{
     hash_claims,
     job::{CrashQuorum, Job, Lease, Mode, Vote},
 };
-use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId};
+use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId, timeouts::NODE_LOST_TIMEOUT};
 
 /// For this long after a node has released a lease, or let one expire, only other sites get the
 /// submission. So a faulty site cannot keep it from them.
@@ -222,6 +222,7 @@ impl LeaseQueue {
                 job.leases.push(Lease {
                     node,
                     sites,
+                    holders,
                     expiry,
                     is_solo,
                     mode,
@@ -252,13 +253,27 @@ impl LeaseQueue {
         leased
     }
 
-    /// Ends the lease of `node` on `submission` without a verdict.
+    /// Ends the lease of `node` on `submission` without a verdict, since no holder gave it the body.
     pub fn release(&mut self, node: Principal, submission: SubmissionId, now: Duration) {
+        let is_last_resort = node.role == self.crash_quorum.role;
         if let Some(job) = self.find_job(submission)
             && let Some(lease) = job.leases.iter().find(|lease| lease.node == node)
         {
+            for &holder in lease.holders.iter().filter(|_| is_last_resort) {
+                job.failed_holders.entry(holder).or_insert(now);
+            }
             job.end_lease(node, lease.sites.0[0], now + RELEASE_DELAY);
         }
+    }
+
+    /// Lists the holders whose banks should upload again: a fallback verifier could not read a body from
+    /// them, and the other verifiers have not decided it within [`NODE_LOST_TIMEOUT`].
+    pub fn list_unreadable_holders(&self, now: Duration) -> BTreeSet<Principal> {
+        let failures = self.jobs.values().flat_map(|job| &job.failed_holders);
+        failures
+            .filter(|&(_, &failed_at)| now >= failed_at + NODE_LOST_TIMEOUT)
+            .map(|(&holder, _)| holder)
+            .collect()
     }
 
     /// Records the verified `statement`, even if its leases have expired. `claims` holds the mask

@@ -277,7 +277,7 @@ fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() 
 #[test]
 fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
     type Delay = fn(&mut TestLeader) -> Option<(u64, bool)>;
-    let delays: [(Delay, u64); 3] = [
+    let delays: [(Delay, u64); 2] = [
         (
             |leader| {
                 leader.get_node(get_ingest(1)).is_backlogged = true;
@@ -292,23 +292,11 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
             },
             600_000,
         ),
-        (
-            |leader| {
-                leader.latency = leader.health.timeouts.max_tick + TICK_INTERVAL;
-                None
-            },
-            600_000,
-        ),
     ];
     for (delay, limit_ms) in delays {
         let mut scenario = Scenario::start(19_000);
         let waited_ms = scenario.wait_for_refusal(|leader, _| delay(leader));
-        // A slow tick counts for less than it takes, and the limit is in round time.
-        let slack_ms = if scenario.leader.latency.is_zero() {
-            scenario.window_ms + 2 * TICK_INTERVAL.as_millis() as u64
-        } else {
-            limit_ms * 3 / 10
-        };
+        let slack_ms = scenario.window_ms + 2 * TICK_INTERVAL.as_millis() as u64;
         assert!(
             (limit_ms..limit_ms + slack_ms).contains(&waited_ms),
             "{waited_ms} ms; expected {limit_ms} ms"
@@ -318,6 +306,17 @@ fn delay_by_the_service_is_not_the_silence_of_the_bank_and_is_limited() {
         let message = first_stall.unwrap().to_string();
         assert!(message.contains("waiting for the service"), "{message}");
     }
+}
+
+#[test]
+fn silent_bank_gets_the_whole_window_while_every_commit_is_slow() {
+    let mut scenario = Scenario::start(19_000);
+    let waited_ms = scenario.wait_for_refusal(|leader, _| {
+        leader.latency = leader.health.timeouts.max_tick + TICK_INTERVAL;
+        None
+    });
+    let expected_ms = scenario.window_ms..scenario.window_ms + 60_000;
+    assert!(expected_ms.contains(&waited_ms), "{waited_ms} ms");
 }
 
 #[test]

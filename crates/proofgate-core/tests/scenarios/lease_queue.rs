@@ -342,3 +342,20 @@ fn crash_is_no_evidence_against_an_expired_lease_once_the_node_has_other_work() 
         queue.remove(other);
     }
 }
+
+#[test]
+fn holders_are_unreadable_only_after_a_release_by_the_last_resort_and_until_the_decision() {
+    for (role, expected_ids) in [(Role::Verifier, &[0, 1][..]), (Role::Coordinator, &[])] {
+        let mut queue = create_queue_with(1, role);
+        lease_copies(&mut queue, 0, 0, &[0, 1]);
+        queue.release(get_verifier(0), get_submission(0), Duration::ZERO);
+        let list_ids = |queue: &LeaseQueue, now_ms| {
+            let holders = queue.list_unreadable_holders(Duration::from_millis(now_ms));
+            Vec::from_iter(holders.iter().map(|holder| holder.id))
+        };
+        assert!(list_ids(&queue, 2_999).is_empty());
+        assert_eq!(list_ids(&queue, 3_000), expected_ids);
+        queue.remove(get_submission(0));
+        assert!(list_ids(&queue, 3_000).is_empty());
+    }
+}

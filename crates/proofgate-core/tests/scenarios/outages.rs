@@ -157,6 +157,32 @@ fn slow_commits_do_not_keep_a_round_open_for_ever() {
     assert!(leader.run_until(&mut cluster, is_closed) < 5 * DEADLINE_MS);
 }
 
+/// A late tick counts for `max_tick`, so the window takes longer than its length, but ends.
+#[test]
+fn slow_commits_do_not_restart_the_body_window_for_ever() {
+    for late_tick_period in [1, 2] {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        let window_ms = cluster.get_round().clock.get_body_window_ms();
+        let closed_at_ms =
+            leader.run_until(&mut cluster, |_, it| it.get_round().phase != Phase::Open);
+        let mut step_count = 0;
+        let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+            step_count += 1;
+            // The driver also steps to sleep.
+            let is_late = step_count / 2 % late_tick_period == 0;
+            leader.latency = leader.health.timeouts.max_tick * 2 * u32::from(is_late);
+            cluster.get_outcome(&submission).is_some()
+        });
+        let waited_ms = refused_at_ms - closed_at_ms;
+        assert!(
+            (window_ms * 3 / 2..window_ms * 5).contains(&waited_ms),
+            "{waited_ms} ms with a window of {window_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_node() {
     for (is_upload_target, uploading_bank, pause_ms) in
@@ -185,4 +211,17 @@ fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_
             "refused at {refused_at_ms} ms; expected {expected_ms} ms"
         );
     }
+}
+
+/// Banks can cause an overload, so a wait without limit would let them hold every round.
+#[test]
+#[should_panic(expected = "known issue: a round closes while its coordinators are overloaded")]
+fn known_issue_round_stays_open_for_the_whole_of_an_overload() {
+    let (mut cluster, mut leader) = start_round();
+    (leader.health.nodes.iter_mut()).for_each(|node| node.is_overloaded = true);
+    leader.run_for(&mut cluster, 3 * DEADLINE_MS);
+    assert!(
+        cluster.get_round().phase == Phase::Open,
+        "known issue: a round closes while its coordinators are overloaded"
+    );
 }

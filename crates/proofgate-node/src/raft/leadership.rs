@@ -61,9 +61,14 @@ impl Replica {
         let successors = replication
             .into_iter()
             .filter(|(raft_id, _)| *raft_id != own_id && voters.contains_key(raft_id));
-        if let Some((successor, _)) = successors.max_by_key(|(_, matched)| *matched)
-            && self.raft.trigger().transfer_leader(successor).await.is_ok()
-        {
+        if let Some((successor, _)) = successors.max_by_key(|(_, matched)| *matched) {
+            self.transfer_leadership(successor).await;
+        }
+    }
+
+    /// Stops appending, and has the voter `successor` start an election once it has stored the whole log.
+    pub async fn transfer_leadership(&self, successor: u64) {
+        if self.raft.trigger().transfer_leader(successor).await.is_ok() {
             _ = self
                 .raft
                 .wait(Some(LEADER_TIMEOUT))

@@ -109,7 +109,7 @@ fn is_disk_full(error: &io::Error) -> bool {
 
 /// Blocks until the disk has space for `write`, which must be safe to repeat. Only a running coordinator
 /// deletes the bodies of ended rounds, so one that exited could never free its disk.
-fn retry_while_full<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub(super) fn retry_while_full<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     loop {
         match write() {
             Err(error) if is_disk_full(&error) => std::thread::sleep(RETRY_DELAY),

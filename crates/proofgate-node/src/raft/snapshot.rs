@@ -13,9 +13,10 @@ use proofgate_core::{
 };
 
 use super::{
-    LogId, SnapshotMeta, open_error::OpenError, types::Snapshot, write_counter::verify_checksum,
+    LogId, SnapshotMeta, open_error::OpenError, record_file::retry_while_full, types::Snapshot,
+    write_counter::verify_checksum,
 };
-use crate::{files::write_durably, schema};
+use crate::{failpoint, files::write_durably, schema};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -94,12 +95,18 @@ impl SnapshotStore {
             .transpose()
     }
 
-    /// Stores `bytes` unless the file is newer.
+    /// Stores `bytes` unless the file is newer. It waits for disk space, since any error stops Raft.
     pub fn write(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<()> {
+        let checksum = Digest::compute(bytes);
+        retry_while_full(|| self.try_write(meta, &[&checksum.0, bytes]))
+    }
+
+    fn try_write(&self, meta: &SnapshotMeta, parts: &[&[u8]]) -> io::Result<()> {
+        failpoint::check_disk_space("snapshot_write")?;
         let mut stored = self.stored.lock();
         let stored_log_id: Option<LogId> = stored.as_ref().and_then(|stored| stored.last_log_id);
         if stored_log_id <= meta.last_log_id {
-            write_durably(&self.path, &[&Digest::compute(bytes).0, bytes])?;
+            write_durably(&self.path, parts)?;
             *stored = Some(meta.clone());
         }
         Ok(())

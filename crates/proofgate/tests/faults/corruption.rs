@@ -208,6 +208,20 @@ pub async fn run_round_with_compaction(cluster: &Cluster) -> Vec<Proven> {
 }
 
 #[tokio::test]
+async fn snapshot_waits_for_disk_space() {
+    let cluster = Cluster::start(Setup::default()).await;
+    cluster.arm_failpoint("coordinator", "snapshot_write", "fail");
+    let free_space = async {
+        (cluster.wait_for_failpoint("coordinator", "snapshot_write")).await;
+        cluster.run_round().await;
+        cluster.assert_no_exits();
+        cluster.disarm_failpoint("coordinator", "snapshot_write");
+    };
+    tokio::join!(run_round_with_compaction(&cluster), free_space);
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
 async fn coordinator_with_a_corrupt_snapshot_rejoins() {
     let cluster = Cluster::start(Setup::default()).await;
     run_round_with_compaction(&cluster).await;

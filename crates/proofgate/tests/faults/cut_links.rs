@@ -1,5 +1,7 @@
 //! Links that fail in one direction, or between two nodes only, while every node is up.
 
+use std::time::Duration;
+
 use proofgate_core::{Principal, Role, state::Operation};
 use proofgate_proto::status::ClusterStatus;
 
@@ -40,12 +42,18 @@ async fn leader_that_nobody_can_call_resigns() {
     cluster.assert_no_exits();
 }
 
+define_tests! {
+    leader_resigns_if_no_majority_has_both_directions_to_it: cut_both_directions(4);
+    leader_of_three_resigns_if_no_follower_has_both_directions_to_it: cut_both_directions(3);
+    resigned_leader_elects_the_successor_that_needs_its_vote: cut_link_with_one_down(Caller::Follower);
+    leader_without_a_quorum_resigns_if_a_majority_calls_it: cut_link_with_one_down(Caller::Leader);
+}
+
 /// Raft has one majority and the heartbeats have another, and a fold needs one with both directions.
-#[tokio::test]
-async fn leader_resigns_if_no_majority_has_both_directions_to_it() {
-    let cluster = start_cluster(Setup::new(4, 0)).await;
+async fn cut_both_directions(coordinator_count: u32) {
+    let cluster = start_cluster(Setup::new(coordinator_count, 0)).await;
     let round = cluster.open_round().await;
-    let [leader, first, second, _] = cluster.list_leader_first().await[..] else {
+    let [leader, first, second, ..] = cluster.list_leader_first().await[..] else {
         unreachable!()
     };
     block_calls(&cluster, &[leader], &[first]);
@@ -54,6 +62,56 @@ async fn leader_resigns_if_no_majority_has_both_directions_to_it() {
     wait_until("another leader", is_replaced).await;
     round.submit_all().await;
     round.finish().await;
+    cluster.assert_no_exits();
+}
+
+define_tests! {
+    leader_with_a_cut_link_resigns_if_its_disk_hangs: fail_disk_of_cut_leader("log_write", "hang");
+    leader_with_a_cut_link_resigns_if_its_disk_is_full: fail_disk_of_cut_leader("blob_write", "fail");
+}
+
+/// The leader sees only two healthy followers, although all three are.
+async fn fail_disk_of_cut_leader(failpoint: &str, action: &str) {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let round = cluster.open_round().await;
+    let [leader, follower, ..] = cluster.list_leader_first().await[..] else {
+        unreachable!()
+    };
+    block_calls(&cluster, &[leader], &[follower]);
+    let is_down = |status: &ClusterStatus| !is_up(status, follower);
+    cluster
+        .wait_for_status(leader, "a down follower", is_down)
+        .await;
+    cluster.arm_failpoint(leader, failpoint, action);
+    round.submit_all().await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+enum Caller {
+    Leader,
+    Follower,
+}
+
+/// Only the other follower has both directions to a majority, which includes the leader. Round time
+/// runs, so the leader appends entries for as long as it can.
+async fn cut_link_with_one_down(caller: Caller) {
+    let mut setup = Setup::new(4, 3);
+    setup.settings.duration = Duration::from_secs(3);
+    let cluster = start_cluster(setup).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let [leader, follower, successor, down] = cluster.list_leader_first().await[..] else {
+        unreachable!()
+    };
+    cluster.kill_nodes(&[down]);
+    match caller {
+        Caller::Leader => block_calls(&cluster, &[leader], &[follower]),
+        Caller::Follower => block_calls(&cluster, &[follower], &[leader]),
+    }
+    round.finish().await;
+    assert_eq!(cluster.wait_for_leader().await, successor);
+    cluster.run_round().await;
     cluster.assert_no_exits();
 }
 
@@ -216,6 +274,25 @@ async fn coordinators_verify_if_the_verifiers_reach_no_holder() {
         [Role::Verifier, Role::Ingest].map(|it| cluster.nodes.list_nodes(it));
     block_calls(&cluster, &verifiers[1..], &holders);
     cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+/// The holders still send heartbeats, and no fold reads an undecided body.
+#[tokio::test]
+async fn banks_upload_again_if_no_verifier_reaches_the_holders_of_their_undecided_bodies() {
+    let cluster = Cluster::start_with(Setup::new(4, 3), |cluster| {
+        cluster.nodes.enable_partitions().unwrap();
+        cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    })
+    .await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.store_bodies(&honest).await;
+    let holders = cluster.nodes.list_nodes(Role::Ingest);
+    block_calls(&cluster, &cluster.list_all_nodes(), &holders);
+    cluster.disarm_failpoint(ANY_NODE, "lease");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
     cluster.assert_no_exits();
 }
 

@@ -102,3 +102,20 @@ async fn witness_that_returns_after_another_log_was_committed_raises_an_alarm() 
         })
         .await;
 }
+
+/// The witness stays down, and the other two are a majority.
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored majority has forgotten a receipt")]
+async fn known_issue_receipt_survives_a_restored_machine_while_its_witness_is_down() {
+    let cluster = start_cluster().await;
+    let round = cluster.open_round().await;
+    let [restored, uninformed, witness] = restore_leader(&cluster, &round).await;
+    cluster.kill_nodes(&[witness]);
+    cluster.start_nodes(&[uninformed, restored]);
+    cluster.wait_until_caught_up(uninformed).await;
+    let status = cluster.operator.get_status().await.unwrap();
+    assert_eq!(
+        status.rounds[0].accepted_count, 6,
+        "known issue: a restored majority has forgotten a receipt"
+    );
+}

@@ -22,6 +22,8 @@ impl Leader {
     pub(super) fn build_view(&self) -> View {
         let voters = self.coordinator.replica.list_voters().into_keys().collect();
         let needs_further_verifiers = self.verification.needs_further_verifiers();
+        let now = self.verification.started_at.elapsed();
+        let unverified_holders = (self.verification.queue.lock().1).list_unreadable_holders(now);
         let waits = self.waits.lock().clone();
         let mut pool = self.pool.lock();
         let replicating_disks =
@@ -82,7 +84,8 @@ impl Leader {
                     });
                     let raft_id = load.raft_id.filter(|_| node.role == Role::Coordinator);
                     let is_log_stuck = raft_id.is_some_and(|id| !replicating_disks.contains(&id));
-                    let is_unreadable = pool.unreadable_holders.contains(&node);
+                    let is_unreadable = pool.unreadable_holders.contains(&node)
+                        || unverified_holders.contains(&node);
                     let is_drained = !is_registered
                         || is_log_stuck
                         || exclusions.drained_nodes.contains(&node)

@@ -1,0 +1,13 @@
+# A cut leader with a failing disk keeps leading
+
+Found by a model tester. With one of its links cut, a leader whose disk hung or was full kept leading three healthy followers, and no round ended.
+
+**Cause.** To resign for its disk, it needed a healthy majority in its own view, which lacked the follower behind the link. To stay, it counted itself.
+
+**Fix.** It does not count itself for 5 s after a `disk_error` of its own.
+
+**Rejected.** Discounting the followers' errors too. With one member down, an error that hinders no round would then make every leader resign in turn.
+
+**Test.** `cut_links::leader_with_a_cut_link_resigns_*`.
+
+**Cost.** While a member is down, a single disk error on the leader causes an election.
