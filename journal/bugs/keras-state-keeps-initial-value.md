@@ -6,8 +6,10 @@
 
 **Cause:** Keras does not mark which non-trainable variables its layers change.
 
-**Fix:** Such a variable counts like a buffer of PyTorch if the code of its layer's `call`, or of a method that this names, has an assignment.
+**Fix:** Such a variable counts like a buffer of PyTorch if the code of its layer's `call`, or of a method or function that this names, has an assignment.
 
-**Rejected:** treating every non-trainable variable as state would let banks change constants. A trial forward pass needs inputs, which a subclassed model does not declare. An assignment in a free function or a callback is still not seen.
+**Rejected:** treating every non-trainable variable as state would let banks change constants. A trial forward pass needs inputs, which a subclassed model does not declare.
+
+**Still open:** an assignment in a callback, or in a function of another module, is not seen. `test_known_issue_a_variable_that_a_callback_assigns_is_submitted` shows it.
 
 **Test:** `test_a_variable_that_its_layer_assigns_is_submitted` in `python/tests/test_keras.py`.

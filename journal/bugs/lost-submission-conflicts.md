@@ -6,7 +6,7 @@
 
 **Cause:** A second proof has fresh masks, so it is another commitment.
 
-**Fix:** After that refusal, the bank asks for its outcomes in the round, and stores the receipt if the first submission was accepted.
+**Fix:** After a refusal, the bank asks for its outcomes in the round, and stores the receipt if the first submission was accepted.
 
 **Still open:** if the body had not arrived, the round is lost. Only the saved file has that body. Deriving the masks from the key would let a bank send two updates under one mask, and refusing such file systems would cost every round. `known_issue_a_bank_that_has_lost_its_undecided_submission_gets_a_receipt` shows it.
 

@@ -4,7 +4,7 @@ A model that was imported from such a checkpoint has the saved form, and a modul
 """
 
 import sys
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from math import prod
 from typing import Any
@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from proofgate._names import match_names
+from proofgate._names import match_names, matches_pattern
 from proofgate._sources import Source, is_torch_module
 from proofgate._tensors import read_array
+from proofgate.errors import InvalidTensorError
 
 
 @dataclass(frozen=True)
@@ -52,6 +53,28 @@ class Conversion:
             quantized_names=rename(source.quantized_names),
             offloaded={renames.get(name, name): each for name, each in source.offloaded.items()},
         )
+
+    def list_skipped_names(self, source: Source, skip: Sequence[str]) -> list[str]:
+        """Return the tensors of the checkpoint whose name in the module matches one of `skip`."""
+        own_names = {
+            name
+            for name, local_name in self._match_source(source).items()
+            if matches_pattern(name, skip) or matches_pattern(local_name, skip)
+        }
+        names = [saved for name, saved in self.saved_names.items() if name in own_names]
+        if own_names.isdisjoint(self.shapes):
+            return names
+        sizes = [prod(shape) for shape in self.shapes.values()]
+        is_skipped = np.repeat([name in own_names for name in self.shapes], sizes)
+        for name, index in self.indices.items():
+            if is_skipped[index].all():
+                names.append(name)
+            elif is_skipped[index].any():
+                raise InvalidTensorError(
+                    f'skip matches only some of the tensors that the model stores as "{name}";'
+                    " expected all or none of them"
+                )
+        return names
 
     def restore_arrays(
         self, source: Source, arrays: Mapping[str, NDArray[Any]]

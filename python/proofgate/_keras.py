@@ -35,16 +35,20 @@ def classify_variables(model: Any) -> list[VariableKind]:
 
 
 def _assigns_variables(layer_class: type) -> bool:
-    """Return whether `call`, or a method that it names, names an assignment."""
-    pending, names = ["call"], {"call"}
+    """Return whether `call`, or a method or function that it names, names an assignment."""
+    pending = [vars(base).get("call") for base in layer_class.__mro__]
+    visited = set()
     while pending:
-        name = pending.pop()
-        for method in (vars(base).get(name) for base in layer_class.__mro__):
-            if code := getattr(inspect.unwrap(method), "__code__", None) if method else None:
-                new_names = set(_list_code_names(code)) - names - {"build"}
-                names |= new_names
-                pending += new_names
-    return not names.isdisjoint(_ASSIGNMENTS)
+        function = inspect.unwrap(candidate) if (candidate := pending.pop()) else None
+        if not inspect.isfunction(function) or function in visited:
+            continue
+        visited.add(function)
+        names = set(_list_code_names(function.__code__)) - {"build"}
+        if not names.isdisjoint(_ASSIGNMENTS):
+            return True
+        pending += [vars(base).get(name) for base in layer_class.__mro__ for name in names]
+        pending += filter(inspect.isfunction, map(function.__globals__.get, names))
+    return False
 
 
 def _list_code_names(code: Any) -> Iterator[str]:

@@ -1,8 +1,9 @@
 """Loads a model into a module, and records what `submit` must know about that module."""
 
+import hashlib
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,8 @@ class Load:
 
     model_hash: str
     module_id: int
+    tree: Any
+    """The dict that was loaded, whose id no other may get while this load is known by it."""
     conversion: Conversion | None
     local_names: list[str]
     """The names of the module, after `conversion`."""
@@ -33,6 +36,8 @@ class Load:
     module_only_names: set[str]
     skipped_names: set[str]
     """The names in the model whose counterpart was left alone, so its difference is no update."""
+    unloaded_names: set[str]
+    """The names in the model that match `skip`, and that a larger module may have after all."""
     absent_names: set[str]
     """The names in the model that have no counterpart, or a quantized or offloaded one."""
     narrow_dtypes: dict[str, str]
@@ -50,6 +55,9 @@ class _ModuleState:
 _modules: dict[int, _ModuleState] = {}
 """The modules that have received a model and still exist, by their id."""
 _trees: dict[Hashable, TreeHistory] = {}
+_tree_loads: dict[str, dict[Hashable, Load]] = {}
+"""The distinct loads into dicts, for the hashes of the models that were loaded last."""
+_MAX_TREE_MODEL_COUNT = 8
 
 
 def load_model(
@@ -69,6 +77,7 @@ def load_model(
             raise
     if conversion:
         source = conversion.convert_source(own_source)
+        skip = [*skip, *conversion.list_skipped_names(own_source, skip)]
         matches = matcher.match_source(source, skip)
         module_only, model_only = matcher.list_unmatched_names(module, source, matches, skip)
     loaded = {
@@ -80,11 +89,18 @@ def load_model(
         matcher.check_loadable(name, source, local_name)
     matcher.check_ties(source, loaded)
 
-    history = _get_history(matcher, origin, module, source, loaded)
-    kept_names = history.select_kept_names(matcher.native, origin, keep_statistics)
-    # A dict may be another one than before, so only its counters stay without being asked for.
-    if isinstance(module, Mapping) and not keep_statistics:
-        kept_names = {name for name in kept_names if not is_float(matcher.copy_array(name))}
+    native, is_tree = matcher.native, isinstance(module, Mapping)
+    if is_tree:
+        owner = origin.bank.get_key() if origin else model_hash
+        tree_history = _trees.setdefault((owner, frozenset(source.tensors)), TreeHistory())
+        statistics = _digest_statistics(matcher, source, loaded)
+        kept_names = tree_history.select_kept_names(native, origin, keep_statistics, statistics)
+        # A dict may be another one than before, so only its counters stay without being asked for.
+        if not keep_statistics:
+            kept_names = {name for name in kept_names if not is_float(matcher.copy_array(name))}
+    else:
+        state = _get_module_state(module)
+        kept_names = state.history.select_kept_names(native, origin, keep_statistics)
     arrays = {
         local_name: matcher.copy_array(name)
         for local_name, name in loaded.items()
@@ -94,33 +110,40 @@ def load_model(
     if conversion:
         arrays = conversion.restore_arrays(own_source, arrays)
     assign_arrays(module, own_source, arrays)
-    history.record_load(matcher.native, origin, loaded.values())
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
     load = Load(
         model_hash,
         id(module),
+        module if is_tree else None,
         conversion,
         list(source.tensors),
         matches,
         module_only,
         skipped_names=set(matches.values()) - set(loaded.values()),
+        unloaded_names={name for name in model_only if matches_pattern(name, skip)},
         absent_names=model_only | {matches[name] for name in untrainable_names},
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
         is_trainable=bool(own_source.parameter_names) or not own_source.frozen_names,
     )
-    if not isinstance(module, Mapping):
-        _modules[id(module)].load = load
+    if is_tree:
+        kept = _digest_statistics(matcher, read_source(module), loaded) if keep_statistics else None
+        tree_history.record_load(native, loaded.values(), kept)
+        _record_tree_load(load)
+    else:
+        state.history.record_load(native, origin, loaded.values())
+        state.load = load
     if has_shards and origin and origin.training_round:
         start_agreement(origin.training_round)
     return load
 
 
 def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Load]:
-    """Return the loads of the model with `model_hash` into the module that `weights` belong to.
+    """Return the loads of the model with `model_hash` into the modules that `weights` belong to.
 
     They belong to the module that they are, or to those with which they share the most tensors.
+    Their remaining tensors can belong to further modules, as if each submodule was loaded alone.
     """
     modules = {
         state.load: module
@@ -131,36 +154,44 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     if loads := [load for load, module in modules.items() if module is weights]:
         return loads
     identities = set(filter(None, map(identify_memory, source.tensors.values())))
-    counts = {
-        load: sum(identify_memory(each) in identities for each in module.parameters())
+    shared = {
+        load: identities.intersection(map(identify_memory, module.parameters()))
         for load, module in modules.items()
         if identities and hasattr(module, "parameters")
     }
-    return [load for load, count in counts.items() if count == max(counts.values()) > 0]
+    while max_count := max(map(len, shared.values()), default=0):
+        loads += [load for load, each in shared.items() if len(each) == max_count]
+        covered = set().union(*(shared[load] for load in loads))
+        shared = {load: each - covered for load, each in shared.items()}
+    return loads
 
 
-def _get_history(
-    matcher: Matcher,
-    origin: Origin | None,
-    module: Any,
-    source: Source,
-    loaded: Mapping[str, str],
-) -> LoadHistory:
-    if not isinstance(module, Mapping):
-        if (key := id(module)) not in _modules:
-            reference = weakref.ref(module, lambda _: _modules.pop(key, None))
-            _modules[key] = _ModuleState(reference, LoadHistory())
-        return _modules[key].history
+def list_tree_loads(model_hash: str) -> list[Load]:
+    """Return the loads into dicts of the model with `model_hash`, through any `Model` object."""
+    return list(_tree_loads.get(model_hash, {}).values())
 
-    def read_statistics() -> bytes:
-        names = (
-            each for each in loaded if matcher.get_role(loaded[each]) in ("local", "statistic")
-        )
-        return b"".join(read_array(name, source.tensors[name]).tobytes() for name in sorted(names))
 
-    owner = origin.bank_key if origin else matcher.native.compute_hash()
-    tree = _trees.setdefault((owner, frozenset(source.tensors)), TreeHistory())
-    return tree.get_history(read_statistics)
+def _record_tree_load(load: Load) -> None:
+    loads = _tree_loads[load.model_hash] = _tree_loads.pop(load.model_hash, {})
+    skipped_names = frozenset(load.skipped_names | load.unloaded_names)
+    loads[frozenset(load.local_names), skipped_names] = replace(load, tree=None)
+    if len(_tree_loads) > _MAX_TREE_MODEL_COUNT:
+        del _tree_loads[next(iter(_tree_loads))]
+
+
+def _get_module_state(module: Any) -> _ModuleState:
+    if (key := id(module)) not in _modules:
+        reference = weakref.ref(module, lambda _: _modules.pop(key, None))
+        _modules[key] = _ModuleState(reference, LoadHistory())
+    return _modules[key]
+
+
+def _digest_statistics(matcher: Matcher, source: Source, loaded: Mapping[str, str]) -> bytes:
+    digest = hashlib.sha256()
+    for name in sorted(loaded):
+        if matcher.get_role(loaded[name]) in ("local", "statistic"):
+            digest.update(read_array(name, source.tensors[name]).tobytes())
+    return digest.digest()
 
 
 def _is_finite(source: Source, name: str) -> bool:

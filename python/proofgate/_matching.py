@@ -18,6 +18,8 @@ from proofgate._targets import is_obsolete_buffer
 from proofgate._tensors import decode_tensor, is_float, read_array
 from proofgate.errors import InvalidTensorError
 
+_SAVED_MODULE_PATTERN = re.compile(r"\.modules_to_save\.([^.]+\.)?")
+
 
 class Matcher:
     """The verified tensors of a model, as a module's tensors are compared with them."""
@@ -37,6 +39,12 @@ class Matcher:
         return dict.fromkeys(self.order or self.native.list_names())
 
     @cached_property
+    def duplicates(self) -> dict[str, str]:
+        """Map the second name of a bias in `modules_to_save` to the first. PEFT can save both."""
+        firsts = {name: _SAVED_MODULE_PATTERN.sub(".", name) for name in self.names}
+        return {name: each for name, each in firsts.items() if each != name and each in self.names}
+
+    @cached_property
     def _ties(self) -> dict[str, str]:
         return self.native.get_ties()
 
@@ -54,7 +62,9 @@ class Matcher:
         """Map each name of `source` that has a counterpart to the name in the model."""
         local_names, order = list(source.tensors), self.order
         is_bare_list = local_names == list_positions(len(local_names))
-        matches = match_aliases(local_names, source.adapter_aliases, self.names)
+        unused_names = {name for name, each in self.duplicates.items() if each not in local_names}
+        names = dict.fromkeys(name for name in self.names if name not in unused_names)
+        matches = match_aliases(local_names, source.adapter_aliases, names)
         is_model_a_list = order == list_positions(len(self.names)) and not matches
         if order is None and is_bare_list:
             raise TypeError(
@@ -100,7 +110,7 @@ class Matcher:
             name
             for name in sorted(model_only)
             if not (matches_pattern(name, skip) or is_obsolete_buffer(module, name))
-            and not is_counter(name)
+            and not (is_counter(name) or name in self.duplicates)
             # Integers are indices, such as position_ids, which a module can compute itself.
             and (is_float(self.copy_array(name)) or source.quantized_names)
         ]
@@ -194,7 +204,8 @@ def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:
 def _list_own_base(source: Source, matches: Mapping[str, str]) -> set[str]:
     """Return the tensors of a PEFT module that the bank loads itself.
 
-    That is its frozen base, except for the layers of a kind that the model has.
+    That is its frozen base, except for the layers of a kind that the model has. An adapter can have
+    the bias of a layer without the rest of it.
     """
     if not source.has_adapter:
         return set()
@@ -203,7 +214,8 @@ def _list_own_base(source: Source, matches: Mapping[str, str]) -> set[str]:
         return re.sub(r"\d+", "", name.rpartition(".")[0])
 
     frozen_names = source.tensors.keys() - source.parameter_names
-    shared_kinds = {get_layer_kind(name) for name in frozen_names if name in matches}
+    shared_names = (name for name in frozen_names if name in matches and not name.endswith("bias"))
+    shared_kinds = set(map(get_layer_kind, shared_names))
     inactive_names = {name for name, alias in source.adapter_aliases.items() if alias is None}
     return {
         name

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
-from proofgate._loading import Load, find_module_loads
+from proofgate._loading import Load, find_module_loads, list_tree_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
@@ -21,12 +21,15 @@ def encode_trained(
 ) -> list[EncodedTensor]:
     """Encode `weights` for a submission. `own_loads` were made through the round's `Model`."""
     source = read_source(weights, matcher.names)
-    module_loads = find_module_loads(weights, source, matcher.native.compute_hash())
-    loads = module_loads or _select_loads(own_loads, source)
+    model_hash = matcher.native.compute_hash()
+    module_loads = [load for load in own_loads if load.tree is weights]
+    module_loads = module_loads or find_module_loads(weights, source, model_hash)
+    loads = module_loads or _select_loads(own_loads or list_tree_loads(model_hash), source)
     if conversion := next(filter(None, (load.conversion for load in loads)), None):
         source = conversion.convert_source(source)
     matches = _find_matches(matcher, loads, source)
     skipped_names = {name for load in loads for name in load.skipped_names}
+    skipped_names |= _list_unloaded_names(loads)
     # What was skipped for a frozen reference says nothing about the weights of another module.
     is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
     _check_skipped_names(
@@ -56,7 +59,9 @@ def encode_trained(
     for name in sorted(skipped_names | absent_names):
         is_submitted = matcher.get_tie_source(name) in submitted_sources
         if matcher.get_role(name) != "frozen" and not is_submitted:
-            tensors[name] = matcher.copy_array(name)
+            first_name = matcher.duplicates.get(name)
+            is_trained = first_name in tensors and name not in skipped_names
+            tensors[name] = tensors[first_name or name] if is_trained else matcher.copy_array(name)
     omitted_names = sorted(matcher.names.keys() - tensors)
     if statistics := [name for name in omitted_names if matcher.get_role(name) == "statistic"]:
         _logger.warning(
@@ -78,7 +83,23 @@ def encode_trained(
 def _select_loads(own_loads: Sequence[Load], source: Source) -> list[Load]:
     """Return the loads that may have preceded the training of a copy, as on another device."""
     loads = [load for load in own_loads if load.is_trainable] or list(own_loads)
-    return [load for load in loads if set(load.local_names) == source.tensors.keys()] or loads
+    if not any(set(load.local_names) == source.tensors.keys() for load in loads):
+        return loads
+    return [
+        load
+        for load in loads
+        if set(load.local_names) == source.tensors.keys() or load.unloaded_names
+    ]
+
+
+def _list_unloaded_names(loads: Sequence[Load]) -> set[str]:
+    """Return what was skipped for a submodule, unless a disjoint one has a counterpart of it."""
+    names: set[str] = set()
+    for load in loads:
+        own_names = set(load.matches.values())
+        others = (each.matches.values() for each in loads)
+        names |= load.unloaded_names.difference(*filter(own_names.isdisjoint, others))
+    return names
 
 
 def _find_matches(matcher: Matcher, loads: Sequence[Load], source: Source) -> dict[str, str]:
@@ -104,7 +125,8 @@ def _check_skipped_names(
         raise InvalidTensorError(
             f"load_into has skipped {format_names(unclear_names)} for one module, and the weights"
             " may be those of another; call load_into on the module that is trained, and pass the"
-            " module itself to submit"
+            " module itself to submit. For a dict, pass the one that load_into has filled, after"
+            " variables.update(trained)"
         )
 
 

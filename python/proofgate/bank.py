@@ -98,11 +98,11 @@ class Round:
     metric that the operator has declared.
     """
 
-    def __init__(self, native: _native.Round, bank_key: str) -> None:
-        self._native, self._bank_key = native, bank_key
+    def __init__(self, native: _native.Round, bank: _native.Bank) -> None:
+        self._native, self._bank = native, bank
         self._end: RoundEnd | None = None
         self.number = native.get_number()
-        self.model = Model(native.get_model(), Origin(bank_key, native))
+        self.model = Model(native.get_model(), Origin(bank, self.number - 1, native))
         self.l2_bound, self.coordinate_bound = native.get_bounds()
         self.metric_ranges = native.get_metric_ranges()
 
@@ -153,7 +153,7 @@ class Round:
         """Wait until the round is published or aborted."""
         if self._end is None:
             model, participant_count, abort_reason, report = self._native.await_end()
-            next_model = Model(model, Origin(self._bank_key))
+            next_model = Model(model, Origin(self._bank, self.number))
             self._end = RoundEnd(next_model, participant_count, abort_reason, _parse_report(report))
         return self._end
 
@@ -164,14 +164,13 @@ class Bank:
     def __init__(self, config_path: str | PathLike[str]) -> None:
         self._native = _native.Bank(config_path)
         self.id = self._native.get_id()
-        self._key = self._native.get_key()
 
     def await_next_round(self) -> Round:
         """Wait for an open round that this bank has not joined yet.
 
         A submission that is unfinished, even from a process that crashed, is completed first.
         """
-        return Round(self._native.await_next_round(), self._key)
+        return Round(self._native.await_next_round(), self._native)
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:
         """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort.
@@ -186,4 +185,5 @@ class Bank:
 
     def fetch_model(self, round_number: int | None = None) -> Model:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""
-        return Model(self._native.fetch_model(round_number), Origin(self._key))
+        model, ended_round = self._native.fetch_model(round_number)
+        return Model(model, Origin(self._native, ended_round))

@@ -56,10 +56,24 @@ impl Bank {
         })
     }
 
-    fn fetch_model(&self, py: Python<'_>, round: Option<u64>) -> PyResult<Model> {
-        Ok(Model(
-            run_call(py, self.0.get_session().get_model(round))?.into(),
-        ))
+    /// Returns the model after `round`, by default the latest, and the number of that round.
+    fn fetch_model(&self, py: Python<'_>, round: Option<u64>) -> PyResult<(Model, u64)> {
+        let session = self.0.get_session();
+        run_call(py, async {
+            let round = match round {
+                Some(round) => round,
+                None => (session.get_round().await?.latest_certificate)
+                    .map_or(0, |certificate| certificate.statement.round),
+            };
+            Ok((Model(session.get_model(Some(round)).await?.into()), round))
+        })
+    }
+
+    /// Returns whether one of the ended rounds from `first_round` to `last_round` has replaced the model.
+    fn has_replacement(&self, py: Python<'_>, first_round: u64, last_round: u64) -> PyResult<bool> {
+        let session = self.0.get_session();
+        let certificates = run_call(py, session.list_certificates(first_round, last_round))?;
+        Ok((certificates.iter()).any(|it| it.statement.get_replacement().is_some()))
     }
 }
 
@@ -143,15 +157,6 @@ impl Round {
             clipping,
             conflict,
         ))
-    }
-
-    /// Returns whether an operator has replaced the model between `earlier_round` and this round.
-    /// A replacement takes a round of its own, so consecutive rounds need no call.
-    fn follows_replacement(&self, py: Python<'_>, earlier_round: u64) -> PyResult<bool> {
-        let session = self.bank.get_session();
-        let call = session.list_certificates(earlier_round + 1, self.get_number() - 1);
-        let certificates = run_call(py, call)?;
-        Ok((certificates.iter()).any(|it| it.statement.get_replacement().is_some()))
     }
 
     /// Waits for the end of the round without obtaining its model, which may have expired.

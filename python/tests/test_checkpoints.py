@@ -1,5 +1,7 @@
 """A checkpoint of Transformers as the initial model. These tests need no cluster."""
 
+import fnmatch
+
 import numpy as np
 import proofgate
 import pytest
@@ -50,3 +52,27 @@ def test_a_checkpoint_is_loaded_and_submitted_in_its_saved_form(
     for weights in (wrapper, network.state_dict()):
         tensors = model._encode_trained(weights)
         np.testing.assert_equal({tensor[0]: decode_tensor(*tensor) for tensor in tensors}, expected)
+
+
+@pytest.mark.parametrize(
+    ("class_name", "options", "pattern"),
+    [
+        ("GPTNeoXForCausalLM", {}, "lm_head.*"),
+        ("MixtralForCausalLM", EXPERTS, "*.mlp.gate.*"),
+        ("MixtralForCausalLM", EXPERTS, "*.gate_up_proj"),
+    ],
+)
+@pytest.mark.parametrize("wrap", [lambda module: module, torch.nn.DataParallel])
+def test_skip_applies_to_the_names_in_the_module(tmp_path, class_name, options, pattern, wrap):
+    module_class = getattr(transformers, class_name)
+    config = module_class.config_class(num_hidden_layers=1, **SIZES, **options)
+    initial, network = module_class(config), module_class(config)
+    model = proofgate.write_initial_model(tmp_path / "model", save_checkpoint(initial, tmp_path))
+    state = network.state_dict()
+    own_state = {name: state[name].clone() for name in fnmatch.filter(state, pattern)}
+    assert own_state
+    model.load_into(wrapper := wrap(network), skip=pattern)
+    torch.testing.assert_close(state, initial.state_dict() | own_state, rtol=0, atol=0)
+
+    for name, *tensor in model._encode_trained(wrapper):
+        np.testing.assert_array_equal(decode_tensor(name, *tensor), model[name])

@@ -156,6 +156,56 @@ def test_what_a_frozen_reference_skips_is_not_taken_from_another_module(write_mo
         encode_submission(model, network)
 
 
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("is_head_loaded", [False, True])
+def test_a_module_submits_what_its_submodules_have_loaded(write_model, form, is_head_loaded):
+    initial, network = (create_network("plain") for _ in range(2))
+    del initial.base, network.base
+    model = write_model(initial)
+    model.load_into(network.body, skip="head.*")
+    if is_head_loaded:
+        model.load_into(network.head, skip="body.*")
+    for parameter in network.parameters():
+        parameter.data += 1
+    submitted = encode_submission(model, FORMS[form](network, network))
+    np.testing.assert_equal(submitted["body.0.bias"], model["body.0.bias"] + 1)
+    np.testing.assert_equal(submitted["head.bias"], model["head.bias"] + is_head_loaded)
+
+
+def test_a_copy_of_a_partly_loaded_module_or_of_another_is_refused(write_model):
+    initial, network = (create_network("plain") for _ in range(2))
+    del initial.base, network.base
+    model = write_model(initial)
+    model.load_into(network.body, skip="head.*")
+    model.load_into(initial)
+    np.testing.assert_equal(encode_submission(model, network)["head.bias"], model["head.bias"])
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model, copy.deepcopy(network))
+
+
+def create_variables(value):
+    return {"params": {key: {"kernel": np.full((2, 2), value, "f4")} for key in ("body", "head")}}
+
+
+def test_a_tree_with_a_private_head_is_submitted_beside_a_second_tree(write_model):
+    model, personal = write_model(create_variables(1)), create_variables(5)
+    model.load_into(personal, skip="*.head.*")
+    model.load_into(shared := create_variables(0))
+    for tree, expected in [(personal, 1), (shared, 6)]:
+        tree.update(create_variables(6))
+        submitted = encode_submission(model, tree)
+        assert submitted["params.body.kernel"][0, 0] == 6
+        assert submitted["params.head.kernel"][0, 0] == expected
+    with pytest.raises(proofgate.InvalidTensorError, match=r"variables.update\(trained\)"):
+        encode_submission(model, create_variables(6))
+
+
+def test_a_private_head_of_a_tree_is_not_submitted_through_another_model_object(write_model):
+    model = write_model(create_variables(2))
+    proofgate.Model(model._native).load_into(create_variables(5), skip="*.head.*")
+    assert encode_submission(model, create_variables(6))["params.head.kernel"][0, 0] == 2
+
+
 def test_changed_arrays_are_not_loaded(write_model):
     initial, network = nn.Linear(2, 2), nn.Linear(2, 2)
     model = write_model(initial)
@@ -238,11 +288,52 @@ def test_an_adapter_is_loaded_onto_the_own_base(write_model, create_config, adap
             np.testing.assert_array_equal(submitted[name], model[name])
 
 
+@pytest.mark.parametrize("bias", ["all", "lora_only"])
+@pytest.mark.parametrize("saved_modules", [None, ["head"], ["body"]])
+@pytest.mark.parametrize("is_from_file", [False, True])
+def test_an_adapter_with_trained_biases_is_loaded(write_model, bias, saved_modules, is_from_file):
+    base = create_network("plain")
+    options = {"target_modules": ["base.0"], "bias": bias, "modules_to_save": saved_modules}
+    initial, network, reference = (
+        peft.get_peft_model(copy.deepcopy(base), peft.LoraConfig(r=2, **options)).eval()
+        for _ in range(3)
+    )
+
+    def train_and_read_adapter(module):
+        for parameter in filter(lambda each: each.requires_grad, module.parameters()):
+            parameter.data += torch.randn_like(parameter)
+        adapter = peft.get_peft_model_state_dict(module)
+        return {name: each.clone() for name, each in adapter.items()} if is_from_file else adapter
+
+    model = write_model(train_and_read_adapter(initial))
+    for module in (network, reference.requires_grad_(False)):
+        model.load_into(module)
+        assert module(ROWS).equal(initial(ROWS))
+    expected = train_and_read_adapter(network)
+    submitted = encode_submission(model, network)
+    for name in filter(model.is_trained, model):
+        if is_from_file or ".modules_to_save." not in name:
+            np.testing.assert_array_equal(submitted[name], expected[name])
+
+
 def test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error(write_model):
     model, network = write_model(nn.Linear(2, 2)), nn.Linear(2, 2).bfloat16()
     model.load_into(network)
     weights = {name: (tensor + 1).float() for name, tensor in network.state_dict().items()}
     assert {tensor[1] for tensor in model._encode_trained(weights)} == {"BF16"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the values show the dtype")
+def test_known_issue_a_16_bit_flower_client_that_changes_every_value_is_recognized(write_model):
+    model = write_model(nn.Linear(2, 2))
+    arrays = {name: (torch.tensor(model[name]).bfloat16() + 1).float().numpy() for name in model}
+    assert {tensor[1] for tensor in model._encode_trained(arrays)} == {"BF16"}
+
+
+@pytest.mark.xfail(strict=True, raises=proofgate.InvalidTensorError, reason="a list has no names")
+def test_known_issue_a_list_with_a_trained_layer_normalization_is_accepted(write_model):
+    network = nn.Sequential(nn.Linear(2, 4), nn.LayerNorm(4, bias=False), nn.Linear(4, 1))
+    write_model([tensor.numpy() for tensor in network.state_dict().values()])
 
 
 def create_tree(value):

@@ -49,6 +49,20 @@ class Centering(keras.layers.Layer):
         self.center.assign_add(keras.ops.ones_like(self.center))
 
 
+def increment_variable(variable):
+    variable.assign_add(keras.ops.ones_like(variable))
+
+
+class Offset(keras.layers.Layer):
+    def __init__(self):
+        super().__init__()
+        self.offset = self.add_weight(shape=(4,), trainable=False)
+
+    def call(self, rows):
+        increment_variable(self.offset)
+        return rows - self.offset
+
+
 @pytest.mark.parametrize("is_parameter", [False, True])
 @pytest.mark.parametrize("name", [None, "covariates", "meaning"])
 @pytest.mark.parametrize("shape", [(4,), (4, 4)])
@@ -64,6 +78,7 @@ def test_a_variable_that_nothing_changes_is_frozen(write_model, shape, name, is_
         (lambda: keras.layers.BatchNormalization(renorm=True), "statistic"),
         (lambda: Centering((4,)), "statistic"),
         (lambda: Centering((4, 4)), "trained"),
+        (Offset, "statistic"),
     ],
 )
 def test_a_variable_that_its_layer_assigns_is_submitted(write_model, create_layer, expected):
@@ -117,3 +132,13 @@ def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):
     model.load_into(network, skip="*own/*")
     submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
     np.testing.assert_equal(submitted, dict(model))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a layer's code is inspected")
+def test_known_issue_a_variable_that_a_callback_assigns_is_submitted(write_model):
+    network = create_model(layer := Projection((4,), "factor", is_parameter=False))
+    model = write_model(network)
+    model.load_into(network)
+    increment_variable(layer.factor)
+    submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    np.testing.assert_equal(submitted.get(next(iter(model))), layer.factor.numpy())

@@ -62,7 +62,8 @@ def check_end_of_training(rank, path):
         get_training_seconds=lambda: max(0.0, 3.0 + 2 * rank - step_count),
         get_remaining_seconds=lambda: 20.0 - step_count,
     )
-    training_round, network = proofgate.Round(native, "bank"), fully_shard(create_layers(1))
+    bank = SimpleNamespace(get_key=lambda: "bank")
+    training_round, network = proofgate.Round(native, bank), fully_shard(create_layers(1))
     optimizer = torch.optim.SGD(network.parameters(), 0.01)
     training_round.model.load_into(network)
     while training_round.training_seconds > 0:

@@ -298,11 +298,8 @@ impl Bank {
             return Err(refusal.into());
         }
         let result = (self.send_with_options(prepared, SendOptions::default())).await;
-        if let Err(Error::Refused(
-            Refusal::CommitmentConflict { .. } | Refusal::AlreadyAccepted { .. },
-        )) = result
-        {
-            Box::pin(self.recover_receipt(round)).await?;
+        if let Err(Error::Refused(_)) = result {
+            Box::pin(self.recover_receipt(prepared.get_header())).await?;
         }
         if result.is_err()
             && let Some(accepted) = self.find_receipt(round).await
@@ -404,7 +401,10 @@ impl Bank {
         accepted: &Accepted,
     ) -> Result<Arc<Endorsed<Certificate>>, Error> {
         let round = accepted.receipt.get_round();
-        Ok(self.await_end(round, None).await?.certificate)
+        match self.await_end(round, None).await {
+            Ok(certified) => Ok(certified.certificate),
+            Err(error) => Err(Box::pin(self.explain_failure(error)).await),
+        }
     }
 
     async fn await_certificate(&self, round: &Round) -> Result<CertifiedRound, Error> {
@@ -415,7 +415,10 @@ impl Bank {
             }
             result => result?,
         }
-        let certified = self.await_end(number, Some(round.deadline)).await?;
+        let certified = match self.await_end(number, Some(round.deadline)).await {
+            Ok(certified) => certified,
+            Err(error) => return Err(Box::pin(self.explain_failure(error)).await),
+        };
         let base = round.announcement.statement.base;
         crate::chain::check_abort(&certified.certificate.statement, base)
             .map_err(|error| Error::Inconsistent(error.to_string()))?;

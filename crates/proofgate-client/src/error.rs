@@ -16,12 +16,8 @@ pub enum Error {
     /// reports it only with the signatures of two coordinators, which it saves.
     #[error("refused: {0}")]
     Refused(#[from] Refusal),
-    /// The bank's submission of the round was accepted, with this receipt, but holds another update.
-    #[error(
-        "this bank has already submitted another update in round {}, which was accepted as submission {}; the given update was not used",
-        .0.receipt.get_round(),
-        .0.receipt.acceptance.submission
-    )]
+    /// The bank's submission of the round was accepted, with this receipt, but is not known to hold this update.
+    #[error("{}", describe_earlier_submission(.0))]
     AlreadySubmitted(Box<Accepted>),
     /// The bank lost access while its submission was undecided. The update may be in the model.
     #[error(
@@ -110,4 +106,20 @@ pub enum Error {
         /// The subject of the certificate.
         found: Principal,
     },
+}
+
+fn describe_earlier_submission(accepted: &Accepted) -> String {
+    let (round, submission) = (
+        accepted.receipt.get_round(),
+        accepted.receipt.acceptance.submission,
+    );
+    // A receipt that was recovered from the service has no record of its update.
+    match accepted.clipping {
+        Some(_) => format!(
+            "this bank has already submitted another update in round {round}, which was accepted as submission {submission}; the given update was not used"
+        ),
+        None => format!(
+            "this bank has already submitted an update in round {round}, which was accepted as submission {submission}; the state directory does not show that it is the given update, which is in the round only if it is"
+        ),
+    }
 }

@@ -100,6 +100,10 @@ impl SubmitOptions {
                 "receipt_path": receipt_path,
             }))?;
         }
+        if accepted.clipping.is_none() {
+            let error = Error::AlreadySubmitted(accepted.clone().into());
+            bail!("{error}; the receipt is {receipt_path}");
+        }
         bail!(
             "{} was not used: this bank has already submitted other weights in round {number}, which were accepted as submission {submission}; the receipt is {receipt_path}",
             self.trained.display()
@@ -168,10 +172,16 @@ impl SubmitOptions {
         if !self.wait {
             return Ok(());
         }
-        let certificate = match round {
-            Some(round) => bank.await_round_result(round).await?,
-            None => bank.await_receipt_result(accepted).await?,
+        let result = match round {
+            Some(round) => bank.await_round_result(round).await,
+            None => bank.await_receipt_result(accepted).await,
         };
+        // A refusal of the bank's key must not be reported as that of its update.
+        let certificate = result.map_err(|error| {
+            anyhow::anyhow!(
+                "the update has a receipt, but the end of its round is unknown: {error}"
+            )
+        })?;
         if let RoundResult::Aborted(reason) = &certificate.statement.result {
             let number = certificate.statement.round;
             bail!("round {number} was aborted, which voids its receipts: {reason}");

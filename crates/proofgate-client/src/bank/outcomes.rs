@@ -3,11 +3,14 @@
 //! The service forgets an outcome after `retained_rounds`, and may in an eviction. A stored receipt or
 //! signed refusal is therefore the answer, and only a submission without one is sent again.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use proofgate_core::{Digest, Outcome, Refusal, Statement};
+use proofgate_core::{Digest, Header, Outcome, Refusal, Statement};
 use proofgate_model::Model;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Bank;
 use crate::{
@@ -18,6 +21,8 @@ use crate::{
     run_computation,
     storage::Store,
 };
+
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Bank {
     /// Returns the stored receipt of `round`, if there is a valid one.
@@ -45,28 +50,43 @@ impl Bank {
         Ok(self.access_store(|store| store.save_receipt(file)).await?)
     }
 
-    /// Stores the receipt of an earlier submission of `round` that the state directory has lost, as in a power
-    /// loss without directory syncs, if the service has one.
-    pub(super) async fn recover_receipt(&self, round: u64) -> Result<(), Error> {
-        let outcomes = self.0.session.get_outcomes(round).await;
-        for (_, outcome) in outcomes.unwrap_or_default() {
-            if let Some(Outcome::Accepted(receipt)) = outcome {
-                let (receipt, clipping) = (*receipt, None);
-                self.save_receipt(Accepted { receipt, clipping }).await?;
+    /// Stores the receipt of a submission before the `refused` one that the state directory has lost, as in a
+    /// power loss without directory syncs, if the service has one. It waits while such a submission is undecided.
+    pub(super) async fn recover_receipt(&self, refused: &Header) -> Result<(), Error> {
+        let (session, refused_digest) = (&self.0.session, refused.compute_digest());
+        let find_receipt = async {
+            loop {
+                let outcomes = timeout(CALL_TIMEOUT, session.get_outcomes(refused.round)).await;
+                let mut is_pending = false;
+                for (digest, outcome) in outcomes.ok()?.ok()? {
+                    match outcome {
+                        Some(Outcome::Accepted(receipt)) => return Some(*receipt),
+                        None => is_pending |= digest != refused_digest,
+                        Some(Outcome::Refused(_)) => {}
+                    }
+                }
+                if !is_pending {
+                    return None;
+                }
+                // The answer is not signed, so another coordinator gives the next one.
+                session.skip_preferred_coordinator();
+                sleep(OUTCOME_POLL_INTERVAL).await;
             }
+        };
+        if let Ok(Some(receipt)) = timeout(session.0.timeouts.submission, find_receipt).await {
+            let clipping = None;
+            self.save_receipt(Accepted { receipt, clipping }).await?;
         }
         Ok(())
     }
 
-    /// Returns the stored refusal of a submission that this bank has prepared for `round`, unless the
-    /// submission can still be accepted under another key.
+    /// Returns the stored refusal of a submission that this bank has prepared for `round`.
     pub(super) async fn load_refusal(&self, round: u64) -> Result<Option<Refusal>, Error> {
         let (committees, bank) = (self.0.session.get_committees(), self.get_id());
         self.access_store(move |store| {
             for signed in list_refusals(&store.directory, round)? {
                 if let Ok(notice) = signed.verify(&committees)
                     && (notice.round, notice.bank) == (round, bank)
-                    && !depends_on_key(&notice.refusal)
                     && store.read_update_digests(notice.subject)?.is_some()
                 {
                     return Ok(Some(notice.refusal.clone()));
@@ -102,7 +122,8 @@ impl Bank {
     /// repeats it without knowing its round. A submission that has no outcome is completed first.
     ///
     /// The result is `None` if that round was aborted, or if it has ended and `model` is again the latest
-    /// one, as after a rollback. The update is then in no later model.
+    /// one, as after a rollback. The update is then in no later model. Otherwise a stored refusal of the
+    /// submission is [`Error::Refused`].
     pub async fn find_update_receipt(
         &self,
         model: Arc<Model>,
@@ -121,11 +142,15 @@ impl Bank {
             return Ok(None);
         };
         self.ensure_outcome(round).await?;
-        let Some(accepted) = self.load_receipt(round).await? else {
-            return Ok(None);
+        let outcome = match self.load_receipt(round).await? {
+            Some(accepted) => Ok(accepted),
+            None => match self.load_refusal(round).await? {
+                Some(refusal) => Err(refusal),
+                None => return Ok(None),
+            },
         };
         let session = &self.0.session;
-        // The receipt is the answer even for a bank that is revoked or reaches no coordinator.
+        // The outcome is the answer even for a bank that is revoked or reaches no coordinator.
         let fetch_result = async {
             session.get_round().await?;
             let last_round = session.get_ended_round().min(round);
@@ -147,7 +172,7 @@ impl Bank {
         if certificate.is_some_and(|it| it.statement.get_publication().is_none()) {
             return Ok(None);
         }
-        match self.check_same_update(accepted, fingerprint).await {
+        match self.check_same_update(outcome?, fingerprint).await {
             Err(Error::AlreadySubmitted(_)) => Ok(None),
             result => result.map(Some),
         }
@@ -264,11 +289,4 @@ impl Bank {
             result => result.map(drop),
         }
     }
-}
-
-fn depends_on_key(refusal: &Refusal) -> bool {
-    matches!(
-        refusal,
-        Refusal::RevokedBank { .. } | Refusal::UnknownBank { .. }
-    )
 }

@@ -2,7 +2,7 @@
 //! without one bank's would reveal that bank's.
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use proofgate_core::{AbortReason, Announcement, Digest, Refusal, RoundResult};
+use proofgate_core::{AbortReason, Announcement, Digest, Outcome, Refusal, RoundResult};
 use proofgate_proto::{FileError, bank::HasLeftUnsealed, get_endpoint};
 use tokio::time::{sleep, timeout};
 
@@ -92,11 +92,21 @@ impl Bank {
         timeout(CALL_TIMEOUT, count_answers).await == Ok(true)
     }
 
-    /// Returns whether two coordinators have signed that the published `round` lacks this bank's update.
+    /// Returns whether the published `round` lacks this bank's update. A signed refusal is about one
+    /// submission, so the service must also list no other, which the state directory may have lost.
     async fn is_left_out(&self, round: u64) -> Result<bool, Error> {
         let refusal = self.load_refusal(round).await?;
         let is_refused = refusal.is_some_and(|it| !matches!(it, Refusal::Expired { .. }));
-        Ok(is_refused && self.load_receipt(round).await?.is_none())
+        if !is_refused || self.load_receipt(round).await?.is_some() {
+            return Ok(false);
+        }
+        match self.0.session.get_outcomes(round).await {
+            Ok(outcomes) => {
+                Ok((outcomes.iter()).all(|it| matches!(it.1, Some(Outcome::Refused(_)))))
+            }
+            Err(Error::Refused(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns whether a sum of `round` with this bank's update may be known. `next_round` trains the same model.

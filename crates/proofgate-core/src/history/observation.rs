@@ -74,7 +74,7 @@ pub struct Observation {
     pub version: u64,
     /// The times, by this coordinator's clocks.
     pub times: RoundTimes,
-    /// This coordinator's latest refusal to each bank whose header it kept out of the log.
+    /// This coordinator's first final refusal to each bank whose header it kept out of the log.
     pub refusals: BTreeMap<BankId, AdmissionRefusal>,
     /// What the round waited for after its deadline, longest first.
     pub delays: Vec<Delay>,

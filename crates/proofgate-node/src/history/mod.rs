@@ -72,7 +72,8 @@ impl History {
         }
     }
 
-    /// Records that this coordinator kept a header of the bank `peer` out of the log.
+    /// Records that this coordinator kept a header of the bank `peer` out of the log. The first reason
+    /// stays the bank's outcome, although a repeated header can be refused for a later one.
     pub fn record_refusal(&self, round: u64, peer: &Peer, refusal: &Refusal) {
         let (bank, mut store) = (BankId(peer.principal.id), self.store.lock());
         let Some((refusal, record)) = AdmissionRefusal::from_refusal(refusal).zip(store.get(round))
@@ -80,7 +81,12 @@ impl History {
             return;
         };
         let observation = record.observations.get(&self.get_id());
-        if observation.and_then(|observed| observed.refusals.get(&bank)) != Some(&refusal) {
+        let mut recorded = (record.observations.values()).filter_map(|it| it.refusals.get(&bank));
+        // After `NoCommitment`, a bank sends the header again with its commitment.
+        let has_other_outcome =
+            recorded.any(|&it| it != refusal && it != AdmissionRefusal::NoCommitment);
+        let own_refusal = observation.and_then(|observed| observed.refusals.get(&bank));
+        if !has_other_outcome && own_refusal != Some(&refusal) {
             let observation = self.edit_observation(&mut store, round);
             observation.refusals.insert(bank, refusal);
         }

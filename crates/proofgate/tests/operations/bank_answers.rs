@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use proofgate_client::{Bank, BankConfig, Error, SendOptions};
-use proofgate_core::{BankId, Refusal, RoundSettings};
+use proofgate_core::{BankId, Refusal, Role, RoundSettings};
 use proofgate_proto::{bank::SignRefusal, get_endpoint};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
@@ -14,7 +14,7 @@ use crate::support::{
     DIMENSION, STEP, TIMEOUT, assert_contains,
     cluster::{TestCluster, create_long_settings, create_settings},
     command::Shell,
-    parse_principal, train_model, wait_until,
+    fetch_json, parse_principal, train_model, wait_until,
 };
 
 const GET_MODEL: &str = "proofgate model get --output model.safetensors";
@@ -69,6 +69,32 @@ async fn a_revoked_key_gets_the_outcome_in_the_log() {
     let error = banks[3].await_next_round().await.unwrap_err();
     assert!(matches!(error, Error::Refused(_)), "{error}");
     assert_signed_refusal(&cluster, &banks[3], "revoked bank");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_that_is_revoked_before_the_end_of_its_round_gets_the_reason() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let (bank, shell) = (
+        cluster.open_bank(BankId(1)).unwrap(),
+        cluster.get_bank_shell(1),
+    );
+    shell.run_script(GET_MODEL);
+    train_model(&shell.directory, 1.0);
+    shell.run_script(SUBMIT);
+    let round = bank.await_round(1).await.unwrap();
+    cluster.run_operator("revoke bank-1");
+    wait_until_denied(&bank).await;
+
+    let error = bank.await_round_result(&round).await.unwrap_err();
+    assert!(
+        matches!(error, Error::Refused(Refusal::RevokedBank { .. })),
+        "{error}"
+    );
+    assert_signed_refusal(&cluster, &bank, "revoked bank");
+    // The update was accepted, so the command must not report a refusal.
+    let message = "has a receipt, but the end of its round is unknown: refused: revoked";
+    shell.expect_error(&format!("{SUBMIT} --wait"), message);
 }
 
 /// Checks that `bank` has saved one refusal, which is valid and has `reason`.
@@ -170,6 +196,45 @@ async fn a_submission_that_is_undecided_at_a_key_rotation_is_refused() {
         .submit(&round, vec![2.0 * STEP; DIMENSION])
         .await)
         .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_refusal_of_a_rotated_key_stays_the_outcome() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![STEP; DIMENSION]).await.unwrap();
+    let rotated_bank = rotate_key(&cluster, &bank).await;
+    let old_key_error = bank.send(&prepared).await.unwrap_err();
+    cluster.run_operator("abort 1 --reason test");
+
+    let resumed = rotated_bank.prepare(&round, vec![STEP; DIMENSION]).await;
+    let resumed = resumed.unwrap();
+    for error in [
+        old_key_error,
+        rotated_bank.send(&resumed).await.unwrap_err(),
+    ] {
+        assert!(
+            matches!(error, Error::Refused(Refusal::RevokedBank { .. })),
+            "{error}"
+        );
+    }
+    assert_signed_refusal(&cluster, &bank, "revoked bank");
+
+    let is_recorded = async || {
+        cluster.list_nodes(Role::Coordinator).iter().all(|&node| {
+            let detail = fetch_json(cluster.get_monitor_address(node), "/round.json?round=1");
+            detail["status"]["refusals"] == serde_json::json!({"revoked_bank": 1})
+        })
+    };
+    wait_until("every coordinator has the refusal", is_recorded).await;
+    // A library of release 0.3 sends the submission again.
+    let resent = rotated_bank.send_with_options(&resumed, SendOptions::default());
+    resent.await.unwrap_err();
+    assert!(is_recorded().await);
+    let script = "proofgate status --bank 1 --round 1";
+    assert_contains(&cluster.operator_shell.run_script(script), "revoked_bank");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
