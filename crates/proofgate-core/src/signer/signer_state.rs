@@ -37,9 +37,13 @@ pub struct Signer {
 }
 
 impl Signer {
-    /// Returns the round of the record, and whether the signer has sealed it. It seals no earlier round.
+    /// Returns the round of the record, and whether the signer may have sealed it. It seals no earlier round.
+    /// The settlement of an eviction replaces the record, and with it the seal.
     pub fn get_seal_state(&self) -> (u64, bool) {
         let signed_state = &self.record.signed_state;
-        (signed_state.round, signed_state.is_sealed)
+        (
+            signed_state.round,
+            signed_state.is_sealed || signed_state.is_settled,
+        )
     }
 }
