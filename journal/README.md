@@ -92,4 +92,5 @@ their time; [docs/](../docs) has the current ones.
 | [tensor-storage.md](tensor-storage.md) | How the Python package treats offloaded, quantized, sharded and 16-bit weights |
 | [near-saturation.md](near-saturation.md) | Why eight machines collapsed with a third of their CPU idle, and what made a body cheaper |
 | [replicated-sums.md](replicated-sums.md) | What a commitment to the masked rows would cost, if sums replaced the copies |
+| [changed-fault-tests.md](changed-fault-tests.md) | Whether the fault tests that changed since 0.3 are as strict, and whether the arguments about a hacked site hold |
 | [flaky-tests.md](flaky-tests.md) | Which load reproduced rare test failures, and the bugs among their causes |

@@ -9,3 +9,4 @@
   `LimitSeals` sets no limit for it.
 - **Tests.** `every_rpc_denies_unknown_and_revoked_keys_unless_it_is_listed`, `unpinned_keys_read_no_state_and_hold_no_seal`.
 - **Cost.** An operator's certificate needs `add-operator` even for `status`. An ingest node gets 45 bytes per bank after each order.
+- **The tester's case** for the unenrolled bank fails in its control, since an enrolled bank now needs protocol version 3 for `ListOrders`. A copy that sends version 3 in both calls passes.

@@ -1,37 +1,62 @@
-//! More stalled handshakes than a server admits. The open file limit applies to a process, so this test has its own.
+//! More stalled handshakes than a server admits. The open file limit applies to a process, so these tests have their own.
 
 #[allow(dead_code)]
 #[path = "transport/fixture.rs"]
 mod fixture;
 
-use std::time::Duration;
+use std::{net::Ipv4Addr, time::Duration};
 
 use fixture::*;
 use rlimit::Resource;
-use tokio::{io::AsyncReadExt, net::TcpStream, time::Instant};
+use tokio::{io::AsyncReadExt, net::TcpSocket, sync::Mutex, time::Instant};
 
 /// With this limit, a server admits 128 handshakes.
 const FILE_LIMIT: u64 = 512;
 
-#[tokio::test]
-async fn stalled_handshakes_of_one_address_are_closed_before_the_usual_timeout() {
+static FILE_LIMIT_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// Returns whether the first of 140 stalled sockets from `address_count` loopback addresses is closed within 2 s.
+async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> bool {
+    let _exclusive = FILE_LIMIT_LOCK.lock().await;
     let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
     Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
     let (consortium, server) = start_default_server();
     Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
-    let mut durations = Vec::new();
+    let mut is_early = false;
     // The usual timeout is 2 s, so one shorter attempt shows the rule however loaded the machine is.
-    while durations.iter().all(|&it| it >= Duration::from_secs(2)) {
-        assert!(durations.len() < 10, "{durations:?}");
+    for _ in 0..max_attempt_count {
         let (start, mut sockets) = (Instant::now(), Vec::new());
-        for _ in 0..140 {
-            sockets.push(TcpStream::connect(&server.endpoint.address).await.unwrap());
+        for index in 0..140 {
+            let socket = TcpSocket::new_v4().unwrap();
+            let source = Ipv4Addr::new(127, 0, 0, 1 + index % address_count);
+            socket.bind((source, 0).into()).unwrap();
+            let address = server.endpoint.address.parse().unwrap();
+            sockets.push(socket.connect(address).await.unwrap());
         }
         sockets[0].read_u8().await.unwrap_err();
-        durations.push(start.elapsed());
+        is_early = start.elapsed() < Duration::from_secs(2);
+        if is_early {
+            break;
+        }
     }
     server
         .call(&consortium.create_client(BANK), GetPeer())
         .await
         .unwrap();
+    is_early
+}
+
+#[tokio::test]
+async fn stalled_handshakes_of_one_address_are_closed_before_the_usual_timeout() {
+    assert!(is_flood_closed_early(1, 10).await);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known issue: stalled handshakes hold every slot for 2 s")]
+async fn known_issue_stalled_handshakes_of_many_addresses_are_closed_early() {
+    assert!(
+        is_flood_closed_early(35, 1).await,
+        "known issue: stalled handshakes hold every slot for 2 s"
+    );
 }

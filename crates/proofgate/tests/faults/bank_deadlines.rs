@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use proofgate_client::SendOptions;
+use proofgate_core::state::Phase;
 use proofgate_proto::bank::GetRound;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
 
@@ -88,4 +89,42 @@ async fn header_passes_an_unreachable_coordinator_without_a_handshake() {
         .insert(preferred.address);
     let send = session.send_header(&submission, SendOptions::default());
     run_with_timeout("the header", send).await.unwrap();
+}
+
+/// The other fault tests set `silence_timeout` to 1 s, with which this bank would get `body_missing`.
+#[tokio::test]
+async fn silent_bank_is_awaited_for_the_body_window_by_default() {
+    let mut setup = Setup::new(3, 3);
+    (
+        setup.settings.silence_timeout,
+        setup.settings.min_upload_rate,
+    ) = (None, 10_000);
+    setup.dimension = 100_000;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let training_round = bank.await_next_round().await.unwrap();
+    let prepared = bank
+        .prepare(&training_round, vec![1_i16; 100_000])
+        .await
+        .unwrap();
+    let submission = prepared.load_submission().await.unwrap();
+    let send = bank
+        .get_session()
+        .send_header(&submission, SendOptions::default());
+    run_with_timeout("the header", send).await.unwrap();
+    link.schedule_outage(submission.body.len() / 2);
+    let end_outage = async {
+        link.wait_for_outage().await;
+        cluster.release_clock();
+        round.wait_for_phase(Phase::Closed).await;
+        sleep(Duration::from_secs(6)).await;
+        link.end_outage();
+    };
+    let (outcome, ()) = tokio::join!(
+        run_with_timeout("a receipt", bank.send(&prepared)),
+        end_outage
+    );
+    outcome.unwrap();
 }

@@ -2,6 +2,7 @@
 
 use proofgate_core::{BankId, Principal, Role, RoundSettings};
 use proofgate_model::TrainingSettings;
+use proofgate_sim::workload::Topology;
 
 use crate::{
     history::run_mixed_round,
@@ -9,7 +10,7 @@ use crate::{
         DIMENSION, STEP, assert_contains,
         browser::Browser,
         cluster::{TestCluster, create_long_settings, create_settings},
-        fetch_path, parse_principal,
+        fetch_path, parse_principal, wait_until,
     },
 };
 
@@ -297,4 +298,95 @@ async fn an_open_page_keeps_its_rounds_with_their_delays_and_reasons() {
     assert!(top.as_u64().unwrap() < 400, "{top}");
     check_phone_layout(&mut browser).await;
     browser.save_screenshot("alarms").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn the_page_states_unlogged_refusals_and_an_early_abort_truthfully() {
+    const REASON: &str = r#"the "first" try"#;
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    run_mixed_round(&cluster).await;
+    let mut browser = Browser::start().await;
+    let url = get_url(&cluster, parse_principal("coordinator-1"));
+    browser.open_page(url).await;
+    let note = "round 1, without 1 late or otherwise unlogged";
+    browser.wait_for_text("#arrivals-note", &[note]).await;
+
+    cluster.configure_rounds(&create_long_settings());
+    cluster.open_round().await;
+    cluster.run_operator(&format!("abort 2 --reason '{REASON}'"));
+    browser.wait_for_text("#problems", &[REASON]).await;
+    browser
+        .wait_for_text("#trends-note", &["rounds 1 to 2"])
+        .await;
+    browser
+        .wait_for_text("figcaption", &["Time to close –"])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn an_open_page_gets_the_rounds_that_its_coordinator_has_missed() {
+    let cluster = TestCluster::start_minimal(RoundSettings {
+        retained_rounds: 1,
+        ..create_long_settings()
+    })
+    .await;
+    let (node, mut browser) = (parse_principal("coordinator-1"), Browser::start().await);
+    browser.open_page(get_url(&cluster, node)).await;
+    browser.wait_for_text("#health", &["healthy"]).await;
+    // The first answers after the restart lack the missed rounds, as while the coordinator copies them.
+    let withhold_rounds = "const fetchPath = window.fetch; let withheldCount = 0;
+        window.fetch = async (path, options) => {
+            const response = await fetchPath(path, options);
+            return path.startsWith('rounds.json') && withheldCount++ < 2 ? Response.json([]) : response;
+        }";
+    cluster.kill_node(node);
+    browser.wait_for_text("#health", &["unreachable"]).await;
+    browser.evaluate_script(withhold_rounds).await;
+    let reasons = [1, 2, 3, 4].map(|round| format!("reason-{round}"));
+    for reason in &reasons {
+        let round = cluster.open_round().await;
+        cluster.run_operator(&format!("abort {round} --reason {reason}"));
+    }
+    cluster.start_node(node).unwrap();
+    let expected = reasons.each_ref().map(String::as_str);
+    browser.wait_for_text("#rounds", &expected).await;
+    let script = "[...document.querySelectorAll('#rounds tr:not(.note) td:nth-child(2)')]
+        .filter((cell) => /\\d/.test(cell.textContent)).length";
+    let has_times = async || browser.evaluate_script(script).await == reasons.len();
+    wait_until("the end time of each round", has_times).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn the_page_shows_a_drained_voter_that_is_down_and_a_leader_without_a_majority() {
+    let topology = Topology {
+        coordinators: 4,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::from_topology(topology, create_long_settings());
+    let cluster = cluster.start_nodes().await;
+    let [node, drained] = ["coordinator-1", "coordinator-3"].map(parse_principal);
+    cluster.run_operator(&format!("drain {drained}"));
+    cluster.run_operator("evict coordinator-4");
+    cluster.open_round().await;
+    let mut browser = Browser::start().await;
+    browser.open_page(get_url(&cluster, node)).await;
+    browser.wait_for_text("#nodes", &["drained"]).await;
+    browser.wait_for_text("#round", &["to the deadline"]).await;
+
+    cluster.kill_node(drained);
+    let problems = [
+        "stalled",
+        "Fewer than a majority of the committee are up",
+        "coordinator-3",
+    ];
+    browser.wait_for_text("#health, #problems", &problems).await;
+    browser
+        .wait_for_text("#round", &["Stalled round time has stopped"])
+        .await;
+    browser
+        .wait_for_text("#nodes", &["coordinator-3 site 3 down"])
+        .await;
 }

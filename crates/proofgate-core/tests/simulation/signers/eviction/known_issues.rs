@@ -69,8 +69,7 @@ fn known_issue_eviction_loses_receipts_after_a_replacement_and_a_lost_disk() {
 #[test]
 fn eviction_completes_with_a_copy_of_the_replaced_members_state() {
     let mut run = leave_rounds_at_replaced_member(2);
-    (run.replicas[1].state, run.replicas[1].is_suspended) = (run.replicas[0].state.clone(), true);
-    run.replicas[1].restart_process(&mut run.world.nodes[1]);
+    run.copy_replaced_state();
     let state = evict_leader(&mut run);
     run.check_state(&state);
     run.publish_round(state);
@@ -90,4 +89,19 @@ fn known_issue_eviction_forgets_the_last_receipts_of_the_round_that_it_aborts() 
     let is_aborted = answer == Outcome::Refused(Refusal::RoundAborted { round: 1 });
     assert!(!is_aborted, "known issue: the eviction forgets a receipt");
     assert_eq!(answer, receipt);
+}
+
+/// The leader has given the announcement to one member, which signs it and then loses its disk.
+#[test]
+#[should_panic(expected = "known issue: an aborted round has no announcement")]
+fn known_issue_round_that_no_log_holds_is_aborted_with_its_announcement() {
+    let (mut run, mut cluster) = start_run();
+    cluster.offer_keys();
+    replicate_log(&mut run, &mut cluster, 1, 1);
+    run.replicas[0].lose_disk(&mut run.world.nodes[0]);
+    let state = evict_leader(&mut run);
+    assert!(
+        state.get_certificate(1).is_none() || state.get_announcement(1).is_ok(),
+        "known issue: an aborted round has no announcement"
+    );
 }

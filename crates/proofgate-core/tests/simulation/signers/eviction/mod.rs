@@ -10,7 +10,6 @@ mod replica;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    panic::{catch_unwind, resume_unwind},
     sync::Arc,
     time::Duration,
 };
@@ -61,6 +60,8 @@ struct Run {
     unreliable_index: usize,
     /// Every request so far, with its receiver. Any of them may arrive again.
     sent: Vec<(usize, Request)>,
+    /// Whether the known loss is counted as an expected failure, so that every later check still runs.
+    expects_known_loss: bool,
 }
 
 fn create_run(seed: u64) -> Run {
@@ -81,11 +82,14 @@ fn create_run(seed: u64) -> Run {
         replicas,
         headers: BTreeMap::new(),
         sent: Vec::new(),
+        expects_known_loss: false,
     }
 }
 
 fn run_seed(seed: u64) -> BTreeSet<String> {
     let mut run = create_run(seed);
+    // Which seeds draw the known loss changes with every encoding, so `known_issues` builds it step by step.
+    run.expects_known_loss = true;
     for _ in 0..run.world.rng.random_range(1..6) {
         let step_count = run.world.rng.random_range(1..12);
         run.run_episode(step_count);
@@ -194,7 +198,9 @@ impl Run {
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);
             if !may_fail && matches!(step, Err(EvictionError::MissingCertificates { .. })) {
-                panic!("{}", self.describe_loss("certificate"));
+                self.report_loss("certificate");
+                self.copy_replaced_state();
+                return self.run_attempt(fault_rate, down_index);
             }
             match step
                 .inspect_err(|error| assert!(may_fail, "eviction_completes: {error}"))
@@ -252,13 +258,29 @@ impl Run {
         None
     }
 
-    /// Names the failure of an eviction that lacks a `statement`. `known_issues` has the one cause that is known.
-    fn describe_loss(&self, statement: &str) -> String {
-        let events = &self.world.oracle.events;
-        match events.contains("disk lost") && events.contains("committee changed") {
-            true => format!("{KNOWN_LOSS} {statement}"),
-            false => format!("no member holds a {statement}"),
-        }
+    /// Fails an eviction that lacks a `statement`, unless the run has the cause in `known_issues` and expects it.
+    fn report_loss(&mut self, statement: &str) {
+        let oracle = &mut self.world.oracle;
+        let is_known = ["disk lost", "committee changed"]
+            .iter()
+            .all(|&event| oracle.events.contains(event));
+        assert!(is_known, "no member holds a {statement}");
+        assert!(self.expects_known_loss, "{KNOWN_LOSS} {statement}");
+        oracle.count_event(format!("expected failure: {KNOWN_LOSS} {statement}"));
+    }
+
+    /// Does what the manual says if a lost disk has left the only copy of a certificate at the replaced member.
+    fn copy_replaced_state(&mut self) {
+        let oracle = &mut self.world.oracle;
+        assert!(
+            !oracle.events.contains("state copied"),
+            "eviction_completes: a certificate is missing after the copy"
+        );
+        oracle.count_event("state copied");
+        let (state, index) = (self.replicas[0].state.clone(), self.unreliable_index);
+        let replica = &mut self.replicas[index];
+        (replica.state, replica.is_suspended) = (state, true);
+        replica.restart_process(&mut self.world.nodes[index]);
     }
 
     /// Returns `None` if the fault ends the operator's command.
@@ -347,7 +369,7 @@ impl Run {
     }
 
     fn check_state(&mut self, state: &ClusterState) {
-        let symptom = self.describe_loss("receipt");
+        let mut has_lost_receipt = false;
         let (consortium, oracle) = (&self.replicas[0].consortium, &mut self.world.oracle);
         state.verify_evidence(consortium).expect("nothing_shaped");
         let exclusions = &state.roster.exclusions;
@@ -383,7 +405,7 @@ impl Run {
                     oracle.count_event("receipt after the eviction");
                 }
                 Outcome::Refused(refusal) => {
-                    assert!(!(is_published && is_retained), "{symptom}: {refusal}");
+                    has_lost_receipt |= is_published && is_retained;
                     assert_ne!(
                         refusal,
                         Refusal::Late { round: number },
@@ -392,6 +414,9 @@ impl Run {
                     oracle.count_event("refusal after the eviction");
                 }
             }
+        }
+        if has_lost_receipt {
+            self.report_loss("receipt");
         }
     }
 
@@ -420,15 +445,7 @@ impl Run {
 #[test]
 fn every_eviction_ends_in_a_working_cluster() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
-        // Which seeds draw the known loss changes with every encoding, so `known_issues` builds it step by step.
-        catch_unwind(|| run_seed(seed)).unwrap_or_else(|panic| {
-            match panic.downcast_ref::<String>() {
-                Some(message) if message.starts_with(KNOWN_LOSS) => {
-                    [format!("expected failure: {message}")].into()
-                }
-                _ => resume_unwind(panic),
-            }
-        })
+        run_seed(seed)
     });
 }
 
