@@ -3,6 +3,7 @@
 mod access;
 mod committee_watch;
 mod delays;
+mod renewals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +15,8 @@ use std::{
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    Announcement, Committee, CommitteeChain, Digest, Endorsed, MIN_VERDICT_SITES, Principal,
-    PublicKey, Statement,
+    Announcement, Committee, CommitteeChain, CoordinatorId, Digest, Endorsed, MIN_VERDICT_SITES,
+    Principal, PublicKey, Statement,
     decision::{DecisionContext, VerifierSites},
     retention::Retention,
     state::Exclusions,
@@ -107,6 +108,8 @@ pub(crate) struct LeaderConnection {
     /// Set once a majority has been asked for revocations. No heartbeat is sent before that.
     has_learned_revocations: OnceCell<()>,
     retention: watch::Sender<Retention>,
+    /// The Raft id that each coordinator has last reported for its disk.
+    raft_ids: Mutex<BTreeMap<CoordinatorId, u64>>,
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
     delays: DelayMeter,
@@ -145,6 +148,7 @@ impl LeaderConnection {
             client_keys: RwLock::default(),
             has_learned_revocations: OnceCell::new(),
             retention: watch::Sender::default(),
+            raft_ids: Mutex::default(),
             refresh: Notify::new(),
             round_trip: Mutex::default(),
             delays: DelayMeter::default(),
@@ -321,6 +325,7 @@ impl LeaderConnection {
     ) -> Infallible {
         tokio::select! {
             never = self.watch_committee() => never,
+            never = self.watch_renewals() => never,
             never = self.repeat_heartbeats(get_load) => never,
         }
     }

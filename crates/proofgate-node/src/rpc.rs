@@ -32,6 +32,7 @@ const LARGE_MESSAGE_BYTES: usize = 128 * MIB;
 define_rpcs! {
     Heartbeat -> HeartbeatResponse, [Coordinator, Ingest, Verifier], MIB, 64 * MIB;
     GetCommitteeChanges -> CommitteeNews, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
+    ListRenewedClients -> Vec<Principal>, [Coordinator, Ingest], MIB, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProposeBatches -> u64, [Coordinator, Ingest], 8 * MIB, SMALL_MESSAGE_BYTES;
     TakeProofs -> Option<OfferedProofs>, [Coordinator, Verifier], 16 * MIB, 64 * MIB;
@@ -103,7 +104,14 @@ pub struct CommitteeNews {
     pub certified_count: u64,
     /// The certified rounds whose proofs are retained.
     pub proof_rounds: Vec<u64>,
+    /// The Raft id of the coordinator's disk.
+    pub raft_id: Option<u64>,
 }
+
+/// Asks a coordinator which of these banks and operators have connected with a renewed certificate, each within
+/// its number of milliseconds.
+#[derive(Clone, Debug)]
+pub struct ListRenewedClients(pub Vec<(Principal, u64)>);
 
 /// Asks a coordinator for the order of the restart that [`GetRestart`] would return.
 #[derive(Clone, Debug)]

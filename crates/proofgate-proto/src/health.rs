@@ -86,10 +86,18 @@ impl Health {
 fn describe_stall(status: &ClusterStatus, silence_ms: u64) -> String {
     let coordinators = (status.nodes.iter()).filter(|node| node.node.role == Role::Coordinator);
     let count = coordinators.clone().count();
-    let up_count = coordinators.filter(|node| node.is_up).count();
+    let up = coordinators.filter(|node| node.is_up);
+    let is_voter = |node: &&NodeStatus| status.voters.iter().any(|&id| node.node == id.into());
+    let (up_count, voter_count) = (up.clone().count(), up.filter(is_voter).count());
     let majority = Committee::compute_majority(count);
     let consequence = match up_count < majority {
         true => format!("rounds stall without {majority}, unless only this one is cut off"),
+        false if status.voters.is_empty() => {
+            "this one has no log, and so does not know which of them vote".into()
+        }
+        false if voter_count < majority => format!(
+            "only {voter_count} have the disk that votes, and rounds stall without {majority}. If those disks are lost, restore the cluster from an export"
+        ),
         false => "rounds stall until they elect one".into(),
     };
     format!(

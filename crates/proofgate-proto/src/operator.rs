@@ -18,6 +18,9 @@ use crate::{
 
 /// The limit of a message that holds the whole replicated state.
 pub const MAX_STATE_BYTES: usize = 1_024 * MIB;
+/// What a suspended coordinator answers to a call that needs the log.
+pub const SUSPENSION_CAUSE: &str =
+    "an eviction is in progress; if `proofgate operator evict` has failed, run it again";
 
 define_rpcs! {
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;

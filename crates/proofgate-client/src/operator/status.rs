@@ -1,15 +1,17 @@
 //! Reads the status and the history. No one signs them, so they come from a coordinator that is known to be current.
 
-use std::{collections::BTreeMap, future::ready, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{BankId, Committee, CoordinatorId, timeouts::CATCH_UP_TIMEOUT};
 use proofgate_proto::{
-    operator::{GetRoundDetail, GetStatus, ListBankOutcomes, ListRevokedCoordinators},
+    operator::{
+        GetRoundDetail, GetStatus, ListBankOutcomes, ListRevokedCoordinators, SUSPENSION_CAUSE,
+    },
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::Endpoint;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Operator;
 use crate::{Error, failover::Schedule, observation::Request};
@@ -18,9 +20,18 @@ use crate::{Error, failover::Schedule, observation::Request};
 const PREFERRED_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Operator {
-    /// Returns the view of a ready coordinator or, if none is ready, of any that answers.
+    /// Returns the view of a ready coordinator or, if none is ready, of the one that has applied the most.
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
-        let (status, _) = self.read_current(GetStatus, |it| it.is_ready).await?;
+        // An eviction starts the log indexes again.
+        let get_progress = |it: &ClusterStatus| {
+            (
+                it.rounds.first().map_or(0, |round| round.round),
+                it.applied_index,
+            )
+        };
+        let (status, _) = self
+            .read_current(GetStatus, |it| it.is_ready, get_progress)
+            .await?;
         Ok(status)
     }
 
@@ -46,7 +57,7 @@ impl Operator {
         request: R,
         is_preferred: fn(&R::Response) -> bool,
     ) -> Result<R::Response, Error> {
-        let (response, is_current) = self.read_current(request, is_preferred).await?;
+        let (response, is_current) = self.read_current(request, is_preferred, |_| ()).await?;
         if !is_current {
             tracing::warn!(
                 "no majority of coordinators answers, so this record may be out of date"
@@ -55,11 +66,13 @@ impl Operator {
         Ok(response)
     }
 
-    /// Returns a response, if possible one for which `is_preferred` holds, and whether its coordinator is current.
-    async fn read_current<R: Request>(
+    /// Returns a response for which `is_preferred` holds, or else the one with the highest `get_rank`, and whether
+    /// its coordinator is current.
+    async fn read_current<R: Request, Rank: Ord>(
         &self,
         request: R,
         is_preferred: fn(&R::Response) -> bool,
+        get_rank: fn(&R::Response) -> Rank,
     ) -> Result<(R::Response, bool), Error> {
         let (client, schedule) = (self.0.get_client(), Schedule::IMMEDIATE);
         let mut current = self.list_current_coordinators().await;
@@ -73,20 +86,38 @@ impl Operator {
             );
         }
         let call = |endpoint| client.call(endpoint, request.clone(), schedule.attempt_timeout);
-        let calls = FuturesUnordered::from_iter(current.iter().map(call));
-        let mut responses = calls.filter_map(|result| ready(result.ok()));
-        let Some(first) = responses.next().await else {
-            let response = self
-                .0
-                .call_coordinators(request.clone(), schedule, |_| Ok(()));
-            return Ok((response.await?, false));
+        let mut calls = FuturesUnordered::from_iter(current.iter().map(call));
+        let mut suspension = None;
+        let mut best = loop {
+            match calls.next().await {
+                Some(Ok(response)) => break response,
+                Some(Err(status)) if status.message().ends_with(SUSPENSION_CAUSE) => {
+                    suspension = Some(status)
+                }
+                Some(Err(_)) => {}
+                None => {
+                    let response =
+                        (self.0).call_coordinators(request.clone(), schedule, |_| Ok(()));
+                    // The timeout would name only the last failure, which may be that of a dead member.
+                    return match (response.await, suspension) {
+                        (Err(Error::Timeout { .. }), Some(status)) => Err(Error::Rejected {
+                            code: status.code(),
+                            message: status.message().to_owned(),
+                        }),
+                        (response, _) => Ok((response?, false)),
+                    };
+                }
+            }
         };
-        if is_preferred(&first) {
-            return Ok((first, is_current));
+        let deadline = Instant::now() + PREFERRED_ANSWER_TIMEOUT;
+        while !is_preferred(&best)
+            && let Ok(Some(result)) = timeout_at(deadline, calls.next()).await
+        {
+            let is_better =
+                |response: &_| is_preferred(response) || get_rank(response) > get_rank(&best);
+            best = result.ok().filter(is_better).unwrap_or(best);
         }
-        let mut preferred = responses.filter(|response| ready(is_preferred(response)));
-        let preferred = timeout(PREFERRED_ANSWER_TIMEOUT, preferred.next()).await;
-        Ok((preferred.ok().flatten().unwrap_or(first), is_current))
+        Ok((best, is_current))
     }
 
     /// Lists coordinators that have applied every committed entry, and that a majority has not revoked. An evicted

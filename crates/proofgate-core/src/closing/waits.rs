@@ -61,6 +61,15 @@ pub enum RoundWait {
     },
     /// No leader with a majority answers.
     Leader,
+    /// The same as `Verdict`, while verifiers are down or have let their lease of the submission expire.
+    LateVerdict {
+        /// The bank.
+        bank: BankId,
+        /// The nodes that hold its body.
+        holders: Vec<Principal>,
+        /// Those verifiers.
+        verifiers: Vec<Principal>,
+    },
 }
 
 /// A condition of a round that needs an operator's attention.
@@ -141,6 +150,16 @@ impl fmt::Display for RoundWait {
                 node,
                 received_bytes,
                 body_bytes,
+                ..
+            } if received_bytes == body_bytes => write!(
+                formatter,
+                "the copies and the verdicts of the body of bank {bank}, which has arrived at {node}"
+            ),
+            Self::Upload {
+                bank,
+                node,
+                received_bytes,
+                body_bytes,
                 bytes_per_second,
                 is_trickling,
             } => {
@@ -168,6 +187,16 @@ impl fmt::Display for RoundWait {
                 formatter,
                 "the verdicts on bank {bank}, whose body is on {}",
                 join_nodes(holders)
+            ),
+            Self::LateVerdict {
+                bank,
+                holders,
+                verifiers,
+            } => write!(
+                formatter,
+                "the verdicts on bank {bank}, whose body is on {}; late or down: {}",
+                join_nodes(holders),
+                join_nodes(verifiers)
             ),
             Self::Sum { holders } if holders.is_empty() => write!(formatter, "the seal of the sum"),
             Self::Sum { holders } => {

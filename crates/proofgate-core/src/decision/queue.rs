@@ -89,6 +89,15 @@ impl LeaseQueue {
         self.jobs.len()
     }
 
+    /// Lists the submissions with a lease that has expired by `now`, each with its verifier.
+    pub fn list_expired_leases(&self, now: Duration) -> Vec<(SubmissionId, Principal)> {
+        let leases = self.jobs.values().flat_map(|job| {
+            let expired = job.leases.iter().filter(|lease| lease.expiry <= now);
+            expired.map(|lease| (job.submission, lease.node))
+        });
+        leases.collect()
+    }
+
     /// Returns a number that grows whenever a job ends.
     pub fn count_ended_jobs(&self) -> u64 {
         self.next_position - self.jobs.len() as u64

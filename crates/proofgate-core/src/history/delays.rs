@@ -31,7 +31,8 @@ impl DelayCounter {
             |wait: &RoundWait| is_service_failing && matches!(wait, RoundWait::Upload { .. });
         for wait in waits.iter().filter(|wait| !is_exempt(wait)) {
             let is_same = |delay: &Delay| {
-                discriminant(&delay.wait) == discriminant(wait)
+                (discriminant(&delay.wait) == discriminant(wait)
+                    || is_verdict(&delay.wait) && is_verdict(wait))
                     && get_bank(&delay.wait) == get_bank(wait)
             };
             let previous = self
@@ -61,12 +62,20 @@ impl DelayCounter {
     }
 }
 
+fn is_verdict(wait: &RoundWait) -> bool {
+    matches!(
+        wait,
+        RoundWait::Verdict { .. } | RoundWait::LateVerdict { .. }
+    )
+}
+
 fn get_bank(wait: &RoundWait) -> Option<BankId> {
     match *wait {
         RoundWait::Upload { bank, .. }
         | RoundWait::SilentBank { bank }
         | RoundWait::LostBody { bank, .. }
-        | RoundWait::Verdict { bank, .. } => Some(bank),
+        | RoundWait::Verdict { bank, .. }
+        | RoundWait::LateVerdict { bank, .. } => Some(bank),
         _ => None,
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use proofgate_core::{BankId, CommitteeChain, CoordinatorId, PublicKey, Role, state::ClusterState};
 use proofgate_proto::{
     bank::{Commit, GetRevocation, SignRefusal, SignRevocation, Submit},
-    operator::{Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignReceipts},
+    operator::{
+        Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignAnnouncement, SignReceipts,
+    },
 };
 use proofgate_transport::{Peer, Router, Rpc, Status};
 
@@ -29,7 +31,11 @@ fn is_open(peer: &Peer, path: &str) -> bool {
         // An eviction must reach a coordinator whose log lacks the order that has added its operator. The first
         // two treat an unknown key like a coordinator without a log; the others verify what they carry.
         ReadTranscript::PATH | LimitSeals::PATH => true,
-        Freeze::PATH | Resolve::PATH | SignReceipts::PATH | InstallRestart::PATH => true,
+        Freeze::PATH
+        | Resolve::PATH
+        | SignAnnouncement::PATH
+        | SignReceipts::PATH
+        | InstallRestart::PATH => true,
         // The answer is what `consortium.toml` holds.
         GetCommitteeChanges::PATH => true,
         _ => is_link_probe(peer, path),

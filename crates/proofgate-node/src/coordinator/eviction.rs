@@ -1,7 +1,7 @@
 //! Drives a coordinator's part in an [eviction](proofgate_core::eviction), which needs neither a leader nor the log.
 //!
 //! `Freeze` saves the applied state and restarts the process. It is then *suspended*: it serves only this
-//! module, so nothing that the evicted coordinator sends has an effect. `InstallRestart` stores the next state,
+//! module and reads of certified rounds, so nothing that the evicted coordinator sends has an effect. `InstallRestart` stores the next state,
 //! and restarts the process on it. A coordinator that misses that step gets the restart from a peer.
 
 use std::{
@@ -30,8 +30,8 @@ use proofgate_core::{
 use proofgate_proto::{
     get_endpoint,
     operator::{
-        Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SignAnnouncement,
-        SignReceipts,
+        Freeze, InstallRestart, LimitSeals, ReadState, ReadTranscript, Resolve, SUSPENSION_CAUSE,
+        SignAnnouncement, SignReceipts,
     },
 };
 use proofgate_transport::{Endpoint, Peer, Router, Status};
@@ -44,6 +44,7 @@ use super::{
     access::{AccessGuard, is_pinned_operator},
     blob_files::get_blob_path,
     signing::{LocalSigner, StoredSigner},
+    suspended_reads::SuspendedReads,
 };
 use crate::{
     failpoint,
@@ -124,23 +125,20 @@ fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
     write_durably(&get_suspension_path(node), &[&bytes])
 }
 
-/// Serves the eviction alone, until it completes or a signal arrives.
+/// Serves the eviction and the certified rounds, until it completes or a signal arrives.
 pub(super) async fn run_suspended(
     node: Arc<Node>,
     signer: StoredSigner,
     state: ClusterState,
 ) -> anyhow::Result<()> {
-    node.monitor.raise_alarm(
-        "suspended",
-        "an eviction is in progress; if `proofgate operator evict` has failed, run it again"
-            .to_owned(),
-    );
+    node.monitor
+        .raise_alarm("suspended", SUSPENSION_CAUSE.to_owned());
     let applied = Arc::new(AppliedState::new(state, 0));
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
     let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
-    let router =
-        (evictor.add_routes(Router::new())).suspend_other_routes("an eviction is in progress");
+    let router = SuspendedReads::open(&node, &applied)?.add_routes(Router::new());
+    let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
     let guard = AccessGuard {
         applied,
         committees: node.consortium.to_chain()?,

@@ -32,6 +32,7 @@ mod revocation;
 mod round_reads;
 mod signing;
 mod status;
+mod suspended_reads;
 
 use std::{path::Path, sync::Arc};
 
@@ -170,7 +171,8 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
             holder.check_claims(peer.principal, request)
         })
-        .route(&applied, rejoin::handle_committee_changes)
+        .route(&replica, rejoin::handle_committee_changes)
+        .route(&leader_connection, LeaderConnection::list_renewed_clients)
         .route(&history, History::handle_sync);
     let router = add_client_routes(router, components, intake, status);
     let router = start_finalizer(router, finalizer, &mut tasks);

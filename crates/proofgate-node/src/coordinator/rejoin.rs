@@ -4,12 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use futures::{FutureExt, future::join_all};
+use futures::FutureExt;
 use proofgate_core::{
     Member, PublicKey,
-    retention::{REQUIRED_WITNESS_COUNT, Retention},
+    retention::Retention,
     state::{ClusterState, Command, Readiness},
-    timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
+    timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
 };
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
@@ -36,17 +36,18 @@ pub(super) struct Rejoiner {
 }
 
 pub(super) async fn handle_committee_changes(
-    applied: Arc<AppliedState>,
+    replica: Arc<Replica>,
     _: Peer,
     GetCommitteeChanges(version): GetCommitteeChanges,
 ) -> Result<CommitteeNews, Status> {
-    let state = applied.read();
+    let (raft_id, state) = (replica.get_raft_id(), replica.applied.read());
     let retention = Retention::from(&*state);
     Ok(CommitteeNews {
         changes: state.committees.get_changes_after(version).to_vec(),
         revoked: state.list_revoked_coordinators().collect(),
         certified_count: retention.certified_count,
         proof_rounds: retention.proof_rounds,
+        raft_id: Some(raft_id),
     })
 }
 
@@ -64,6 +65,8 @@ impl Rejoiner {
         let lacks_vote = |received: &Arc<ReceivedView>| {
             received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id())
         };
+        let list_peers = || self.applied.list_peers(self.node.principal);
+        let connection = &self.leader_connection;
         let removal = format!(
             "coordinator {} was revoked or replaced",
             self.node.get_coordinator_id()
@@ -74,44 +77,17 @@ impl Rejoiner {
                 biased;
                 is_revoked = self.applied.wait_for(find_removal) => {
                     self.replica.hand_over().await;
+                    // Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
                     ensure!(
-                        !is_revoked && self.count_denials().await == 0,
+                        !is_revoked && connection.count_denials(&list_peers()).await == 0,
                         "{removal}"
                     );
                 }
                 () = states.wait_for(lacks_vote).map(drop) => self.request_vote().await?,
-                () = self.wait_until_denied() => bail!(removal),
+                // The log may end before the order that has removed this coordinator.
+                () = connection.wait_until_denied(list_peers) => bail!(removal),
             }
         }
-    }
-
-    /// Returns once two members deny this coordinator, whose log may end before the order that has removed it.
-    async fn wait_until_denied(&self) {
-        loop {
-            self.leader_connection.wait_until_cut_off().await;
-            if !failpoint::trigger("ignore_denials")
-                && self.count_denials().await >= REQUIRED_WITNESS_COUNT
-            {
-                return;
-            }
-            sleep(NODE_LOST_TIMEOUT).await;
-        }
-    }
-
-    /// Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
-    async fn count_denials(&self) -> usize {
-        let (peers, request) = (
-            self.applied.list_peers(self.node.principal),
-            GetCommitteeChanges(u32::MAX),
-        );
-        let call = |peer| self.node.client.call(peer, request.clone(), PROBE_TIMEOUT);
-        let errors = join_all(peers.iter().map(call))
-            .await
-            .into_iter()
-            .filter_map(Result::err);
-        errors
-            .filter(|status| status.code() == Code::PermissionDenied)
-            .count()
     }
 
     /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.

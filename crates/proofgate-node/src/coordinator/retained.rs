@@ -3,12 +3,15 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
-use proofgate_core::state::Transcript;
+use proofgate_core::{BlobRef, state::Transcript};
 use proofgate_proto::operator::{GetRetained, Retained};
 use proofgate_transport::{Peer, Status};
 
 use super::operator_api::OperatorApi;
-use crate::{node::run_blocking, raft::Replica};
+use crate::{
+    node::run_blocking,
+    raft::{AppliedState, Replica},
+};
 
 /// Makes each certificate part of the state that a restart replays. Without a majority, nobody would tell
 /// this coordinator again that its last entries are committed.
@@ -27,8 +30,16 @@ pub(super) async fn get_retained(
     _: Peer,
     _: GetRetained,
 ) -> Result<Retained, Status> {
+    let blobs = api.blobs.clone();
+    Ok(describe_retained(&api.applied, move |blob| blobs.has_blob(blob)).await)
+}
+
+pub(super) async fn describe_retained(
+    applied: &AppliedState,
+    has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
+) -> Retained {
     let (mut transcript, public_blobs, restorable) = {
-        let state = api.applied.read();
+        let state = applied.read();
         let find_state = |round| Some((round, state.get_certificate(round)?.statement.state));
         (
             state.to_transcript(false),
@@ -37,9 +48,7 @@ pub(super) async fn get_retained(
         )
     };
     let list_stored = move || {
-        let stored = public_blobs
-            .into_iter()
-            .filter(|&blob| api.blobs.has_blob(blob));
+        let stored = public_blobs.into_iter().filter(|&blob| has_blob(blob));
         BTreeSet::from_iter(stored.map(|blob| blob.hash))
     };
     let stored = run_blocking(list_stored).await;
@@ -50,12 +59,12 @@ pub(super) async fn get_retained(
             .all(|blob| stored.contains(&blob.hash)))
         .then_some(round)
     });
-    Ok(Retained {
+    Retained {
         transcript: Transcript {
             certificates: Vec::from_iter(transcript.certificates.pop()),
             ..transcript
         },
         stored_rounds: stored_rounds.collect(),
         stored_blobs: stored.into_iter().collect(),
-    })
+    }
 }

@@ -33,8 +33,11 @@ impl ClusterSource for StatusReporter {
             (self.replica.get_leadership(), self.replica.list_voters());
         // A coordinator that refills a lost disk does not vote, although Raft still counts that disk.
         voters.retain(|&raft_id, &mut id| {
-            let ingest = view.find_live_ingest(id.into()).filter(|_| has_leader);
-            ingest.is_none_or(|it| it.raft_id.is_none_or(|current| current == raft_id))
+            let current = match has_leader {
+                true => view.find_live_ingest(id.into()).and_then(|it| it.raft_id),
+                false => self.leader_connection.find_raft_id(id),
+            };
+            current.is_none_or(|current| current == raft_id)
         });
         let state = self.applied.read();
         let nodes = self.list_nodes(&state, &received);

@@ -72,12 +72,26 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
             .clone()
             .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
     );
+    tasks.spawn_fallible(leader_connection.clone().watch_own_revocation());
     let connection = leader_connection.clone();
     let router = router.set_guard(move |peer, path| connection.clone().check_call(peer, path));
     tasks.serve(&node, listener, router, move |peer| {
         leader_connection.authorize(peer)
     });
     node.run_until_signal(&mut tasks).await
+}
+
+fn open_body_store(node: &Node, disk_space: Arc<DiskSpace>) -> anyhow::Result<Arc<BodyStore>> {
+    let directory = node.config.data_directory.join("bodies");
+    let memory_bytes = node.config.upload_memory_mib as usize * MIB;
+    prepare_directory(&node.config.data_directory)
+        .and_then(|()| BodyStore::open(&directory, memory_bytes, disk_space))
+        .with_context(|| format!("cannot open {}", directory.display()))
+}
+
+/// Opens the bodies and proofs of a node that takes no uploads.
+pub(crate) fn open_stored_bodies(node: &Node) -> anyhow::Result<Arc<BodyStore>> {
+    open_body_store(node, DiskSpace::new(node.monitor.clone()))
 }
 
 pub(crate) struct Ingest {
@@ -107,12 +121,8 @@ impl Ingest {
         address: Option<String>,
         tasks: &mut Tasks,
     ) -> anyhow::Result<Arc<Self>> {
-        let directory = node.config.data_directory.join("bodies");
-        let memory_bytes = node.config.upload_memory_mib as usize * MIB;
         let disk_space = DiskSpace::new(node.monitor.clone());
-        let store = prepare_directory(&node.config.data_directory)
-            .and_then(|()| BodyStore::open(&directory, memory_bytes, disk_space.clone()))
-            .with_context(|| format!("cannot open {}", directory.display()))?;
+        let store = open_body_store(node, disk_space.clone())?;
         let reader_count = std::thread::available_parallelism()?.get();
         let ingest = Arc::new_cyclic(|ingest| Self {
             node: node.clone(),

@@ -1,15 +1,23 @@
-//! The keys that a node without a log admits, as the leader has sent them.
+//! The keys that a node without a log admits, as the leader has sent them, and the revocation of its own key.
 
 use std::sync::Arc;
 
-use proofgate_core::{CoordinatorId, PublicKey, Role};
-use proofgate_transport::{Peer, Status};
-use tokio::time::Instant;
+use futures::future::join_all;
+use proofgate_core::{
+    CoordinatorId, PublicKey, Role,
+    retention::REQUIRED_WITNESS_COUNT,
+    timeouts::{NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
+};
+use proofgate_proto::get_endpoint;
+use proofgate_transport::{Code, Endpoint, Peer, Status};
+use tokio::time::{Instant, sleep};
 
 use super::LeaderConnection;
 use crate::{
     access::{check_pinned_key, is_link_probe},
+    failpoint,
     node::to_retry,
+    rpc::GetCommitteeChanges,
 };
 
 impl LeaderConnection {
@@ -31,6 +39,41 @@ impl LeaderConnection {
         let state = self.wait_for_state(|state| state.received_at >= now).await;
         state.ok_or_else(|| to_retry("this node does not reach the leader"))?;
         check_pinned_key(&peer, self.find_key(&peer))
+    }
+
+    /// Fails once this ingest node or verifier is revoked. It then gets no view, and learns of no other revocation.
+    pub async fn watch_own_revocation(self: Arc<Self>) -> anyhow::Result<()> {
+        self.wait_until_denied(|| self.list_members()).await;
+        anyhow::bail!("{} was revoked", self.node.principal)
+    }
+
+    /// Lists the members of the latest committee that this node has verified.
+    pub(super) fn list_members(&self) -> Vec<Endpoint> {
+        let committees = self.committees.read();
+        Vec::from_iter(committees.get_latest().members.iter().map(get_endpoint))
+    }
+
+    /// Returns once no leader answers, and two of `list_members` deny this node.
+    pub async fn wait_until_denied(&self, list_members: impl Fn() -> Vec<Endpoint>) {
+        loop {
+            self.wait_until_cut_off().await;
+            if !failpoint::trigger("ignore_denials")
+                && self.count_denials(&list_members()).await >= REQUIRED_WITNESS_COUNT
+            {
+                return;
+            }
+            sleep(NODE_LOST_TIMEOUT).await;
+        }
+    }
+
+    /// Returns the number of `members` that deny this node a call that is open to every key that is not revoked.
+    pub async fn count_denials(&self, members: &[Endpoint]) -> usize {
+        let call =
+            |member| (self.node.client).call(member, GetCommitteeChanges(u32::MAX), PROBE_TIMEOUT);
+        let errors = (join_all(members.iter().map(call)).await.into_iter()).filter_map(Result::err);
+        errors
+            .filter(|status| status.code() == Code::PermissionDenied)
+            .count()
     }
 
     fn find_key(&self, peer: &Peer) -> Option<PublicKey> {

@@ -33,6 +33,11 @@ impl LeaderConnection {
         self.retention.subscribe()
     }
 
+    /// Returns the Raft id of the disk on which `member` has last answered this node's polls.
+    pub fn find_raft_id(&self, member: CoordinatorId) -> Option<u64> {
+        self.raft_ids.lock().get(&member).copied()
+    }
+
     /// Returns once `member` does not answer this node's polls, although it works with another coordinator that leads.
     pub async fn wait_for_cut_link(&self, member: CoordinatorId) {
         let is_cut = || {
@@ -85,6 +90,7 @@ impl LeaderConnection {
         let mut answers = BTreeMap::new();
         while let Some((witness, response)) = responses.next().await {
             let Ok(news) = response else { continue };
+            (self.raft_ids.lock()).extend(news.raft_id.map(|raft_id| (witness, raft_id)));
             if self.record_news(&committee, witness, &news, &mut witnesses) {
                 return true;
             }

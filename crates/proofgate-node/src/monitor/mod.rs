@@ -30,7 +30,7 @@ pub(crate) use self::server::serve;
 
 /// An alarm stays raised for this long after its latest occurrence.
 pub(crate) const ALARM_DURATION: Duration = Duration::from_secs(900);
-const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const EXPIRY_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What only a coordinator knows: the state of the cluster, and its past rounds.

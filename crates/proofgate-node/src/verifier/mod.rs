@@ -44,6 +44,7 @@ pub async fn run_verifier(config_path: &Path) -> anyhow::Result<()> {
     let leader_connection = LeaderConnection::new(node.clone());
     let mut tasks = Tasks::default();
     tasks.spawn_fallible(Verifier::new(&node, &leader_connection, None)?.serve_proofs());
+    tasks.spawn_fallible(leader_connection.clone().watch_own_revocation());
     tasks.spawn(leader_connection.send_heartbeats(|| (None, false)));
     node.run_until_signal(&mut tasks).await
 }

@@ -51,25 +51,49 @@ pub(super) fn is_imminent(expiry: SystemTime) -> bool {
     expiry < SystemTime::now() + EXPIRY_WARNING_PERIOD
 }
 
-/// The clients of a node whose latest connection had a certificate that is about to expire.
+/// For each client of a node, the expiry of the certificate of its latest connection, and the start of that connection.
 #[derive(Default)]
 pub struct ExpiringPeers(Mutex<BTreeMap<Principal, (SystemTime, Instant)>>);
 
 impl ExpiringPeers {
     pub(crate) fn record_connection(&self, principal: Principal, expiry: SystemTime) {
+        self.0.lock().insert(principal, (expiry, Instant::now()));
+    }
+
+    /// Lists the clients whose certificate is about to expire, each with the age of its connection.
+    pub fn list_expiring(&self) -> Vec<(Principal, Duration)> {
+        let peers = self.0.lock();
+        let expiring = peers.iter().filter(|(_, (expiry, _))| is_imminent(*expiry));
+        Vec::from_iter(expiring.map(|(&peer, (_, connected_at))| (peer, connected_at.elapsed())))
+    }
+
+    /// Returns whether `principal` has connected within `max_age` with a certificate that is not about to expire.
+    pub fn has_renewed(&self, principal: Principal, max_age: Duration) -> bool {
+        self.0
+            .lock()
+            .get(&principal)
+            .is_some_and(|(expiry, connected_at)| {
+                !is_imminent(*expiry) && connected_at.elapsed() <= max_age
+            })
+    }
+
+    /// Removes `principal`, which another node has seen with a renewed certificate.
+    pub fn remove_renewed(&self, principal: Principal) {
         let mut peers = self.0.lock();
-        if is_imminent(expiry) {
-            peers.insert(principal, (expiry, Instant::now()));
-        } else {
+        if peers
+            .get(&principal)
+            .is_some_and(|(expiry, _)| is_imminent(*expiry))
+        {
             peers.remove(&principal);
         }
     }
 
-    /// Returns their count, and those that expire first.
+    /// Returns the count of the certificates that are about to expire, and those that expire first.
     pub fn describe_warning(&self) -> Option<String> {
         let mut peers = self.0.lock();
         peers.retain(|_, (_, connected_at)| connected_at.elapsed() < PEER_RETENTION);
         let mut entries: Vec<_> = peers.iter().map(|(peer, (time, _))| (time, peer)).collect();
+        entries.retain(|&(&time, _)| is_imminent(time));
         entries.sort_unstable();
         let listed = entries.iter().take(MAX_LISTED_PEER_COUNT);
         let listed: Vec<_> = listed

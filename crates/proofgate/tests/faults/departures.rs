@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-use proofgate_core::{CoordinatorId, Principal, state::Operation};
+use proofgate_core::{CoordinatorId, Principal, Role, state::Operation};
 use proofgate_proto::status::ClusterStatus;
 
 use crate::{
@@ -69,6 +69,30 @@ async fn leaver_that_was_paused_during_its_replacement_exits() {
     cluster.start_nodes(&[leaver]);
     wait_for_exit(&cluster, leaver, "was revoked or replaced").await;
     cluster.run_round().await;
+}
+
+/// They get no further view, so they would report `no_leader`, and miss the revocations of banks.
+#[tokio::test]
+async fn revoked_ingest_node_and_verifier_exit() {
+    let cluster = Cluster::start(Setup::new(4, 4)).await;
+    cluster.disarm_failpoint(ANY_NODE, "ignore_denials");
+    let round = cluster.open_round().await;
+    let nodes = [Role::Ingest, Role::Verifier].map(|role| Principal::new(role, 1));
+    for node in nodes {
+        let revoke = async || {
+            cluster
+                .operator
+                .operate(Operation::Revoke(node))
+                .await
+                .is_ok()
+        };
+        wait_until("the revocation", revoke).await;
+    }
+    for node in nodes {
+        wait_for_exit(&cluster, node, &format!("{node} was revoked")).await;
+    }
+    round.submit_all().await;
+    round.finish().await;
 }
 
 fn list_file_names(directory: &Path) -> BTreeSet<std::ffi::OsString> {

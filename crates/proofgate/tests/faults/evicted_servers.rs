@@ -66,6 +66,7 @@ fn create_false_leader(senders: &Calls<Principal>, coordinators: Vec<Endpoint>) 
     };
     let answer_poll = |_: Calls<Principal>, _, _: GetCommitteeChanges| {
         ready(Ok(CommitteeNews {
+            raft_id: None,
             changes: Vec::new(),
             revoked: Vec::new(),
             certified_count: 0,

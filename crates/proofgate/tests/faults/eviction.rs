@@ -328,7 +328,7 @@ async fn evict_after_takeover() -> bool {
 }
 
 /// Runs `coordinator --suspend` with the failpoints of [`ANY_NODE`].
-fn run_suspend(cluster: &Cluster, node: Principal) -> std::process::Output {
+pub fn run_suspend(cluster: &Cluster, node: Principal) -> std::process::Output {
     let directory = cluster.nodes.get_directory();
     let failpoints = directory.get_path().join("failpoints").join(ANY_NODE);
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_proofgate"));

@@ -48,6 +48,7 @@ mod sizes;
 mod slow_nodes;
 mod stall_reports;
 mod support;
+mod suspended_survivors;
 mod unannounced_rounds;
 mod unmasking;
 mod uploads;

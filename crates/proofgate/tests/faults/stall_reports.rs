@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use proofgate_client::Session;
-use proofgate_core::{BankId, Role, Submission, state::Operation};
+use proofgate_core::{
+    BankId, Principal, Role, Submission, state::Operation, timeouts::CALL_TIMEOUT,
+};
+use proofgate_node::rpc::LeaseWork;
 use proofgate_proto::{
     bank::AwaitCertificate,
     health::{Health, HealthLevel},
@@ -14,7 +17,7 @@ use proofgate_transport::Endpoint;
 
 use crate::{
     eviction::{evict, wait_for_voters},
-    support::{ANY_NODE, BankLink, Cluster, Setup, run_with_timeout, wait_for},
+    support::{ANY_NODE, BankLink, Cluster, Setup, run_with_timeout, wait_until},
 };
 
 #[tokio::test]
@@ -166,25 +169,73 @@ async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
     );
 }
 
+/// Releases the clock, and waits until the wait for a verdict names `verifier` alone.
+async fn expect_late_verifier(cluster: &Cluster, verifier: Principal) {
+    cluster.release_clock();
+    let expected = format!("; late or down: {verifier}");
+    wait_until(&expected, async || {
+        let waits = cluster.operator.get_status().await.unwrap().waits;
+        waits
+            .iter()
+            .any(|wait| wait.to_string().ends_with(&expected))
+    })
+    .await;
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: the wait for a verdict names no verifier")]
-async fn known_issue_wait_for_a_verdict_names_the_paused_verifier() {
+async fn wait_for_a_verdict_names_the_paused_verifier() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     cluster.arm_failpoint(ANY_NODE, "lease", "fail");
     let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
     let round = cluster.open_round().await;
     round.store_bodies(&round.prove_honest()).await;
     cluster.nodes.pause_node(verifier);
-    cluster.release_clock();
-    let waits = wait_for("a wait for verdicts", async || {
-        let status = cluster.operator.get_status().await.unwrap();
-        let waits = Vec::from_iter(status.waits.iter().map(ToString::to_string)).join("; ");
-        let is_down = (status.nodes.iter()).any(|it| it.node == verifier && !it.is_up);
-        (waits.contains("verdict") && is_down).then_some(waits)
-    })
-    .await;
-    assert!(
-        waits.contains("verifier-"),
-        "known issue: the wait for a verdict names no verifier: {waits}"
-    );
+    expect_late_verifier(&cluster, verifier).await;
+}
+
+/// The verifier sends heartbeats. This test takes a lease in its name, and never reports.
+#[tokio::test]
+async fn wait_for_a_verdict_names_the_verifier_whose_lease_has_expired() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
+    let round = cluster.open_round().await;
+    round.store_bodies(&round.prove_honest()).await;
+    let client = cluster.open_node_client(verifier);
+    // A new leader knows no earlier lease.
+    let take_leases = async {
+        loop {
+            let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+            let request = LeaseWork {
+                incarnation: 0,
+                is_drained: true,
+            };
+            _ = client.call(&leader, request, CALL_TIMEOUT).await;
+            tokio::time::sleep(Duration::from_secs(10)).await;
+        }
+    };
+    tokio::select! {
+        () = take_leases => {}
+        () = expect_late_verifier(&cluster, verifier) => {}
+    }
+}
+
+#[tokio::test]
+async fn status_after_the_loss_of_two_of_four_disks_promises_no_election() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let members = cluster.list_coordinators();
+    cluster.wait_until_caught_up(members[3]).await;
+    cluster.kill_nodes(&members[..2]);
+    (members[..2].iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    cluster.start_nodes(&members[..2]);
+    let names_the_disks = |status: &ClusterStatus| {
+        let problems = Health::from_cluster(status).problems.join(" ");
+        status.voters.len() == 2
+            && problems.contains("4 of 4 coordinators are reachable: only 2 have the disk")
+    };
+    (cluster.wait_for_status(members[3], "the lost disks", names_the_disks)).await;
+    cluster.kill_nodes(&members[2..3]);
+    let statuses = join_all((0..12).map(|_| cluster.operator.get_status())).await;
+    assert!(statuses.into_iter().all(|it| it.unwrap().rounds.len() == 1));
 }

@@ -121,10 +121,8 @@ async fn revocation_applies_to_open_connections() {
     );
     cluster.run_operator("revoke ingest-1");
     for node in [ingest, parse_principal("verifier-1")] {
-        let is_locked_out = async || {
-            fetch_path(cluster.get_monitor_address(node), "/readyz").starts_with("HTTP/1.1 503")
-        };
-        wait_until(&format!("{node} is not ready"), is_locked_out).await;
+        let has_exited = async || cluster.list_exits().iter().any(|exit| exit.node == node);
+        wait_until(&format!("{node} has exited"), has_exited).await;
     }
     let bank = cluster.open_bank(BankId(2)).unwrap();
     bank.submit(

@@ -107,8 +107,7 @@ async fn orders_refuse_the_certificate_of_another_authority() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the alarm names a bank that has renewed")]
-async fn known_issue_expiry_alarm_ends_with_the_renewal() {
+async fn expiry_alarm_ends_with_the_renewal() {
     let cluster = TestCluster::start_minimal(create_long_settings()).await;
     let connect = async |validity, coordinator_count| {
         cluster.issue_certificate(
@@ -142,10 +141,8 @@ async fn known_issue_expiry_alarm_ends_with_the_renewal() {
     connect("20d", 2).await;
     (cluster.wait_for_every_status("two alarms", |status| count_alarms(status) == 2)).await;
     connect("365d", 1).await;
-    (cluster.wait_for_every_status("fewer alarms", |status| count_alarms(status) < 2)).await;
-    let alarm_count = count_alarms(&cluster.operator.get_status().await.unwrap());
-    assert_eq!(
-        alarm_count, 0,
-        "known issue: the alarm names a bank that has renewed"
-    );
+    (cluster.wait_for_every_status("no alarm", |status| count_alarms(status) == 0)).await;
+    // A second host of the bank still has the old certificate.
+    connect("20d", 2).await;
+    (cluster.wait_for_every_status("two alarms", |status| count_alarms(status) == 2)).await;
 }

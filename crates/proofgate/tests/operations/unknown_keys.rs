@@ -41,6 +41,7 @@ const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
     "Freeze",
     "Resolve",
     "SignReceipts",
+    "SignAnnouncement",
     "InstallRestart",
 ];
 const UNREGISTERED_NODE_RPCS: &[&str] = &["GetCommitteeChanges", "Heartbeat", "Join"];

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    MIN_VERDICT_SITES, Role, SubmissionId,
+    MIN_VERDICT_SITES, Principal, Role, SubmissionId,
     decision::{Agreement, CrashQuorum, LeaseQueue},
     state::{AttemptStatus, Round},
 };
@@ -70,6 +70,14 @@ impl Verification {
             })
             .for_each(|attempt| queue.push(attempt.id));
         self.work_added.notify_waiters();
+    }
+
+    /// Lists the pending submissions whose lease has expired, each with its verifier.
+    pub fn list_expired_leases(&self) -> Vec<(SubmissionId, Principal)> {
+        self.queue
+            .lock()
+            .1
+            .list_expired_leases(self.started_at.elapsed())
     }
 
     /// Returns whether the verifiers have recently disagreed, or sent heartbeats but no verdicts.

@@ -1,18 +1,24 @@
 //! Drives the [`RoundDriver`] of each round: it sleeps, flushes headers and commits as the driver says.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use proofgate_core::{
-    Principal,
-    closing::{DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, find_opening_stall},
+    Principal, Role,
+    closing::{
+        DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, RoundWait,
+        find_opening_stall,
+    },
     state::{ClusterState, Command, Round, RoundCommand},
     timeouts::{RETRY_DELAY, STALL_ALARM_TIMEOUT},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Leader;
-use crate::{failpoint, rpc::FlushHeaders};
+use crate::{failpoint, rpc::FlushHeaders, view::is_up};
+
+/// A wait goes to every node with every view.
+const MAX_LATE_VERIFIER_COUNT: usize = 8;
 
 /// Returns the round whose time is running.
 fn find_running_round(state: &ClusterState) -> Option<&Round> {
@@ -64,8 +70,14 @@ impl Leader {
             let Some(action) = self.coordinator.applied.inspect_round(number, step) else {
                 return;
             };
-            *self.waits.lock() = driver.get_waits().to_vec();
-            self.raise_round_alarms(number, driver.take_alarms());
+            let (mut waits, mut alarms) = (driver.get_waits().to_vec(), driver.take_alarms());
+            let stalls = alarms.iter_mut().filter_map(|alarm| match alarm {
+                RoundAlarm::Stalled { wait } => Some(wait),
+                _ => None,
+            });
+            self.add_late_verifiers(waits.iter_mut().chain(stalls));
+            *self.waits.lock() = waits;
+            self.raise_round_alarms(number, alarms);
             event = DriverEvent::Resumed;
             match action {
                 DriverAction::SleepUntil(time) => sleep_until(origin + time).await,
@@ -78,6 +90,51 @@ impl Leader {
                 DriverAction::Commit(commands) => event = self.commit_once(number, commands).await,
             }
         }
+    }
+
+    /// Completes the waits for verdicts. The driver knows neither the verifiers nor their leases.
+    fn add_late_verifiers<'a>(&self, waits: impl Iterator<Item = &'a mut RoundWait>) {
+        let late = LazyCell::new(|| {
+            (
+                self.list_down_verifiers(),
+                self.verification.list_expired_leases(),
+            )
+        });
+        for wait in waits {
+            let RoundWait::Verdict { bank, holders } = wait else {
+                continue;
+            };
+            let (down, leases) = &*late;
+            let expired = leases.iter().filter(|(id, _)| id.bank == *bank);
+            let verifiers = BTreeSet::from_iter(expired.map(|(_, node)| node).chain(down).copied());
+            if !verifiers.is_empty() {
+                *wait = RoundWait::LateVerdict {
+                    bank: *bank,
+                    holders: std::mem::take(holders),
+                    verifiers: verifiers
+                        .into_iter()
+                        .take(MAX_LATE_VERIFIER_COUNT)
+                        .collect(),
+                };
+            }
+        }
+    }
+
+    /// Lists the verifiers that should run and are silent, also if only an earlier leader has heard from them.
+    fn list_down_verifiers(&self) -> Vec<Principal> {
+        let view = self.build_view();
+        let is_down = |node: Principal| {
+            let heard = view.verifiers.iter().find(|(other, _)| *other == node);
+            !is_up(heard.map_or(view.leader_uptime_ms, |&(_, silent_ms)| silent_ms))
+        };
+        let roster = self.coordinator.applied.read().roster.clone();
+        let is_due = |node: &Principal| {
+            node.role == Role::Verifier
+                && !roster.is_revoked(*node)
+                && !roster.exclusions.drained_nodes.contains(node)
+        };
+        let nodes = view.registry.list_nodes().map(|(node, _)| node);
+        nodes.filter(is_due).filter(|&node| is_down(node)).collect()
     }
 
     async fn commit_once(&self, number: u64, commands: Vec<RoundCommand>) -> DriverEvent {

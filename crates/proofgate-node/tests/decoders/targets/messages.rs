@@ -32,7 +32,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum, rpc::RelayCall,
     rpc::EncryptMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
-    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::GetRestartOrder, rpc::GetRestart,
+    rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::ListRenewedClients, rpc::GetRestartOrder, rpc::GetRestart,
     operator::GetRetained, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,

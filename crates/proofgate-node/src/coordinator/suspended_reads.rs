@@ -1,0 +1,131 @@
+//! What a suspended coordinator serves of the certified rounds, so that they can be exported if its eviction
+//! never completes. It cannot know what is latest or absent, and so asks the caller to retry instead.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proofgate_core::{Certificate, Endorsed};
+use proofgate_dataplane::body::BodyStore;
+use proofgate_proto::{
+    bank::{AwaitCertificate, ListCertificates, ReadProof, RoundEnd},
+    blob::ReadBlob,
+    get_endpoint,
+    operator::{GetRetained, Retained, SUSPENSION_CAUSE},
+};
+use proofgate_transport::{DownloadChunks, Peer, Router, Status};
+use tokio::sync::Semaphore;
+
+use super::{blob_files::BlobFiles, retained::describe_retained};
+use crate::{
+    ingest::open_stored_bodies,
+    node::{Node, run_blocking, to_retry},
+    raft::AppliedState,
+};
+
+/// A response may have 4 MiB, and a certificate 1 MiB.
+const PAGE_CERTIFICATE_COUNT: usize = 3;
+const MAX_PROOF_READERS: usize = 4;
+
+pub(super) struct SuspendedReads {
+    node: Arc<Node>,
+    applied: Arc<AppliedState>,
+    files: Arc<BlobFiles>,
+    bodies: Arc<BodyStore>,
+    proof_readers: Arc<Semaphore>,
+}
+
+impl SuspendedReads {
+    pub fn open(node: &Arc<Node>, applied: &Arc<AppliedState>) -> anyhow::Result<Arc<Self>> {
+        let monitor = node.monitor.clone();
+        let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
+        Ok(Arc::new(Self {
+            node: node.clone(),
+            applied: applied.clone(),
+            files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
+            bodies: open_stored_bodies(node)?,
+            proof_readers: Semaphore::new(MAX_PROOF_READERS).into(),
+        }))
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, Self::get_retained)
+            .route(self, Self::list_certificates)
+            .route(self, Self::get_certificate)
+            .route(self, Self::read_proof)
+            .route_download(self, Self::read_blob)
+    }
+
+    fn describe_suspension(&self) -> Status {
+        to_retry(format!(
+            "{} is suspended: {SUSPENSION_CAUSE}",
+            self.node.principal
+        ))
+    }
+
+    async fn get_retained(self: Arc<Self>, _: Peer, _: GetRetained) -> Result<Retained, Status> {
+        let files = self.files.clone();
+        Ok(describe_retained(&self.applied, move |blob| files.has_blob(blob.hash)).await)
+    }
+
+    async fn list_certificates(
+        self: Arc<Self>,
+        _: Peer,
+        request: ListCertificates,
+    ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Status> {
+        let state = self.applied.read();
+        let later =
+            (state.certificates.iter()).skip(request.first_round.saturating_sub(1) as usize);
+        let page = Vec::from_iter(later.take(PAGE_CERTIFICATE_COUNT).cloned());
+        (Some(page).filter(|page| !page.is_empty())).ok_or_else(|| self.describe_suspension())
+    }
+
+    async fn get_certificate(
+        self: Arc<Self>,
+        _: Peer,
+        request: AwaitCertificate,
+    ) -> Result<RoundEnd, Status> {
+        let state = self.applied.read();
+        let certificate = state.get_certificate(request.round);
+        Ok(RoundEnd::Certified {
+            certificate: certificate
+                .ok_or_else(|| self.describe_suspension())?
+                .clone(),
+            committee_changes: (state
+                .committees
+                .get_changes_after(request.committee_version))
+            .to_vec(),
+            model: None,
+            sources: state.list_active_members().map(get_endpoint).collect(),
+        })
+    }
+
+    async fn read_blob(
+        self: Arc<Self>,
+        _: Peer,
+        request: ReadBlob,
+    ) -> Result<((), DownloadChunks), Status> {
+        let blob = request.get_blob();
+        if !self.applied.read().list_public_blobs().any(|it| it == blob) {
+            return Err(self.describe_suspension());
+        }
+        let chunks = self.files.clone().answer_read(request).await;
+        Ok(((), chunks.ok_or_else(|| self.describe_suspension())?))
+    }
+
+    async fn read_proof(
+        self: Arc<Self>,
+        _: Peer,
+        ReadProof { round, submission }: ReadProof,
+    ) -> Result<Bytes, Status> {
+        let (permit, bodies) = (
+            self.proof_readers.clone().acquire_owned().await,
+            self.bodies.clone(),
+        );
+        let read = run_blocking(move || {
+            let _permit = permit;
+            bodies.read_proof(round, submission)
+        });
+        (read.await.map_err(to_retry)?).ok_or_else(|| self.describe_suspension())
+    }
+}
