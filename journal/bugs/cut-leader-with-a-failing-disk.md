@@ -1,12 +1,13 @@
 # A cut leader with a failing disk keeps leading
 
-Found by a model tester. With one of its links cut, a leader whose disk hung or was full kept leading three healthy followers, and no round ended.
+Found by a model tester. With one of its links cut, a leader whose disk hung or was full kept leading three healthy followers, and no round ended. So did one with a cut link to one follower, if the disk of another failed.
 
 **Cause.** To resign for its disk, it needed a healthy majority in its own view, which lacked the follower behind the link. To stay, it counted itself.
 
-**Fix.** It does not count itself for 5 s after a `disk_error` of its own.
+**Fix.** It does not count itself for 5 s after a `disk_error` of its own. The same holds for a follower, if a majority without errors is reachable in some direction.
 
-**Rejected.** Discounting the followers' errors too. With one member down, an error that hinders no round would then make every leader resign in turn.
+**Rejected.** Always discounting the followers' errors. With one member down, an error that hinders no round would then make every leader resign in turn. A follower that is cut off from the leader in both directions looks
+down, so beside another follower's failing disk, rounds stall until either is repaired.
 
 **Test.** `cut_links::leader_with_a_cut_link_resigns_*`.
 

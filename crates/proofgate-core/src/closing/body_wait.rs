@@ -54,6 +54,9 @@ pub(super) struct BodyWait {
     working_time: Duration,
     /// Whether a late tick has restarted the windows. That happens once, since on slow disks every tick is late.
     has_seen_late_tick: bool,
+    /// The nodes that have been slow since the deadline. Each restarts the windows once: a hung disk shows only
+    /// when a body reaches it, so a bank may have to try one node after another.
+    slow_nodes: BTreeSet<Principal>,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
@@ -154,6 +157,7 @@ impl BodyWait {
             && !is_outage
             && !std::mem::replace(&mut self.has_seen_late_tick, true);
         let restarts_window = may_pause && (is_outage || is_first_late_tick);
+        let has_new_slow_node = round.phase != Phase::Open && self.detect_slow_node(health);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_congested = self.detect_congestion(round, health, elapsed);
         let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
@@ -196,7 +200,7 @@ impl BodyWait {
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
             }
-            if restarts_window {
+            if restarts_window || has_new_slow_node {
                 body.waited = Duration::ZERO;
             } else if !is_window_paused {
                 body.waited += window_elapsed;
@@ -428,6 +432,14 @@ impl BodyWait {
             self.minority_pause_time += elapsed;
         }
         is_paused
+    }
+
+    /// Returns whether a node is slow that has not been since the deadline.
+    fn detect_slow_node(&mut self, health: &ClusterHealth) -> bool {
+        let known_count = self.slow_nodes.len();
+        let slow_nodes = health.list_live_nodes().filter(|node| node.is_slow);
+        self.slow_nodes.extend(slow_nodes.map(|node| node.node));
+        self.slow_nodes.len() > known_count
     }
 
     /// Returns whether a node has just failed, so that its banks need time to find another one.

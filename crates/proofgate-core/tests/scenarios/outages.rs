@@ -183,6 +183,27 @@ fn slow_commits_do_not_restart_the_body_window_for_ever() {
     }
 }
 
+/// Node `n` is slow from `3 n` seconds after the deadline on, in every other second.
+#[test]
+fn each_node_that_becomes_slow_restarts_the_body_window_once() {
+    let (mut cluster, mut leader) = start_round();
+    let submission = cluster.prepare_valid(2);
+    cluster.submit(&submission);
+    let expected_ms = DEADLINE_MS + 9_000 + cluster.get_round().clock.get_body_window_ms();
+    let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+        for id in 1..=3 {
+            let start_s = DEADLINE_MS / 1_000 + 3 * u64::from(id);
+            let age_s = leader.now.as_secs().checked_sub(start_s);
+            leader.get_node(get_ingest(id)).is_slow = age_s.is_some_and(|it| it % 2 == 0);
+        }
+        cluster.get_outcome(&submission).is_some()
+    });
+    assert!(
+        refused_at_ms.abs_diff(expected_ms) < 500,
+        "refused at {refused_at_ms} ms; expected {expected_ms} ms"
+    );
+}
+
 #[test]
 fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_node() {
     for (is_upload_target, uploading_bank, pause_ms) in

@@ -18,6 +18,9 @@ pub(super) const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
 /// A disk that has work and completes none for this long is stalled.
 pub(super) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
 
+/// A disk that has been stalled for this long hangs, and counts as failing.
+pub(super) const DISK_HANG_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The write rate is averaged over this time.
 pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
 
@@ -47,13 +50,13 @@ pub(super) struct Resources {
 
 /// The writes and commits that are in progress.
 pub(super) struct DiskQueue {
-    pub(super) writers: Semaphore,
+    pub(super) writers: Arc<Semaphore>,
     /// Their number, and when one last completed or the queue stopped being empty.
-    pub(super) activity: Mutex<(usize, Instant)>,
+    pub(super) activity: Arc<Mutex<(usize, Instant)>>,
 }
 
 /// One operation in a [`DiskQueue`].
-pub(super) struct OperationGuard<'a>(&'a DiskQueue);
+pub(super) struct OperationGuard(Arc<Mutex<(usize, Instant)>>);
 
 impl Resources {
     /// Returns the recent bytes, with `byte_count`.
@@ -74,28 +77,34 @@ impl Resources {
 }
 
 impl DiskQueue {
-    pub fn begin_operation(&self) -> OperationGuard<'_> {
+    pub fn begin_operation(&self) -> OperationGuard {
         let (operation_count, advanced_at) = &mut *self.activity.lock();
         if *operation_count == 0 {
             *advanced_at = Instant::now();
         }
         *operation_count += 1;
-        OperationGuard(self)
+        OperationGuard(self.activity.clone())
     }
 
-    /// Runs `write` on a blocking thread once it has a permit.
+    /// Runs `write` on a blocking thread once it has a permit. It counts until it returns, even if the caller has left.
     pub async fn run_write<T: Send + 'static>(
         &self,
         write: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (_operation, _permit) = (self.begin_operation(), self.writers.acquire().await);
-        run_blocking(write).await
+        // Only running writes hold the permits. A caller that leaves while it waits for one is no progress.
+        let permit = self.writers.clone().acquire_owned().await;
+        let operation = self.begin_operation();
+        run_blocking(move || {
+            let _guards = (operation, permit);
+            write()
+        })
+        .await
     }
 }
 
-impl Drop for OperationGuard<'_> {
+impl Drop for OperationGuard {
     fn drop(&mut self) {
-        let mut activity = self.0.activity.lock();
+        let mut activity = self.0.lock();
         *activity = (activity.0 - 1, Instant::now());
     }
 }

@@ -23,7 +23,7 @@ use super::{
     RoundBodies,
     budget::Budget,
     resources::{
-        DISK_ERROR_WINDOW, DISK_STALL_TIMEOUT, DiskQueue, MAX_CONCURRENT_WRITES,
+        DISK_ERROR_WINDOW, DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, DiskQueue, MAX_CONCURRENT_WRITES,
         RATE_TIME_CONSTANT, Resources, StoreObserver,
     },
     segment::{Commit, Segment},
@@ -75,8 +75,8 @@ impl BodyStore {
             resources: Arc::new(Resources {
                 budget: Budget::new(memory_bytes),
                 disk: DiskQueue {
-                    writers: Semaphore::new(MAX_CONCURRENT_WRITES),
-                    activity: Mutex::new((0, Instant::now())),
+                    writers: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
+                    activity: Arc::new(Mutex::new((0, Instant::now()))),
                 },
                 observer,
                 failed_at: Mutex::default(),
@@ -200,15 +200,25 @@ impl BodyStore {
         fs::remove_file(&segment.path)
     }
 
-    /// Returns whether a write has failed recently, so that new bodies should go to other nodes.
+    /// Returns whether a write has failed recently or hangs, so that new bodies should go to other nodes.
     pub fn is_disk_failing(&self) -> bool {
         (self.resources.failed_at.lock()).is_some_and(|time| time.elapsed() < DISK_ERROR_WINDOW)
+            || self.is_disk_hung()
+    }
+
+    /// Returns whether the disk has been stalled for so long that the node cannot store bodies.
+    pub fn is_disk_hung(&self) -> bool {
+        self.is_stalled_for(DISK_HANG_TIMEOUT)
     }
 
     /// Returns whether writes are waiting and none completes.
     pub fn is_disk_stalled(&self) -> bool {
+        self.is_stalled_for(DISK_STALL_TIMEOUT)
+    }
+
+    fn is_stalled_for(&self, duration: std::time::Duration) -> bool {
         let (operation_count, advanced_at) = *self.resources.disk.activity.lock();
-        operation_count > 0 && advanced_at.elapsed() > DISK_STALL_TIMEOUT
+        operation_count > 0 && advanced_at.elapsed() > duration
     }
 
     /// Returns the bytes of bodies that are currently written per second.

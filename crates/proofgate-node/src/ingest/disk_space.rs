@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use proofgate_core::{Body, state::ClusterState};
+use proofgate_core::{Body, state::ClusterState, timeouts::COMMIT_TIMEOUT};
 use proofgate_dataplane::body::StoreObserver;
 use tokio::time::sleep;
 
@@ -91,6 +91,24 @@ impl StoreObserver for DiskSpace {
 
 impl Ingest {
     pub(super) async fn watch_disk_space(self: Arc<Self>) -> Infallible {
+        // A sample can hang together with the writes.
+        tokio::select! {
+            never = self.sample_disk_space() => never,
+            never = self.report_hung_writes() => never,
+        }
+    }
+
+    async fn report_hung_writes(&self) -> Infallible {
+        loop {
+            sleep(COMMIT_TIMEOUT).await;
+            if self.store.is_disk_hung() {
+                let message = "this node takes no bodies: a write to the body store hangs";
+                self.node.monitor.raise_alarm("disk_error", message.into());
+            }
+        }
+    }
+
+    async fn sample_disk_space(&self) -> Infallible {
         let mut body_bytes = 0;
         loop {
             if let Some(context) = &self.leader_connection.get_state().context {

@@ -66,23 +66,23 @@ async fn cut_both_directions(coordinator_count: u32) {
 }
 
 define_tests! {
-    leader_with_a_cut_link_resigns_if_its_disk_hangs: fail_disk_of_cut_leader("log_write", "hang");
-    leader_with_a_cut_link_resigns_if_its_disk_is_full: fail_disk_of_cut_leader("blob_write", "fail");
+    leader_with_a_cut_link_resigns_if_its_disk_hangs: fail_disk_beside_cut_link(0, "log_write", "hang");
+    leader_with_a_cut_link_resigns_if_its_disk_is_full: fail_disk_beside_cut_link(0, "blob_write", "fail");
+    leader_with_a_cut_link_resigns_if_the_disk_of_another_follower_is_full: fail_disk_beside_cut_link(2, "blob_write", "fail");
 }
 
-/// The leader sees only two healthy followers, although all three are.
-async fn fail_disk_of_cut_leader(failpoint: &str, action: &str) {
+/// The leader cannot call one follower, and the disk of the coordinator at `index` fails. The leader has index 0.
+async fn fail_disk_beside_cut_link(index: usize, failpoint: &str, action: &str) {
     let cluster = start_cluster(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
-    let [leader, follower, ..] = cluster.list_leader_first().await[..] else {
-        unreachable!()
-    };
+    let coordinators = cluster.list_leader_first().await;
+    let (leader, follower) = (coordinators[0], coordinators[1]);
     block_calls(&cluster, &[leader], &[follower]);
     let is_down = |status: &ClusterStatus| !is_up(status, follower);
     cluster
         .wait_for_status(leader, "a down follower", is_down)
         .await;
-    cluster.arm_failpoint(leader, failpoint, action);
+    cluster.arm_failpoint(coordinators[index], failpoint, action);
     round.submit_all().await;
     round.finish().await;
     cluster.assert_no_exits();

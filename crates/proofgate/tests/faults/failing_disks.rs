@@ -1,6 +1,9 @@
 //! Writes that fail with `ENOSPC`, and disks that hang.
 
-use proofgate_core::state::Phase;
+use proofgate_core::{
+    Role,
+    state::{Operation, Phase},
+};
 use tokio::time::{Duration, sleep, timeout};
 
 use crate::support::{ANY_NODE, Cluster, Setup, wait_for, wait_until};
@@ -92,6 +95,41 @@ async fn hang_body_disk(setup: Setup, scope: &str, step: &str) {
     cluster.arm_failpoint(scope, step, "hang");
     cluster.run_rounds_until_fired(scope, step).await;
     cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
+/// A disk shows its hang only once a body has reached it, and all three must be found.
+#[tokio::test]
+async fn body_window_waits_while_the_disk_of_every_upload_target_hangs() {
+    let mut setup = Setup::new(3, 3);
+    setup.settings.silence_timeout = None;
+    let list_nodes = |cluster: &Cluster| cluster.nodes.list_nodes(Role::Ingest);
+    let cluster = Cluster::start_with(setup, |cluster| {
+        (list_nodes(cluster).into_iter())
+            .for_each(|it| cluster.nodes.enable_sync_delay(it).unwrap());
+    })
+    .await;
+    for coordinator in cluster.list_coordinators() {
+        cluster.operate(Operation::Drain(coordinator)).await;
+    }
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    for proven in &honest {
+        round.send_header(proven).await;
+    }
+    let set_hung = |is_hung| {
+        (list_nodes(&cluster).into_iter()).for_each(|it| cluster.nodes.set_disk_hung(it, is_hung))
+    };
+    set_hung(true);
+    cluster.release_clock();
+    let end_hang = async {
+        cluster.wait_for_alarm("disk_error", None).await;
+        cluster.wait_for_alarm("round_stalled", None).await;
+        cluster.hold_clock();
+        set_hung(false);
+    };
+    tokio::join!(round.expect_receipts(&honest), end_hang);
+    round.finish().await;
     cluster.assert_no_exits();
 }
 

@@ -1,6 +1,6 @@
 //! Gives up leadership when this coordinator is much slower than the others, or links to them are cut.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use proofgate_core::{
     Committee, Principal,
@@ -71,24 +71,50 @@ impl Leader {
         if self.coordinator.replica.has_quorum() {
             return self.list_connected_voters(view).len() < majority;
         }
-        let pool = self.pool.lock();
-        let call_times = (voters.keys()).filter_map(|raft_id| pool.voter_calls.get(raft_id));
-        let recent_times = call_times.filter(|time| time.elapsed() < NODE_DOWN_TIMEOUT);
-        recent_times.count() >= majority
+        // Under load, the quorum also lapses while a majority still answers.
+        let (calling, storing) = self.list_reachable_voters();
+        calling.len() >= majority && storing.len() < majority
     }
 
-    /// Lists the Raft ids of the voters that send heartbeats to this leader, and store its entries. This
-    /// leader is not among them while its disk fails, which its log does not show if nothing commits.
+    /// Lists the Raft ids of the voters that call this leader, and of those that store its entries.
+    fn list_reachable_voters(&self) -> (BTreeSet<u64>, BTreeSet<u64>) {
+        let replica = &self.coordinator.replica;
+        let (voters, mut pool) = (replica.list_voters(), self.pool.lock());
+        let mut storing = replica.list_replicating_disks(&mut pool.replication_targets);
+        storing.retain(|raft_id| voters.contains_key(raft_id));
+        let calling = voters.into_keys().filter(|raft_id| {
+            (pool.voter_calls.get(raft_id)).is_some_and(|time| time.elapsed() < NODE_DOWN_TIMEOUT)
+        });
+        (calling.collect(), storing)
+    }
+
+    /// Lists the Raft ids of the voters that send heartbeats to this leader, and store its entries. A log
+    /// shows no failing disk while nothing commits, so the alarm `disk_error` excludes a voter too.
     fn list_connected_voters(&self, view: &View) -> Vec<u64> {
         let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
-        let has_disk_failed = (node.monitor.list_alarms().iter())
-            .any(|alarm| alarm.kind == "disk_error" && alarm.age_s < DISK_ERROR_MEMORY_S);
-        (replica.list_voters().into_iter())
-            .filter(|&(raft_id, _)| !has_disk_failed || raft_id != replica.get_raft_id())
-            .filter(|&(_, id)| {
-                (view.find_live_ingest(id.into())).is_some_and(|it| !it.is_log_stuck)
+        let (voters, own_alarms) = (replica.list_voters(), node.monitor.list_alarms());
+        let has_disk_failed = |raft_id: &u64| {
+            (view.alarms.iter().chain(&own_alarms)).any(|alarm| {
+                voters
+                    .get(raft_id)
+                    .is_some_and(|&id| alarm.node == id.into())
+                    && alarm.kind == "disk_error"
+                    && alarm.age_s < DISK_ERROR_MEMORY_S
             })
-            .map(|(raft_id, _)| raft_id)
+        };
+        // If every majority needs a follower with errors, each leader would resign in turn.
+        let (calling, storing) = self.list_reachable_voters();
+        let intact = calling.union(&storing).filter(|it| !has_disk_failed(it));
+        let has_intact_majority = intact.count() >= Committee::compute_majority(voters.len());
+        let is_excluded = |raft_id: &u64| {
+            has_disk_failed(raft_id) && (has_intact_majority || *raft_id == replica.get_raft_id())
+        };
+        (voters.iter())
+            .filter(|&(raft_id, &id)| {
+                (view.find_live_ingest(id.into())).is_some_and(|it| !it.is_log_stuck)
+                    && !is_excluded(raft_id)
+            })
+            .map(|(&raft_id, _)| raft_id)
             .collect()
     }
 }
