@@ -93,4 +93,6 @@ their time; [docs/](../docs) has the current ones.
 | [near-saturation.md](near-saturation.md) | Why eight machines collapsed with a third of their CPU idle, and what made a body cheaper |
 | [replicated-sums.md](replicated-sums.md) | What a commitment to the masked rows would cost, if sums replaced the copies |
 | [changed-fault-tests.md](changed-fault-tests.md) | Whether the fault tests that changed since 0.3 are as strict, and whether the arguments about a hacked site hold |
+| [statistics-levels.md](statistics-levels.md) | How running statistics follow honest banks, and omit one that is far from the others |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 0.3 cost in latency |
 | [flaky-tests.md](flaky-tests.md) | Which load reproduced rare test failures, and the bugs among their causes |

@@ -33,4 +33,18 @@ A steady load slows all nodes alike. Bursts make one node late, which starts fal
 Five tests had been loosened to pass on one attempt of several. The two of hedging now count the steps of their own runtime, so a delay of the machine does not count, and they run
 once. The three of extensions repeat a round only if a probe thread measured a delay of the machine in it.
 
-The other Python tests, the operations tests and the simulations still run against real deadlines of a few seconds.
+## Pauses instead of load
+
+Bursts of load on three cores reproduced none of three later failures in 17 runs. Stopping random processes of a test for 0.2 to 2.5 s did. Other failures came from runs at load averages of 130 to 280.
+
+- **The refused upload** failed in 4 of 4 such runs. Its link went down for good after one body's length, which a delayed round reached, and it compared the sample with the elapsed time, although a sample
+  omits silences. The link itself is now slow, and half of its time for the body must be in the lead time. Two attempts failed. With the link cut after a tenth of the body, no byte was confirmed in 4 of 14 runs.
+  With only `upload_duration`, the bank got a receipt in 6 of 12, probably since only its first upload is paced.
+- **`doctor`** listed three nodes of four, because coordinators do not name an ingest node whose heartbeat is late. The test repeats the command until they do.
+- **The small body behind two unreachable coordinators** sent its header against a real deadline of 2 s. Round time now starts when the header has its answer.
+- **The replacement of every founder** and the training controls missed rounds of 5 s. That cause is by reading. The operations tests and the Python tests now stop round time until their banks have submitted.
+- **The decision with many false findings** had a limit of 3 s of real time. It is now CPU time.
+- **The stored clusters of earlier releases** have fixed ports, which lay in the range of every other cluster. New clusters use another range.
+- **The repeated update after an eviction** was a bug of the signer's record.
+
+The rolling restart, the simulations, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.

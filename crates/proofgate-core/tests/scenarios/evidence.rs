@@ -379,6 +379,13 @@ fn coordinator_cannot_have_a_header_refused_by_exchanging_its_commitment() {
     assert_eq!(cluster.submit(&submission), None);
 }
 
+/// Returns the user time of this thread, which Linux counts in ticks of 10 ms.
+fn read_thread_cpu_ms() -> u64 {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let (_, fields) = stat.rsplit_once(") ").unwrap();
+    10 * fields.split(' ').nth(11).unwrap().parse::<u64>().unwrap()
+}
+
 /// With a cost of findings times repetitions, the command would hold the lock on the state for half a minute.
 #[test]
 fn repeated_submission_with_many_false_findings_is_decided_once() {
@@ -396,9 +403,10 @@ fn repeated_submission_with_many_false_findings_is_decided_once() {
     });
     (Arc::make_mut(&mut decisions.evidence).verdicts).extend(statements);
     decisions.submissions = vec![id; 120_000];
-    let start = std::time::Instant::now();
+    let start_ms = read_thread_cpu_ms();
     let changes = cluster.apply_to_round(RoundCommand::Decide(decisions));
-    assert!(start.elapsed().as_secs() < 3, "{:?}", start.elapsed());
+    let cpu_ms = read_thread_cpu_ms() - start_ms;
+    assert!(cpu_ms < 3_000, "{cpu_ms} ms");
     assert_eq!(changes.violations, []);
     assert_eq!(cluster.get_round().ledger.get_accepted_count(), 1);
 }

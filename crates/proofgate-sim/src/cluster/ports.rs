@@ -8,8 +8,8 @@ use std::{
 use anyhow::Context;
 use tokio::net::TcpSocket;
 
-/// Below the default range of ephemeral ports, and above the fixed ports of the clusters that version 1 laid out.
-const PORTS: std::ops::Range<u16> = 16_000..28_000;
+/// Below the default range of ephemeral ports, and above the fixed ports of the clusters that earlier releases laid out.
+const PORTS: std::ops::Range<u16> = 28_000..32_768;
 const ATTEMPT_COUNT: usize = 1_000;
 
 /// Keeps a TCP port free for a node. The kernel releases it when the process ends.

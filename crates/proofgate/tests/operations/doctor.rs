@@ -53,6 +53,17 @@ fn expect_problem(shell: &Shell, script: &str, severity: &str, code: &str, cause
     diagnosis
 }
 
+/// Repeats `run_doctor` until it lists four nodes. Coordinators do not name an ingest node whose heartbeat is late.
+async fn diagnose_every_node(run_doctor: impl Fn() -> Value) -> Value {
+    let mut diagnosis = Value::Null;
+    wait_until("doctor lists four nodes", async || {
+        diagnosis = run_doctor();
+        diagnosis["nodes"].as_array().unwrap().len() == 4
+    })
+    .await;
+    diagnosis
+}
+
 /// Returns `shell` with a configuration that has `settings`, and `addresses` for the first coordinators.
 fn reconfigure_bank(
     cluster: &TestCluster,
@@ -147,9 +158,9 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
         .await;
     let shell = preload_host_faults(cluster.get_bank_shell(1));
     let faulty = shell.with_variable("HOST_FAULTS", "no_bbr");
-    let diagnosis = expect_problem(&faulty, DOCTOR, "warning", "bbr", "uploads use reno");
+    let expect_warning = || expect_problem(&faulty, DOCTOR, "warning", "bbr", "uploads use reno");
+    let diagnosis = diagnose_every_node(expect_warning).await;
     let nodes = diagnosis["nodes"].as_array().unwrap();
-    assert_eq!(nodes.len(), 4, "{diagnosis}");
     assert!(
         nodes.iter().all(|node| node["round_trip_ms"].is_f64()),
         "{diagnosis}"
@@ -169,7 +180,7 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
     // A coordinator takes the upload of a bank that reaches no ingest node.
     let ingest_address = cluster.get_listen_address(cluster.list_nodes(Role::Ingest)[0]);
     let blocked = shell.with_variable("BLOCKED_PORT", ingest_address.port());
-    let diagnosis = blocked.read_json(DOCTOR);
+    let diagnosis = diagnose_every_node(|| blocked.read_json(DOCTOR)).await;
     assert!(diagnosis["nodes"][3]["problem"].is_string(), "{diagnosis}");
     assert!(diagnosis["link"].is_object(), "{diagnosis}");
 

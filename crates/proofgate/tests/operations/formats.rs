@@ -69,14 +69,15 @@ async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
     ] {
         issue_identity(&authority, &shell.directory.join(path), principal).unwrap();
     }
-    // The addresses are part of the log, and another test may hold one of them for a while.
-    let mut opened = None;
-    wait_until("the ports of the fixture are free", async || {
-        opened = LocalCluster::open(BINARY, &shell.directory).ok();
-        opened.is_some()
-    })
-    .await;
-    opened.unwrap()
+    // The addresses are part of the log, so up to four tests of one fixture run in turn.
+    let deadline = tokio::time::Instant::now() + 6 * TIMEOUT;
+    loop {
+        match LocalCluster::open(BINARY, &shell.directory) {
+            Ok(cluster) => return cluster,
+            Err(error) => assert!(tokio::time::Instant::now() < deadline, "{error:#}"),
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
 }
 
 /// One coordinator tells the operator the next round, and could put off the checks of evidence for good.

@@ -423,7 +423,7 @@ async fn a_rolling_restart_costs_no_bank_its_round() {
     let cluster = TestCluster::create(3, 3, create_settings())
         .start_nodes()
         .await;
-    let mut load = Load::start(&cluster).await;
+    let mut load = Load::start_in_real_time(&cluster).await;
     let nodes = cluster.get_directory().list_nodes().unwrap();
     let mut restart_count = 0;
     // Restarts continue without a pause, so that some coincide with each phase of a round.

@@ -1,6 +1,6 @@
 //! A local cluster with small rounds.
 
-use std::{fs, net::SocketAddr, ops::Deref, sync::LazyLock, time::Duration};
+use std::{fs, net::SocketAddr, ops::Deref, path::PathBuf, sync::LazyLock, time::Duration};
 
 use futures::future::try_join_all;
 use proofgate_client::{Bank, EndedRound, Operator, Round};
@@ -251,13 +251,30 @@ impl TestCluster {
 
     /// Stops round time on the coordinators, unless the test has given them another `PROOFGATE_FAILPOINTS`.
     pub fn hold_clock(&self) {
-        let path = self.get_directory().get_path().join("tick");
-        fs::write(path.with_extension("new"), "fail").unwrap();
-        fs::rename(path.with_extension("new"), path).unwrap();
+        self.get_clock().hold_time();
     }
 
     pub fn release_clock(&self) {
-        fs::remove_file(self.get_directory().get_path().join("tick")).unwrap();
+        self.get_clock().release_time();
+    }
+
+    pub fn get_clock(&self) -> RoundClock {
+        RoundClock(self.get_directory().get_path().join("tick"))
+    }
+}
+
+/// The failpoint that stops round time.
+#[derive(Clone)]
+pub struct RoundClock(PathBuf);
+
+impl RoundClock {
+    pub fn hold_time(&self) {
+        fs::write(self.0.with_extension("new"), "fail").unwrap();
+        fs::rename(self.0.with_extension("new"), &self.0).unwrap();
+    }
+
+    pub fn release_time(&self) {
+        fs::remove_file(&self.0).unwrap();
     }
 }
 

@@ -1,10 +1,16 @@
 //! Banks that take part in every round while a test changes the cluster.
 
-use tokio::{sync::watch, task::JoinSet, time::timeout};
+use std::sync::Arc;
+
+use tokio::{
+    sync::{Barrier, watch},
+    task::JoinSet,
+    time::timeout,
+};
 
 use super::{
     DIMENSION, STEP, TIMEOUT,
-    cluster::{BANK_COUNT, TestCluster, submit_update},
+    cluster::{BANK_COUNT, RoundClock, TestCluster, submit_update},
 };
 
 pub struct Load {
@@ -15,13 +21,30 @@ pub struct Load {
 
 impl Load {
     /// Starts rounds without limit. The load fails unless each holds the update of every bank, once.
+    /// A round's time stands still until every bank has its receipt.
     pub async fn start(cluster: &TestCluster) -> Self {
+        cluster.hold_clock();
+        Self::start_banks(cluster, Some(cluster.get_clock())).await
+    }
+
+    /// Like [`Self::start`], but every bank must meet the real deadline.
+    pub async fn start_in_real_time(cluster: &TestCluster) -> Self {
+        Self::start_banks(cluster, None).await
+    }
+
+    async fn start_banks(cluster: &TestCluster, clock: Option<RoundClock>) -> Self {
+        let receipts = Arc::new(Barrier::new(BANK_COUNT as usize));
         let (mut banks, (sender, ended_round)) = (JoinSet::new(), watch::channel(0));
         for bank in cluster.open_banks() {
-            let sender = sender.clone();
+            let (sender, clock, receipts) = (sender.clone(), clock.clone(), receipts.clone());
             banks.spawn(async move {
                 for round in 1u64.. {
                     let submitted = submit_update(&bank).await.unwrap();
+                    if let Some(clock) = &clock
+                        && receipts.wait().await.is_leader()
+                    {
+                        clock.release_time();
+                    }
                     let ended = bank.await_round_end(&submitted).await.unwrap();
                     let mean = (BANK_COUNT + 1) as f32 / 2.0 * STEP;
                     assert_eq!(
@@ -33,7 +56,12 @@ impl Load {
                         [round as f32 * mean; DIMENSION],
                         "round {round}"
                     );
-                    sender.send_modify(|latest| *latest = round.max(*latest));
+                    sender.send_modify(|latest| {
+                        if let Some(clock) = clock.as_ref().filter(|_| round > *latest) {
+                            clock.hold_time();
+                        }
+                        *latest = round.max(*latest);
+                    });
                 }
             });
         }
