@@ -49,14 +49,18 @@ impl LinkedBank {
         }
     }
 
-    /// Logs the header, and schedules an outage after `percent` of the body.
-    async fn schedule_outage(&self, percent: usize) {
+    async fn log_header(&self) {
         let submission = self.prepared.load_submission().await.unwrap();
         let session = self.bank.get_session();
         (session
             .send_header(&submission, SendOptions::default())
             .await)
             .unwrap();
+    }
+
+    /// Logs the header, and schedules an outage after `percent` of the body.
+    async fn schedule_outage(&self, percent: usize) {
+        self.log_header().await;
         self.link.schedule_outage(self.body_length * percent / 100);
     }
 
@@ -233,7 +237,12 @@ async fn small_body_passes_two_unreachable_coordinators_within_the_silence_limit
             link.lock().blocked_addresses.extend(unreachable.clone());
         }
     }));
-    join!(bank.expect_receipt(), start_clock(&cluster));
+    let start_after_header = async {
+        let is_logged = async || !bank.link.state.lock().blocked_addresses.is_empty();
+        wait_until("the answer to the header", is_logged).await;
+        cluster.release_clock();
+    };
+    join!(bank.expect_receipt(), start_after_header);
     cluster.assert_no_exits();
 }
 
@@ -255,37 +264,29 @@ async fn refusal_is_confirmed_although_a_nat_has_dropped_every_connection() {
     assert!(matches!(result, Ok(Err(Error::Refused(_)))), "{result:?}");
 }
 
+/// The link would take 46 s for the body. A sample omits silences of over 1 s, so delays of a node can shorten it.
 #[tokio::test]
 async fn refused_upload_makes_training_stop_earlier() {
-    let cluster = Cluster::start(create_setup(100_000, 2)).await;
+    let cluster = Cluster::start(create_setup(500_000, 2)).await;
     cluster.open_round().await;
     let mut bank = LinkedBank::prepare(&cluster, 1).await;
-    bank.schedule_outage(100).await;
-    // A bank estimates its rate only from an upload that has lasted `STALL_TIMEOUT`.
-    let (start_time, start_offset) = (Instant::now(), bank.link.state.lock().sent_bytes);
+    bank.log_header().await;
+    bank.link.state.lock().is_very_slow = true;
     let release_clock = async {
-        let end_offset = start_offset + bank.body_length / 10;
+        let end_offset = bank.link.state.lock().sent_bytes + bank.body_length / 10;
         let has_sent = async || bank.link.state.lock().sent_bytes > end_offset;
         wait_until("10% of the body", has_sent).await;
         cluster.release_clock();
     };
-    let options = SendOptions {
-        upload_duration: Duration::from_secs(20),
-        ..SendOptions::default()
-    };
-    let send = bank.bank.send_with_options(&bank.prepared, options);
-    let (result, ()) = join!(send, release_clock);
+    let (result, ()) = join!(bank.bank.send(&bank.prepared), release_clock);
     let is_missing = matches!(result, Err(Error::Refused(Refusal::BodyMissing { .. })));
     assert!(is_missing, "{result:?}");
-    // A change of node repeats bytes, and the link then carries more than one body in 20 s.
-    let sent_bytes = bank.link.state.lock().sent_bytes - start_offset;
-    let upload_duration = start_time.elapsed() * bank.body_length as u32 / sent_bytes as u32;
     let announcement = Arc::make_mut(&mut bank.round.announcement);
     announcement.statement.duration_ms = 600_000;
     bank.round.deadline += Duration::from_secs(600);
     let get_lead_time = || bank.round.deadline - bank.bank.get_training_deadline(&bank.round);
-    let leaves_upload_and_outage =
-        async || get_lead_time() > upload_duration + Duration::from_secs(15);
+    // Without the sample, it is the 15 s for an outage and a few seconds more.
+    let leaves_upload_and_outage = async || get_lead_time() > Duration::from_secs(23 + 15);
     wait_until("the saved sample", leaves_upload_and_outage).await;
 }
 

@@ -29,6 +29,8 @@ pub struct LinkState {
     pub is_upstream_only: bool,
     /// Whether new bytes are sent at a quarter of the usual rate.
     pub is_slow: bool,
+    /// Whether new bytes are sent at a twentieth of the usual rate.
+    pub is_very_slow: bool,
     /// The delay of what new connections receive.
     pub round_trip: Duration,
     pub blocked_addresses: BTreeSet<String>,
@@ -145,6 +147,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         (tokio::io::split(client), server.split());
     let get_time_per_byte = || match &*state.lock() {
         state if state.congested_address.as_deref() == Some(address) => UPSTREAM_TIME_PER_BYTE * 10,
+        state if state.is_very_slow => UPSTREAM_TIME_PER_BYTE * 20,
         state => UPSTREAM_TIME_PER_BYTE * if state.is_slow { 4 } else { 1 },
     };
     let round_trip = state.lock().round_trip;
