@@ -4,14 +4,16 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{BankId, Principal, Role, state::ClusterState};
 use proofgate_proto::{
-    status::{BankOutcome, ClusterStatus, NewcomerStatus, NodeStatus, RoundDetail, RoundStatus},
+    status::{
+        Alarm, BankOutcome, ClusterStatus, NewcomerStatus, NodeStatus, RoundDetail, RoundStatus,
+    },
     weights::WeightSummary,
 };
 
 use crate::{
     history::History,
     leader_connection::{LeaderConnection, ReceivedView},
-    monitor::ClusterSource,
+    monitor::{ALARM_DURATION, ClusterSource},
     node::Node,
     raft::{AppliedState, Replica},
     view::is_up,
@@ -41,11 +43,14 @@ impl ClusterSource for StatusReporter {
         });
         let state = self.applied.read();
         let nodes = self.list_nodes(&state, &received);
-        let remote_alarms = view
-            .alarms
-            .iter()
+        let view_age_s = (received.received_at).map_or(0, |time| time.elapsed().as_secs() as u32);
+        let remote_alarms = (view.alarms.iter())
             .filter(|alarm| alarm.node != self.node.principal)
-            .cloned();
+            .map(|alarm| Alarm {
+                age_s: alarm.age_s.saturating_add(view_age_s),
+                ..alarm.clone()
+            })
+            .filter(|alarm| u64::from(alarm.age_s) < ALARM_DURATION.as_secs());
         let registry_alarms =
             crate::evidence::list_registry_alarms(self.node.principal, &state, &nodes);
         ClusterStatus {

@@ -93,6 +93,27 @@ async fn alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none() {
 }
 
 #[tokio::test]
+async fn alarm_of_another_node_grows_older_without_a_leader() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    let (target, survivor) = (members[1], members[3]);
+    cluster.kill_nodes(&[target]);
+    cluster.nodes.wipe_node(target).unwrap();
+    cluster.start_nodes(&[target]);
+    let find_age = |status: &ClusterStatus| {
+        let alarm = status.alarms.iter().find(|it| it.kind == "disk_replaced");
+        alarm.map(|it| it.age_s)
+    };
+    (cluster.wait_for_status(survivor, "the alarm", |it| find_age(it).is_some())).await;
+    cluster.kill_nodes(&members[..3]);
+    (cluster.wait_for_status(survivor, "a stall", |it| it.leader.is_none())).await;
+    let age_s = find_age(&cluster.nodes.get_status(survivor).await.unwrap());
+    // The last view lacks the alarm if it is that of a new leader.
+    let is_older = |it: &ClusterStatus| age_s.is_none_or(|age_s| find_age(it) > Some(age_s + 2));
+    (cluster.wait_for_status(survivor, "a later age", is_older)).await;
+}
+
+#[tokio::test]
 async fn evicted_coordinator_ends_the_poll_of_a_bank() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     let round = cluster.open_round().await;
