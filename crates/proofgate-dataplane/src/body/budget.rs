@@ -5,7 +5,10 @@
 //! transfer waits for another node while it holds a reservation.
 //!
 //! Transfers wait in order of arrival, except that a bank falls behind by its *penalty*: the time for which it has
-//! kept others waiting in this round, less [`BLOCK_TIMEOUT`] for each block that it has delivered.
+//! kept others waiting in this round, less the time that its bytes take at [`EXCUSED_BYTES_PER_SECOND`].
+//!
+//! A node cannot tell slow senders from its own congested link. So slow transfers may keep all but the headroom,
+//! and complete however slow the link is. In the headroom they give way, so that none can keep a fast sender out.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -22,11 +25,13 @@ use super::{BLOCK_BYTES, Origin};
 const MIN_WINDOW_BYTES: usize = BLOCK_BYTES;
 /// This fills 1 Gbit/s at a round trip of 250 ms.
 pub(super) const MAX_WINDOW_BYTES: usize = 32 << 20;
-/// While transfers wait for memory, a sender gets this long for each block. That is 0.42 Mbit/s.
+/// While transfers wait for memory, a sender is slow if a block takes this long. That is 0.42 Mbit/s.
 pub(super) const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer at this rate adds no penalty. With the default memory, it is one's share of a link of 12 Mbit/s.
+const EXCUSED_BYTES_PER_SECOND: u32 = 3_000;
 /// The wait of a bank with this penalty is no backlog of the service. One outage of its link costs less.
 const MAX_EXCUSED_PENALTY: Duration = BLOCK_TIMEOUT.saturating_mul(2);
-/// Larger windows leave this fraction of the memory free for new transfers.
+/// Larger windows and slow transfers leave this fraction of the memory free for new transfers.
 const HEADROOM_DIVISOR: usize = 4;
 
 /// A bank, as the sender or through the copies of its body. No node can add to the penalty of its own uploads.
@@ -40,8 +45,10 @@ pub(super) struct Budget {
 #[derive(Default)]
 struct State {
     used_bytes: usize,
+    /// The part of `used_bytes` that slow transfers keep.
+    slow_bytes: usize,
     active_count: usize,
-    /// The key is the penalty and the number of the arrival.
+    /// The key is the penalty of an upload, or zero for a copy, and the number of the arrival.
     waiters: BTreeMap<(Duration, u64), Waiter>,
     arrival_count: u64,
     /// The total time in which transfers have waited, and when it was last updated.
@@ -54,10 +61,8 @@ struct State {
 #[derive(Default)]
 struct SenderUsage {
     reservation_count: usize,
-    /// The time for which its ended transfers have held memory while others waited.
-    contended_time: Duration,
-    /// The most blocks that any of its transfers has reached.
-    block_count: usize,
+    /// The penalty of its ended transfers.
+    penalty: Duration,
 }
 
 struct Waiter {
@@ -82,6 +87,9 @@ pub(super) struct Reservation {
     /// The size of each of the two windows that the reservation covers.
     window_bytes: usize,
     initial_contended_time: Duration,
+    received_bytes: usize,
+    /// Whether it counts in `slow_bytes`.
+    is_slow: bool,
 }
 
 /// Withdraws a waiter on drop.
@@ -127,7 +135,10 @@ impl Budget {
         let state = self.state.lock();
         let has_memory =
             |sender| (state.senders.get(&sender)).is_some_and(|it| it.reservation_count > 0);
-        let mut excused = state.waiters.range(..(MAX_EXCUSED_PENALTY, 0));
+        let is_excused =
+            |waiter: &Waiter| state.senders[&waiter.request.sender].penalty < MAX_EXCUSED_PENALTY;
+        let first = state.waiters.range(..(MAX_EXCUSED_PENALTY, 0));
+        let mut excused = first.filter(|(_, waiter)| is_excused(waiter));
         excused.any(|(_, waiter)| {
             let (bank, _) = waiter.request.sender;
             !has_memory((bank, Origin::Bank)) && !has_memory((bank, Origin::Node))
@@ -141,16 +152,17 @@ impl Budget {
             if request.round > state.round {
                 state.round = request.round;
                 for usage in state.senders.values_mut() {
-                    (usage.contended_time, usage.block_count) = Default::default();
+                    usage.penalty = Duration::ZERO;
                 }
             }
-            let usage = state.senders.entry(request.sender).or_default();
-            let allowance = BLOCK_TIMEOUT * usage.block_count as u32;
+            let penalty = state.senders.entry(request.sender).or_default().penalty;
             state.arrival_count += 1;
-            let key = (
-                usage.contended_time.saturating_sub(allowance),
-                state.arrival_count,
-            );
+            // The penalty of a copy is that of following a slow bank, and must not keep the whole body waiting.
+            let rank = match request.sender {
+                (_, Origin::Bank) => penalty,
+                (_, Origin::Node) => Duration::ZERO,
+            };
+            let key = (rank, state.arrival_count);
             state.waiters.insert(key, Waiter { request, responder });
             key
         });
@@ -183,6 +195,8 @@ impl Budget {
                 request,
                 window_bytes: MIN_WINDOW_BYTES,
                 initial_contended_time,
+                received_bytes: 0,
+                is_slow: false,
             };
             grants.push((responder, reservation));
         }
@@ -196,13 +210,25 @@ impl Budget {
 }
 
 impl Reservation {
-    /// Notes that `block_count` blocks are written, and returns the new size of each of the two windows. The memory
-    /// for `credited_bytes`, which the sender may already send beyond the next block, stays reserved.
-    pub fn resize_window(&mut self, block_count: usize, credited_bytes: usize) -> usize {
+    pub fn add_received_bytes(&mut self, byte_count: usize) {
+        self.received_bytes += byte_count;
+    }
+
+    /// Notes that the sender is slow, and returns whether it keeps its memory all the same.
+    pub fn keep_for_slow_sender(&mut self) -> bool {
+        let (capacity_bytes, mut state) = (self.budget.capacity_bytes, self.budget.state.lock());
+        let slow_bytes = state.slow_bytes + self.request.count_bytes(self.window_bytes);
+        if !self.is_slow && slow_bytes <= capacity_bytes - capacity_bytes / HEADROOM_DIVISOR {
+            (self.is_slow, state.slow_bytes) = (true, slow_bytes);
+        }
+        self.is_slow
+    }
+
+    /// Returns the new size of each of the two windows. The memory for `credited_bytes`, which the sender may
+    /// already send beyond the next block, stays reserved.
+    pub fn resize_window(&mut self, credited_bytes: usize) -> usize {
         let (request, capacity_bytes) = (self.request, self.budget.capacity_bytes);
         self.budget.update_state(|state| {
-            let usage = state.senders.entry(request.sender).or_default();
-            usage.block_count = usage.block_count.max(block_count);
             let share =
                 (capacity_bytes / state.active_count).saturating_sub(request.get_working_bytes());
             let free_bytes = (capacity_bytes - capacity_bytes / HEADROOM_DIVISOR)
@@ -214,9 +240,13 @@ impl Reservation {
             let window = (share / 2)
                 .min(max_bytes)
                 .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-            state.used_bytes -= request.count_bytes(self.window_bytes);
+            let previous_bytes = request.count_bytes(self.window_bytes);
             self.window_bytes = window.max(credited_bytes);
-            state.used_bytes += request.count_bytes(self.window_bytes);
+            let reserved_bytes = request.count_bytes(self.window_bytes);
+            state.used_bytes = state.used_bytes - previous_bytes + reserved_bytes;
+            if self.is_slow {
+                state.slow_bytes = state.slow_bytes - previous_bytes + reserved_bytes;
+            }
             window
         })
     }
@@ -225,11 +255,16 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.update_state(|state| {
-            state.used_bytes -= self.request.count_bytes(self.window_bytes);
+            let reserved_bytes = self.request.count_bytes(self.window_bytes);
+            state.used_bytes -= reserved_bytes;
+            state.slow_bytes -= reserved_bytes * usize::from(self.is_slow);
             state.active_count -= 1;
             let usage = state.senders.entry(self.request.sender).or_default();
             usage.reservation_count -= 1;
-            usage.contended_time += state.contended_time.0 - self.initial_contended_time;
+            let allowance =
+                Duration::from_secs(self.received_bytes as u64) / EXCUSED_BYTES_PER_SECOND;
+            let contended_time = state.contended_time.0 - self.initial_contended_time;
+            usage.penalty += contended_time.saturating_sub(allowance);
         });
     }
 }
@@ -282,13 +317,44 @@ mod tests {
         slow.await;
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn share_of_a_congested_link_is_no_fault_of_the_bank() {
+        let budget = Budget::new(MIN_BYTES);
+        let mut slow = budget.reserve(create_request(1)).await;
+        let mut other = budget.reserve(create_request(2)).boxed();
+        assert!((&mut other).now_or_never().is_none());
+        tokio::time::advance(4 * BLOCK_TIMEOUT).await;
+        slow.add_received_bytes(BLOCK_BYTES / 4);
+        drop(slow);
+        let (_other, mut again) = (other.await, budget.reserve(create_request(1)).boxed());
+        assert!((&mut again).now_or_never().is_none());
+        assert!(budget.is_exhausted());
+    }
+
+    #[tokio::test]
+    async fn slow_senders_keep_all_but_the_headroom() {
+        let (budget, mut reservations) = (Budget::new(8 * MIN_BYTES), Vec::new());
+        for bank in 0..8 {
+            reservations.push(budget.reserve(create_request(bank)).await);
+        }
+        let count_kept = |reservations: &mut [Reservation]| {
+            let kept = reservations
+                .iter_mut()
+                .map(Reservation::keep_for_slow_sender);
+            kept.filter(|&is_kept| is_kept).count()
+        };
+        assert_eq!(count_kept(&mut reservations), 6);
+        reservations.remove(0);
+        assert_eq!(count_kept(&mut reservations), 6);
+    }
+
     #[tokio::test]
     async fn windows_that_were_granted_stay_within_the_capacity() {
         const CAPACITY_BYTES: usize = 100 * MIN_BYTES;
         let (budget, mut reservations, mut total_bytes) =
             (Budget::new(CAPACITY_BYTES), Vec::new(), 0);
         while let Some(mut reservation) = budget.reserve(create_request(1)).now_or_never() {
-            total_bytes += create_request(1).count_bytes(reservation.resize_window(0, 0));
+            total_bytes += create_request(1).count_bytes(reservation.resize_window(0));
             reservations.push(reservation);
         }
         assert!(reservations.len() > 25 && total_bytes <= CAPACITY_BYTES);

@@ -27,7 +27,7 @@ mod transfer;
 pub use digester::{Digester, Mismatch};
 pub use layout::BLOCK_BYTES;
 pub use partial::Origin;
-pub use receiver::{ReceiveError, Received, Receiver};
+pub use receiver::{ReceiveError, Received, Receiver, SLOW_SENDER_MESSAGE};
 pub use record::Record;
 pub use record_reader::RecordReader;
 pub use resources::StoreObserver;

@@ -34,6 +34,10 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most blocks in one write.
 const MAX_WRITE_BLOCKS: usize = 8;
 
+/// The message of the status that ends a transfer after `BLOCK_TIMEOUT`.
+pub const SLOW_SENDER_MESSAGE: &str =
+    "a block of 256 KiB took over 5 s while other uploads wait for memory";
+
 /// Why a transfer did not yield the body.
 #[derive(Debug)]
 pub enum ReceiveError {
@@ -198,9 +202,7 @@ impl Receiver {
             let block_count = self.record.count_written_blocks();
             let range = layout.get_payload_range(block_count);
             let credited_bytes = (credit.limit as usize).saturating_sub(range.end);
-            let window = writer
-                .reservation
-                .resize_window(block_count, credited_bytes);
+            let window = writer.reservation.resize_window(credited_bytes);
             self.block_wait = Duration::ZERO;
             let limit = length.min(range.end + window) as u64;
             let is_due = credit.limit < length.min(range.end + window / 2) as u64;
@@ -221,13 +223,15 @@ impl Receiver {
                 }
                 let piece = if blocks.is_empty() {
                     transfer.begin_read();
-                    self.read_piece(&bodies, chunks).await?
+                    self.read_piece(&bodies, chunks, &mut writer.reservation)
+                        .await?
                 } else if let Some(Ok(Some(piece))) = chunks.read_piece().now_or_never() {
                     piece
                 } else {
                     // The next read repeats any error, after these blocks are written.
                     break;
                 };
+                writer.reservation.add_received_bytes(piece.len());
                 transfer.end_read(assembler.add_piece(piece));
             }
             let result = if layout.count_blocks() == 1 {
@@ -249,19 +253,21 @@ impl Receiver {
         writer.finish().map_err(map_error)
     }
 
-    /// Waits for the sender's next bytes, unless a newer transfer takes over the bank stays silent, or other
+    /// Waits for the sender's next bytes, unless a newer transfer takes over, the bank stays silent, or other
     /// transfers wait for the memory of a sender that is too slow.
     async fn read_piece(
         &mut self,
         bodies: &RoundBodies,
         chunks: &mut ChunkReader,
+        reservation: &mut Reservation,
     ) -> Result<Bytes, Status> {
         let (start, budget) = (Instant::now(), &bodies.resources.budget);
         loop {
-            if self.block_wait + start.elapsed() >= BLOCK_TIMEOUT && budget.has_waiters() {
-                return Err(Status::deadline_exceeded(format!(
-                    "a block of {BLOCK_BYTES} bytes took over {BLOCK_TIMEOUT:?} while other uploads wait for memory"
-                )));
+            if self.block_wait + start.elapsed() >= BLOCK_TIMEOUT
+                && budget.has_waiters()
+                && !reservation.keep_for_slow_sender()
+            {
+                return Err(Status::deadline_exceeded(SLOW_SENDER_MESSAGE));
             }
             tokio::select! {
                 biased;

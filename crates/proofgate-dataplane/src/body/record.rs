@@ -47,6 +47,19 @@ impl Record {
         (self.segment.layout).count_payload_bytes(self.count_written_blocks())
     }
 
+    /// Returns whether the whole body is on disk.
+    pub fn is_complete(&self) -> bool {
+        self.count_written_blocks() == self.segment.layout.count_blocks()
+    }
+
+    /// Returns once the whole body is on disk.
+    pub async fn wait_until_complete(&self) {
+        let block_count = self.segment.layout.count_blocks();
+        _ = (self.written.subscribe())
+            .wait_for(|written| written.len() == block_count)
+            .await;
+    }
+
     /// Returns for how long the byte at `offset` has been on disk.
     pub fn get_age(&self, offset: u64) -> Duration {
         let (layout, written) = (self.segment.layout, self.written.borrow());

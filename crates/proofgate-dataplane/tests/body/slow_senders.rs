@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use proofgate_transport::Code;
 use tokio::time::sleep;
 
@@ -40,4 +41,33 @@ async fn trickling_bank_gives_up_its_memory_at_its_node_and_at_the_partner() {
         run_case([1 << 20, AMPLE_MEMORY_BYTES]),
         run_case([AMPLE_MEMORY_BYTES, 1 << 20])
     );
+}
+
+/// Every upload is slow, as behind a congested link of the node. A dropped one loses its partial block, and waits again.
+#[tokio::test(flavor = "multi_thread")]
+async fn some_uploads_keep_their_memory_if_all_are_slow() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(5 << 20, None).await;
+    let submissions = [(); 8].map(|()| fixture.create_submission());
+    let bodies = (submissions.each_ref()).map(|submission| GatedBody::new(&submission.body, 1));
+    let count_attempts = async |index: usize| {
+        let (mut attempt_count, targets) = (1, [&*node]);
+        while (fixture
+            .upload_gated(&submissions[index], &bodies[index], &targets)
+            .await)
+            .is_err()
+        {
+            attempt_count += 1;
+        }
+        attempt_count
+    };
+    let trickle = async {
+        for _ in 0..170 {
+            sleep(Duration::from_millis(100)).await;
+            (bodies.iter()).for_each(|body| body.limit.send_modify(|limit| *limit += 1));
+        }
+        (bodies.iter()).for_each(|body| body.limit.send_modify(|limit| *limit = usize::MAX));
+    };
+    let (attempt_counts, ()) = tokio::join!(join_all((0..8).map(count_attempts)), trickle);
+    assert!(attempt_counts.contains(&1), "{attempt_counts:?}");
 }

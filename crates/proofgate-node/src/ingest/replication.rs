@@ -18,7 +18,8 @@ use proofgate_core::{
     timeouts::SLOW_COPY_DELAY,
 };
 use proofgate_dataplane::body::{
-    BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, Transfer, UploadPlan, send_body,
+    BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, SLOW_SENDER_MESSAGE, Transfer,
+    UploadPlan, send_body,
 };
 use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{Client, Code, Endpoint, Status};
@@ -116,6 +117,8 @@ pub(super) struct CopyPlan {
     pub transfer: Arc<Transfer>,
     /// Set once a partner has found that the round does not need the body.
     pub is_obsolete: AtomicBool,
+    /// Set once a partner that is short of memory has ended a copy of the incomplete body, which is as slow as its bank.
+    pub is_deferred: AtomicBool,
     /// When each partner first granted credit. Before that it waits for the log, which is not its slowness.
     pub credited_at: Mutex<HashMap<Principal, Instant>>,
     pub tokens: Mutex<Vec<Arc<()>>>,
@@ -132,8 +135,16 @@ impl CopyPlan {
             false => &ingest.node.client,
         };
         let partner_count = ingest.leader_connection.get_state().view.get_copy_count() - 1;
+        let mut result = send_body(client, &self, partner_count).await;
+        if result.is_err() && self.is_deferred.load(Relaxed) {
+            self.record.wait_until_complete().await;
+            self.is_deferred.store(false, Relaxed);
+            self.call_count.store(0, Relaxed);
+            self.credited_at.lock().clear();
+            result = send_body(client, &self, partner_count).await;
+        }
         // Whatever a partner answers, it is no fault of the bank.
-        let copies = (send_body(client, &self, partner_count).await).map_err(|status| {
+        let copies = result.map_err(|status| {
             Status::unavailable(format!("cannot copy the body: {}", status.message()))
         })?;
         let partners = copies.iter().map(|copy| copy.report.signer);
@@ -175,6 +186,9 @@ impl UploadPlan for CopyPlan {
     }
 
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
+        if self.is_deferred.load(Relaxed) {
+            return None;
+        }
         let (received, partners) = (
             self.ingest.leader_connection.get_state(),
             &self.ingest.partners,
@@ -254,6 +268,9 @@ impl UploadPlan for CopyPlan {
             Ok(UploadStatus::Stored { .. } | UploadStatus::Copied { .. }) => self.upload.length,
             Err(status) => {
                 (self.is_obsolete).fetch_or(status.code() == Code::FailedPrecondition, Relaxed);
+                let is_deferred =
+                    status.message().ends_with(SLOW_SENDER_MESSAGE) && !self.record.is_complete();
+                self.is_deferred.fetch_or(is_deferred, Relaxed);
                 // Another upload of the bank has preempted the copy, or has left wrong bytes there.
                 if status.code() == Code::Aborted {
                     self.transfer.mark_disrupted();

@@ -166,6 +166,11 @@ impl OpenUpload {
         if let Err(refusal) = length_check {
             return Err(self.report_mismatch(&bodies, refusal).await);
         }
+        if self.origin == Origin::Node && failpoint::trigger("slow_copy") {
+            return Err(Status::deadline_exceeded(
+                proofgate_dataplane::body::SLOW_SENDER_MESSAGE,
+            ));
+        }
         *self.waiting_since.lock() = Some(Instant::now());
         let receiver = Receiver::open(
             &bodies,
@@ -189,6 +194,7 @@ impl OpenUpload {
             upload: self.upload.clone(),
             transfer: self.transfer.clone(),
             is_obsolete: false.into(),
+            is_deferred: false.into(),
             credited_at: Mutex::default(),
             tokens: Mutex::default(),
             call_count: 0.into(),

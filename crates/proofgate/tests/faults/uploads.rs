@@ -20,7 +20,9 @@ use proofgate_proto::{
 use proofgate_transport::{Client, Code, Endpoint, Identity, Status, pki};
 use tokio::sync::Notify;
 
-use crate::support::{Cluster, Proven, Setup, choose_coordinator, wait_for, wait_until};
+use crate::support::{
+    BankLink, Cluster, Proven, Setup, choose_coordinator, run_with_timeout, wait_for, wait_until,
+};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -420,4 +422,44 @@ async fn partner_with_a_forged_report_is_replaced_and_nobody_else_is_blamed() {
         "{alarms:?}"
     );
     cluster.assert_no_exits();
+}
+
+/// Each partner ends the first copy, as it does while it is short of memory. The upload takes 8 s.
+#[tokio::test]
+async fn slow_upload_outlasts_its_copies_and_is_copied_once_it_is_complete() {
+    let mut setup = Setup::new(3, 0);
+    setup.dimension = 300_000;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; 300_000]).await.unwrap();
+    let (session, submission) = (
+        bank.get_session(),
+        prepared.load_submission().await.unwrap(),
+    );
+    let send = session.send_header(&submission, Default::default());
+    run_with_timeout("the header", send).await.unwrap();
+    let nodes = cluster.list_leader_first().await;
+    for partner in &nodes[1..] {
+        cluster.arm_failpoint(partner, "slow_copy", "fail once");
+    }
+    link.state.lock().is_slow = true;
+    let targets = [cluster.get_endpoint(nodes[0])];
+    // A node that counts as slow takes no upload, and then starts no copy.
+    let result = wait_for("an upload with a copy", async || {
+        let (header, body) = (&submission.header, submission.body.clone());
+        let result = session
+            .upload_body(header, body, &targets, Default::default())
+            .await;
+        (nodes
+            .iter()
+            .any(|node| cluster.has_fired(node, "slow_copy")))
+        .then_some(result)
+    });
+    result.await.unwrap();
+    run_with_timeout("a receipt", bank.send(&prepared))
+        .await
+        .unwrap();
 }

@@ -4,17 +4,18 @@
 use std::{fs, io::Read, net::TcpStream, time::Duration};
 
 use bytes::Bytes;
-use futures::{future::join_all, stream};
-use proofgate_client::SendOptions;
-use proofgate_core::{BankId, BankSigned, BlobRef, Outcome, Principal, Role};
+use futures::{StreamExt, future::join_all, stream};
+use proofgate_client::{Bank, SendOptions};
+use proofgate_core::{BankId, BankSigned, BlobRef, Outcome, Principal, Role, Submission};
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::{bank::GetOutcomes, blob::ReadBlob, upload::Upload};
-use proofgate_transport::{Client, Code};
+use proofgate_transport::{Client, Code, Endpoint};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     support::{
         DIMENSION, TIMEOUT,
-        cluster::{TestCluster, create_long_settings},
+        cluster::{TestCluster, create_long_settings, create_settings},
         fetch_path, wait_until,
     },
     unknown_keys::get_endpoint,
@@ -36,10 +37,10 @@ fn read_peak_bytes(cluster: &TestCluster, node: Principal) -> usize {
         << 10
 }
 
-fn create_model(weight: u8) -> Model {
-    let (trained, frozen) = ([weight, 0, 0, 0].repeat(DIMENSION), vec![7; FROZEN_BYTES]);
+fn create_model(weight: u8, dimension: usize) -> Model {
+    let (trained, frozen) = ([weight, 0, 0, 0].repeat(dimension), vec![7; FROZEN_BYTES]);
     let tensors = [
-        TensorView::new("adapter", Dtype::F32, vec![DIMENSION], &trained),
+        TensorView::new("adapter", Dtype::F32, vec![dimension], &trained),
         TensorView::new("base", Dtype::U8, vec![FROZEN_BYTES], &frozen),
     ];
     Model::from_tensors(&tensors, &[]).unwrap()
@@ -49,7 +50,7 @@ fn create_model(weight: u8) -> Model {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_of_a_stored_model_load_no_copy_of_it_whether_cancelled_or_not() {
     let cluster = TestCluster::start_minimal(create_long_settings()).await;
-    let model = create_model(1);
+    let model = create_model(1, DIMENSION);
     (cluster
         .operator
         .load_model(&model, &OptimizerState::default())
@@ -161,4 +162,103 @@ async fn idle_connections_to_the_monitor_make_way_for_newer_ones() {
     assert!(fetch_path(address, "/healthz").contains("alive"));
     assert!(count_files() < initial_count + 100);
     assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+}
+
+/// Repeats each kind of call that has exhausted a node or held a round: cancelled reads of `model`, uploads
+/// without credit, and trickling and cancelled uploads of `submission`, whose header is logged.
+async fn send_hostile_calls(bank: &Bank, node: Endpoint, model: BlobRef, submission: &Submission) {
+    const SHORT_TIMEOUT: Duration = Duration::from_millis(20);
+    let client = Client::new(bank.get_session().get_identity(), None);
+    let upload = Upload::new(submission.header.clone(), submission.body.len() as u64);
+    let mut unlogged = BankSigned::clone(&submission.header);
+    unlogged.statement.proof.0[0] ^= 1;
+    let unlogged = Upload::new(unlogged.into(), upload.length);
+    let repeat_calls = async {
+        loop {
+            let flood = stream::repeat(Bytes::from(vec![0; 10_000]));
+            _ = client
+                .download(&node, ReadBlob::Chunks(model, 0..usize::MAX), SHORT_TIMEOUT)
+                .await;
+            _ = client
+                .upload(&node, unlogged.clone(), flood, SHORT_TIMEOUT)
+                .await;
+            sleep(SHORT_TIMEOUT).await;
+        }
+    };
+    let trickle = async {
+        loop {
+            let bytes = stream::iter(submission.body.clone()).then(async |byte| {
+                sleep(Duration::from_millis(300)).await;
+                Bytes::from(vec![byte])
+            });
+            _ = client
+                .upload(&node, upload.clone(), bytes, Duration::from_secs(4))
+                .await;
+            _ = client
+                .upload(&node, upload.clone(), stream::pending(), SHORT_TIMEOUT)
+                .await;
+            sleep(SHORT_TIMEOUT).await;
+        }
+    };
+    tokio::join!(repeat_calls, trickle);
+}
+
+/// The limit is that of docs/sizing.md. A pause of the body window would last for 10 minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn honest_banks_get_a_model_within_the_memory_limit_while_others_send_every_hostile_call() {
+    const LARGE_DIMENSION: usize = 300_000;
+    const MAX_PEAK_BYTES: usize = 500_000_000;
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (model, optimizer_state) = (create_model(1, LARGE_DIMENSION), OptimizerState::default());
+    cluster
+        .operator
+        .load_model(&model, &optimizer_state)
+        .await
+        .unwrap();
+    let number = cluster.open_held_round().await;
+    let (banks, nodes) = (cluster.open_banks(), cluster.list_nodes(Role::Coordinator));
+    let (hostile, honest) = banks.split_at(3);
+    let (mut submissions, mut round) = (Vec::new(), None);
+    for bank in hostile {
+        let round = round.insert(bank.await_round(number).await.unwrap());
+        let prepared = bank
+            .prepare(round, vec![1_i16; LARGE_DIMENSION])
+            .await
+            .unwrap();
+        let submission = prepared.load_submission().await.unwrap();
+        let send = bank
+            .get_session()
+            .send_header(&submission, SendOptions::default());
+        send.await.unwrap();
+        submissions.push(submission);
+    }
+    let blob = round.unwrap().announcement.statement.base.model;
+    let calls = hostile
+        .iter()
+        .zip(&submissions)
+        .flat_map(|(bank, submission)| {
+            let endpoints = nodes.iter().map(|&node| get_endpoint(&cluster, node));
+            endpoints.map(move |node| send_hostile_calls(bank, node, blob, submission))
+        });
+    let run_round = async {
+        let mut rounds = Vec::new();
+        for bank in honest {
+            let round = bank.await_round(number).await.unwrap();
+            bank.submit(&round, vec![1_i16; LARGE_DIMENSION])
+                .await
+                .unwrap();
+            rounds.push(round);
+        }
+        cluster.end_round(&honest[0], &rounds[0]).await
+    };
+    let ended = tokio::select! {
+        _ = join_all(calls) => unreachable!("the calls repeat"),
+        ended = timeout(2 * TIMEOUT, run_round) => ended.unwrap(),
+    };
+    assert_eq!(ended.get_abort_reason(), None);
+    for node in nodes {
+        let peak_bytes = read_peak_bytes(&cluster, node);
+        println!("{node}: {peak_bytes} bytes");
+        assert!(peak_bytes < MAX_PEAK_BYTES, "{node}: {peak_bytes} bytes");
+    }
 }
