@@ -10,6 +10,8 @@ use crate::{Certificate, Committee, Digest, Endorsed, Statement, encoding, encod
 const FORMAT_VERSION: u8 = 1;
 /// A disk writes this many aligned bytes atomically.
 const SECTOR_BYTES: usize = 512;
+/// The part of the first sector between the checksum and `first_unsealed_round`.
+const PROMISE_BYTES: usize = SECTOR_BYTES - size_of::<Digest>() - size_of::<u64>();
 
 /// What the signer has promised in its latest round. Its size does not grow with the round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,6 +24,9 @@ pub struct Record {
     /// lost, no other coordinator may hold their signatures.
     pub(super) predecessor: Option<Arc<Endorsed<Certificate>>>,
     pub(super) committee_change: Option<Arc<Endorsed<Committee>>>,
+    /// The signer has sealed neither this round nor a later one. The node sets it when it stores the record.
+    /// It is 0 if that is unknown, as in a record of release 0.3.
+    pub first_unsealed_round: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,8 +96,9 @@ impl Record {
             FORMAT_VERSION,
             &self.signed_state,
         ));
-        assert!(payload.len() <= SECTOR_BYTES - size_of::<Digest>());
-        payload.resize(SECTOR_BYTES - size_of::<Digest>(), 0);
+        assert!(payload.len() <= PROMISE_BYTES);
+        payload.resize(PROMISE_BYTES, 0);
+        payload.extend(self.first_unsealed_round.to_le_bytes());
         let statements = encoding::encode(&(
             (&self.certificate, &self.successor),
             (&self.predecessor, &self.committee_change),
@@ -121,6 +127,7 @@ impl Record {
             signed_state,
             predecessor,
             committee_change,
+            first_unsealed_round: u64::from_le_bytes(*payload.last_chunk().expect("a sector")),
         })
     }
 }

@@ -124,12 +124,19 @@ impl StoredSigner {
             wrapping_key,
         };
         let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
+        let stored_round = Some(record.first_unsealed_round).filter(|&round| round > 0);
         let signer = Signer::new(keys, &node.consortium, record);
-        // The record says nothing of earlier rounds, and none was kept before the charter.
+        // A record of release 0.3 says nothing of earlier rounds, and none was kept before the charter.
         let (round, is_sealed) = signer.get_seal_state();
         let charter = node.consortium.get_charter();
         let first_round = charter.map_or(u64::MAX, |charter| charter.first_round);
-        let first_unsealed_round = round.saturating_add(is_sealed.into()).max(first_round);
+        let first_unsealed_round = (stored_round.unwrap_or(round))
+            .max(if is_sealed {
+                round.saturating_add(1)
+            } else {
+                0
+            })
+            .max(first_round);
         Ok(Self {
             wrapping_key,
             signer: Mutex::new(signer),
@@ -171,6 +178,11 @@ impl StoredSigner {
         let mut synced_revision = self.synced_revision.lock();
         if *synced_revision < Some(revision) {
             failpoint::check_disk_space("record_write")?;
+            // `run_step` has noted every seal that `record` covers. Without a charter, no round is known.
+            let mut record = record.clone();
+            let last_sealed_round = self.last_sealed_round.load(Relaxed);
+            let is_known = last_sealed_round < u64::MAX - 1;
+            record.first_unsealed_round = if is_known { last_sealed_round + 1 } else { 0 };
             self.file.write_all_at(&record.encode(), 0)?;
             self.file.sync_data()?;
             failpoint::trigger("record_synced");

@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use proofgate_client::{Bank, BankConfig, Error, ModelDelivery, SendOptions, Session};
 use proofgate_core::{BankId, Refusal, Role, RoundSettings};
 use proofgate_model::read_safetensors;
-use proofgate_proto::load_consortium;
+use proofgate_proto::{bank::HasLeftUnsealed, get_endpoint, load_consortium};
 use proofgate_transport::Identity;
 use tokio::net::TcpListener;
 
@@ -26,6 +26,32 @@ async fn an_update_is_sent_again_after_the_abort_of_a_round_that_was_never_seale
         assert_eq!(accepted.receipt.get_round(), number);
         cluster.run_operator(&format!("abort {number} --reason test"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_coordinators_know_which_rounds_they_have_not_sealed() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    cluster.run_round(std::slice::from_ref(&bank)).await;
+    cluster.open_held_round().await;
+    let round = bank.await_next_round().await.unwrap();
+    bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
+    cluster.run_operator("abort 2 --reason test");
+    // A majority has signed the announcement, so its records are past round 2.
+    cluster.open_round().await;
+    cluster.kill_nodes();
+    let _cluster = cluster.start_nodes().await;
+
+    let round = bank.await_next_round().await.unwrap();
+    let accepted = bank.submit(&round, vec![STEP; DIMENSION]).await.unwrap();
+    assert_eq!(accepted.receipt.get_round(), 3);
+    let (session, mut unsealed_count) = (bank.get_session(), 0);
+    let committee = session.get_committees().get_latest().clone();
+    for endpoint in committee.members.iter().map(get_endpoint) {
+        let call = (session.get_client()).call(&endpoint, HasLeftUnsealed { round: 1 }, TIMEOUT);
+        unsealed_count += usize::from(call.await.unwrap());
+    }
+    assert!(unsealed_count < committee.get_majority());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
